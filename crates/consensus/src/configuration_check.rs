@@ -43,7 +43,12 @@ pub(crate) async fn find_mismatch(node: &Node) -> Mismatch {
         match members.iter().find(|member| member.address == *address) {
             Some(member) => drop(listed_names.insert(member.id.clone())),
             None => match node.connector.connect_to_address(address, None).await {
-                Ok(link) => drop(listed_names.insert(link.peer.id)),
+                Ok(link) => {
+                    if let Some(member) = members.iter().find(|member| member.id == link.peer.id) {
+                        node.record_alias(address, &member.address);
+                    }
+                    listed_names.insert(link.peer.id);
+                }
                 Err(_) => mismatch.unused_addresses.push(address.clone()),
             },
         }

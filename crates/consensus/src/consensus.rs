@@ -1,15 +1,23 @@
 //! The handle of a running node, and the thread that runs it.
 
+use std::collections::BTreeSet;
+use std::future::ready;
 use std::marker::PhantomData;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_transport::{Endpoint, Link};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{MutexGuard, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -18,17 +26,18 @@ use tokio::time::{Instant, sleep};
 use crate::configuration_check::run_configuration_checks;
 use crate::machine::Applier;
 use crate::metrics::Metrics;
-use crate::network::{Connector, RAFT_SERVICE, Request, call_peer, serve_link};
+use crate::network::{Connector, Description, RAFT_SERVICE, Request, call_peer, serve_link};
 use crate::node::{Failure, Node};
 use crate::read_barrier::{ReadIndexReply, run_first_read_barrier, run_read_index_requests, wait_for_read_barrier};
 use crate::storage::Storage;
 use crate::types::{Data, Peer};
 use crate::{
-    ConsensusConfig, MAX_ENTRY_BYTES, MembershipError, ProposeError, QuorumError, StateMachine, Status, admission,
-    elections, maintenance, status,
+    ConsensusConfig, MAX_ENTRY_BYTES, Member, MembershipError, ProposeError, QuorumError, StateMachine, Status,
+    TERMS_PER_ERA, admission, elections, maintenance, status,
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
+const MATCH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running node. It stops when [`Self::shut_down`] is called or the last clone is dropped.
 pub struct Consensus<M> {
@@ -89,6 +98,7 @@ impl<M: StateMachine> Consensus<M> {
                 process_nonce: rand::random(),
                 feature_level: M::FEATURE_LEVEL,
                 connector: Arc::new(connector),
+                previewed_log_id: storage.log.shared.get_position().1,
                 storage,
                 applier: Arc::new(applier),
                 instance: watch::Sender::new(None),
@@ -245,21 +255,52 @@ impl<M: StateMachine> Consensus<M> {
         Some(names)
     }
 
-    /// Returns whether this node leads, and every voter soon holds everything that is committed now.
+    /// Waits until every voter holds everything that is committed now, however far it lags. Returns `false` once this node
+    /// does not lead, or a voter does not answer.
     pub async fn wait_for_every_voter(&self) -> bool {
-        let Some(instance) = self.node.get_leading_instance() else { return false };
-        for raft_id in instance.get_membership().membership().voter_ids() {
-            if !self.node.wait_until_caught_up(&instance, raft_id, self.node.config.get_election_timeout()).await {
-                return false;
+        let required_log_id = self.node.storage.log.shared.get_position().1;
+        while let Some(instance) = self.node.get_leading_instance() {
+            let voter_ids: Vec<_> = instance.get_membership().membership().voter_ids().collect();
+            if !voter_ids.iter().all(|raft_id| self.node.is_responsive(&instance, *raft_id)) {
+                break;
             }
+            let matched = instance.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
+            if voter_ids.iter().all(|raft_id| matched.get(raft_id).copied().flatten() >= required_log_id) {
+                return true;
+            }
+            sleep(MATCH_POLL_INTERVAL).await;
         }
-        true
+        false
     }
 
-    /// Returns each voter that took part in this process's recovery from a new address, with the one that its own disk listed.
-    /// Its earlier process has stopped, because it used that disk.
-    pub fn list_vacated_addresses(&self) -> Vec<(Id, String)> {
-        self.node.vacated_addresses.lock().clone()
+    /// Returns each voter that took part in this era's recovery from a new address, with the one that its own disk listed.
+    /// Its earlier process has stopped, because it used that disk. It asks every member, since this node may not have recovered.
+    pub async fn list_vacated_addresses(&self) -> Vec<(Id, String)> {
+        let era = self.node.status.borrow().term / TERMS_PER_ERA;
+        let descriptions: Vec<Description> = self.call_other_members(&Request::Describe).collect().await;
+        let records = descriptions.into_iter().chain([self.node.create_description()]).map(|it| it.vacated_addresses);
+        let voters = records.filter(|record| record.era == era).flat_map(|record| record.voters);
+        voters.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns those of `serials` for which another member shows that no previewed entry which revokes them is committed.
+    /// The node cannot learn that from a leader whose certificate it refuses.
+    pub async fn list_unrevoked_serials(&self, serials: Vec<String>) -> Vec<String> {
+        let Some(cluster_id) = self.node.storage.get_cluster_id() else { return Vec::new() };
+        let request = Request::CheckRevocations { cluster_id, serials, log_id: self.node.previewed_log_id };
+        let answers = self.call_other_members::<Vec<String>>(&request);
+        pin!(answers.filter(|serials| ready(!serials.is_empty()))).next().await.unwrap_or_default()
+    }
+
+    /// Yields the replies in the order of their arrival, and omits the failures.
+    fn call_other_members<T: DeserializeOwned>(&self, request: &Request) -> impl Stream<Item = T> {
+        let call_member = move |member: Member| async move {
+            let peer = Peer { name: member.id, address: member.address, api_url: member.api_url };
+            call_peer(&mut self.node.connector.connect_to_peer(&peer).await.ok()?, request).await.ok()
+        };
+        let members = self.node.status.borrow().members.clone();
+        let others = members.into_iter().filter(|member| member.id != self.node.own_peer.name);
+        others.map(call_member).collect::<FuturesUnordered<_>>().filter_map(ready)
     }
 
     /// Returns whether this node leads, but has lacked a majority for so long that the others may soon replace it.

@@ -21,6 +21,7 @@ mod metrics;
 mod network;
 mod node;
 mod read_barrier;
+mod retired_addresses;
 mod status;
 mod storage;
 #[cfg(test)]

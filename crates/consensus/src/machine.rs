@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedMutexGuard, watch};
 
+use crate::retired_addresses::RetiredAddresses;
 use crate::storage::{Log, SnapshotFile, SnapshotStore};
 use crate::types::{Entry, LogId, Output, Snapshot, SnapshotMeta, StoredMembership, Types, get_compaction_bytes};
 
@@ -43,6 +44,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// snapshot, and includes Raft's own entries. No entry is applied until there is a leader.
     fn preview_entry(&self, _position: usize, _data: &[u8]) {}
 
+    /// Returns whether the applied entries may revoke the certificate `serial`. Unlike the other methods, it may run at any time.
+    fn is_certificate_revoked(&self, _serial: &str) -> bool {
+        true
+    }
+
     /// Receives every entry once and in order, Raft's own included, and returns one output per entry.
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output>;
 
@@ -55,12 +61,17 @@ pub trait StateMachine: Send + Sync + 'static {
 
 /// A [`StateMachine`] without its output type, so that the rest of the crate is not generic.
 pub(crate) trait ErasedMachine: Send + Sync {
+    fn is_certificate_revoked(&self, serial: &str) -> bool;
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Box<dyn Any + Send>>;
     fn capture_snapshot(&self) -> SnapshotWriter;
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()>;
 }
 
 impl<M: StateMachine> ErasedMachine for M {
+    fn is_certificate_revoked(&self, serial: &str) -> bool {
+        StateMachine::is_certificate_revoked(self, serial)
+    }
+
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Box<dyn Any + Send>> {
         StateMachine::apply(self, entries).into_iter().map(|output| Box::new(output) as _).collect()
     }
@@ -86,6 +97,7 @@ pub(crate) struct Applier {
     log: Log,
     snapshots: Arc<SnapshotStore>,
     membership: Mutex<StoredMembership>,
+    pub retired_addresses: Mutex<RetiredAddresses>,
     pub last_applied: watch::Sender<Option<LogId>>,
     /// Compaction bytes applied since a snapshot was last captured or restored.
     pub bytes_since_snapshot: AtomicU64,
@@ -94,10 +106,31 @@ pub(crate) struct Applier {
 }
 
 impl Applier {
+    /// Returns those of `serials` that no committed entry through `log_id` revokes, or none if that is unknown here.
+    pub async fn list_unrevoked_serials(&self, mut serials: Vec<String>, log_id: Option<LogId>) -> Vec<String> {
+        // The ids of committed entries ascend, so every one through `log_id` precedes a later id that is applied.
+        if *self.last_applied.borrow() < log_id {
+            return Vec::new();
+        }
+        let machine = Arc::clone(&self.machine);
+        let filter_serials = move || {
+            serials.retain(|serial| !machine.is_certificate_revoked(serial));
+            serials
+        };
+        self.runtime.spawn_blocking(filter_serials).await.unwrap_or_default()
+    }
+
+    fn set_membership(&self, new: StoredMembership) {
+        let mut membership = self.membership.lock();
+        self.retired_addresses.lock().record_change(membership.membership(), new.membership());
+        *membership = new;
+    }
+
     pub fn new(machine: Arc<dyn ErasedMachine>, runtime: Handle, log: Log, snapshots: Arc<SnapshotStore>) -> Self {
         Self {
             machine,
             runtime,
+            retired_addresses: Mutex::default(),
             log,
             snapshots,
             membership: Mutex::default(),
@@ -115,7 +148,7 @@ impl Applier {
 
     pub fn restore_snapshot(&self, snapshot: &SnapshotFile) -> io::Result<()> {
         self.machine.restore_snapshot(&mut snapshot.create_state_reader())?;
-        *self.membership.lock() = snapshot.meta.last_membership.clone();
+        self.set_membership(snapshot.meta.last_membership.clone());
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.last_applied.send_replace(snapshot.meta.last_log_id);
         Ok(())
@@ -136,7 +169,7 @@ impl Applier {
             last_applied = Some(entry.log_id);
             self.bytes_since_snapshot.fetch_add(get_compaction_bytes(&entry), Ordering::Relaxed);
             if let EntryPayload::Membership(membership) = entry.payload {
-                *self.membership.lock() = StoredMembership::new(last_applied, membership);
+                self.set_membership(StoredMembership::new(last_applied, membership));
             }
         }
         self.last_applied.send_replace(last_applied);

@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::admission::Report;
+use crate::admission::{Report, VacatedAddresses};
 use crate::machine::Applier;
 use crate::membership::MembershipState;
 use crate::metrics::Metrics;
@@ -90,7 +90,9 @@ pub(crate) struct Node {
     pub status: watch::Sender<Status>,
     pub membership_state: MembershipState,
     /// See [`Consensus::list_vacated_addresses`](crate::Consensus::list_vacated_addresses).
-    pub vacated_addresses: parking_lot::Mutex<Vec<(epochwall_policy::Id, String)>>,
+    pub vacated_addresses: Mutex<VacatedAddresses>,
+    /// The end of the log whose entries the state machine has previewed.
+    pub previewed_log_id: Option<LogId>,
     /// Set by the first read barrier of this process.
     pub has_caught_up: AtomicBool,
     /// Why the last round of admission waited for other nodes, if it did.
@@ -122,9 +124,22 @@ impl Node {
         }
     }
 
+    /// Returns `--stores` without the addresses that have left the voters since the process started.
+    pub fn list_awaited_addresses(&self) -> Vec<String> {
+        let retired_addresses = self.applier.retired_addresses.lock();
+        self.peer_addresses.iter().filter(|address| !retired_addresses.contains(address)).cloned().collect()
+    }
+
+    pub fn record_alias(&self, configured_address: &str, advertised_address: &str) {
+        let aliases = &mut self.applier.retired_addresses.lock().aliases;
+        aliases.insert(configured_address.to_owned(), advertised_address.to_owned());
+    }
+
     pub fn create_description(&self) -> Description {
         Description {
             configured_addresses: self.peer_addresses.clone(),
+            awaited_addresses: self.list_awaited_addresses(),
+            vacated_addresses: self.vacated_addresses.lock().clone(),
             last_applied: *self.applier.last_applied.borrow(),
         }
     }

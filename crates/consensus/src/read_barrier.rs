@@ -52,6 +52,7 @@ pub(crate) async fn run_first_read_barrier(
     while wait_for_read_barrier(&node, &requests).await.is_err() {
         sleep(READ_BARRIER_RETRY_DELAY).await;
     }
+    node.applier.retired_addresses.lock().has_caught_up = true;
     node.has_caught_up.store(true, Ordering::Relaxed);
     node.status.send_modify(|status| status.has_caught_up = true);
     std::future::pending().await

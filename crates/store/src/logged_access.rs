@@ -1,7 +1,7 @@
 //! The changes of tokens and certificates that a starting node's log holds beyond its snapshot.
 //!
 //! The node applies none of them until it has a leader, and cannot tell which are committed. So until it has caught up,
-//! it honours every revocation among them.
+//! it honours every revocation among them, unless another voter shows that a certificate's was not committed.
 
 use std::collections::{HashMap, HashSet};
 

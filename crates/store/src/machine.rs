@@ -196,6 +196,10 @@ impl StateMachine for Machine {
         }
     }
 
+    fn is_certificate_revoked(&self, serial: &str) -> bool {
+        self.core.lock().node.get_state().is_none_or(|state| state.revoked_serials.contains(serial))
+    }
+
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
         let decode_entry = |entry: &CommittedEntry| {

@@ -11,6 +11,7 @@ use tokio::time::MissedTickBehavior;
 use crate::Store;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const REVOCATION_QUERY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Store {
     pub(crate) async fn follow_raft_status(self) {
@@ -63,6 +64,25 @@ impl Store {
                 *self.0.machine.logged_access.lock() = Default::default();
                 endpoint.set_provisional_serials(Default::default());
             }
+        }
+    }
+
+    /// Ends the refusal of each certificate whose logged revocation was never committed. Catching up ends it too, but
+    /// is impossible while the leader has that certificate.
+    pub(crate) async fn withdraw_uncommitted_revocations(self, endpoint: Endpoint) {
+        loop {
+            tokio::time::sleep(REVOCATION_QUERY_INTERVAL).await;
+            let serials = Vec::from_iter(self.0.machine.logged_access.lock().revoked_serials.iter().cloned());
+            if serials.is_empty() {
+                return;
+            }
+            let unrevoked_serials = self.0.consensus.list_unrevoked_serials(serials).await;
+            let mut access = self.0.machine.logged_access.lock();
+            for serial in unrevoked_serials {
+                tracing::info!(serial, "the revocation in this node's log was not committed");
+                access.revoked_serials.remove(&serial);
+            }
+            endpoint.set_provisional_serials(access.revoked_serials.clone());
         }
     }
 

@@ -11,14 +11,24 @@ use epochwall_protocol::state::Tables;
 use crate::Store;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// For a check that opens a link to every voter.
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Store {
     pub(crate) async fn report_voters(self) {
-        loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            self.report_stored_revision().await;
-            self.stop_vacated_set().await;
-        }
+        let report_revisions = async {
+            loop {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+                self.report_stored_revision().await;
+            }
+        };
+        let stop_sets = async {
+            loop {
+                tokio::time::sleep(QUERY_INTERVAL).await;
+                self.stop_vacated_set().await;
+            }
+        };
+        tokio::join!(report_revisions, stop_sets);
     }
 
     async fn report_stored_revision(&self) {
@@ -34,11 +44,14 @@ impl Store {
 
     /// A recovery waits for a majority of each witness set, which cannot answer if the voters have moved.
     async fn stop_vacated_set(&self) {
-        let vacated = self.0.consensus.list_vacated_addresses();
-        if vacated.is_empty() {
-            return;
-        }
-        let found = self.read_leader(|_, state, _| find_vacated_set(state, &vacated));
+        let recovered_era = self.read_leader(|leader, state, _| {
+            let is_waiting = leader.get_suspension().is_some() && state.lineage.continuity == Continuity::Recovered;
+            is_waiting.then(|| state.lineage.get_era())
+        });
+        let Ok(Some(era)) = recovered_era else { return };
+        let vacated = self.0.consensus.list_vacated_addresses().await;
+        let found = self
+            .read_leader(|_, state, _| find_vacated_set(state, &vacated).filter(|_| state.lineage.get_era() == era));
         if let Ok(Some(set)) = found {
             tracing::info!(set, "the voters have moved, so their witness set has stopped");
             let request = Request::from(Command::Lease(LeaseCommand::AttestStopped { set }));

@@ -36,6 +36,14 @@ const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
 const ELECTION_WAIT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The voters that took part in a recovery from a new address, each with the one that its own disk listed.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct VacatedAddresses {
+    /// Before a later era, the voters may have moved back.
+    pub era: u64,
+    pub voters: Vec<(epochwall_policy::Id, String)>,
+}
+
 /// Admits the node, and repeats that whenever it loses its leader or its membership.
 pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
     if let Some((cluster_id, raft_id)) = node.storage.get_cluster_id().zip(node.storage.proven_raft_id) {
@@ -124,8 +132,10 @@ impl AdmissionTask {
             Decision::Wait(reason) => return Ok(Some(reason)),
             Decision::Recover(recovery) => {
                 if node.get_instance().is_none() {
-                    *node.vacated_addresses.lock() =
-                        self.previous_reports.iter().filter_map(find_vacated_address).collect();
+                    *node.vacated_addresses.lock() = VacatedAddresses {
+                        era: recovery.vote.leader_id.term / crate::TERMS_PER_ERA,
+                        voters: self.previous_reports.iter().filter_map(find_vacated_address).collect(),
+                    };
                 }
                 self.recover(cluster_id, recovery).await?;
             }

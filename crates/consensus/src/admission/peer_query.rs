@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use super::Report;
-use crate::network::{Request, call_peer, fetch_description};
+use crate::network::{Description, Request, call_peer, fetch_description};
 use crate::node::Node;
 use crate::types::Peer;
 
@@ -19,14 +19,14 @@ const FOREIGN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Answers {
     /// One per name, ordered by name, including this node's own.
     pub reports: Vec<Report>,
-    /// The addresses that did not answer, of those in the `--stores` of a reporting node, each with one such node.
+    /// The addresses that did not answer, of those that a reporting node awaits, each with one such node.
     pub silent_addresses: BTreeMap<String, Id>,
 }
 
 #[derive(Default)]
 pub struct PeerQuery {
-    /// Idle links by address, each with the `--stores` of the process that it leads to.
-    links: HashMap<String, (Link, Vec<String>)>,
+    /// Idle links by address, each with whether its peer answers `Describe`.
+    links: HashMap<String, (Link, bool)>,
     /// The addresses in the memberships and the `--stores` of peers. An old disk and the configuration may both lack some.
     learned_addresses: BTreeSet<String>,
     last_foreign_warning: Option<Instant>,
@@ -38,10 +38,11 @@ impl PeerQuery {
         let own_report = node.create_report();
         let request = Request::Report { cluster_id: own_report.cluster_id, sender: node.own_peer.clone() };
         self.learn_addresses(&own_report);
-        let mut addresses: BTreeSet<_> = node.peer_addresses.iter().chain(&self.learned_addresses).cloned().collect();
+        let own_addresses = node.list_awaited_addresses();
+        let mut addresses: BTreeSet<_> = own_addresses.iter().chain(&self.learned_addresses).cloned().collect();
         addresses.remove(&node.own_peer.address);
         let mut silent_addresses: BTreeMap<_, _> =
-            node.peer_addresses.iter().map(|address| (address.clone(), node.own_peer.name.clone())).collect();
+            own_addresses.iter().map(|address| (address.clone(), node.own_peer.name.clone())).collect();
         let mut answered_addresses = BTreeSet::from([node.own_peer.address.clone()]);
         let mut has_leader = own_report.is_leader;
         let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
@@ -50,22 +51,29 @@ impl PeerQuery {
         for address in addresses {
             let (link, request) = (self.links.remove(&address), &request);
             calls.push(async move {
-                let (mut link, configured_addresses) = match link {
-                    Some(link) => link,
+                let (mut link, description) = match link {
+                    Some((link, false)) => (link, None),
+                    Some((mut link, true)) => {
+                        let description: Description = call_peer(&mut link, &Request::Describe).await?;
+                        (link, Some(description))
+                    }
                     None => open_link(node, &address).await?,
                 };
                 let report: Option<Report> = call_peer(&mut link, request).await?;
-                anyhow::Ok((address, link, configured_addresses, report))
+                anyhow::Ok((address, link, description, report))
             });
         }
         while !has_leader && let Some(outcome) = calls.next().await {
-            let Ok((address, link, configured_addresses, report)) = outcome else { continue };
+            let Ok((address, link, description, report)) = outcome else { continue };
+            let has_description = description.is_some();
+            let configured_addresses = description.map(|it| it.awaited_addresses).unwrap_or_default();
             answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
                 Some(report) => {
                     // A node with an empty disk must not join the cluster that happens to answer first.
                     has_leader = report.is_leader && node.storage.get_cluster_id().is_some();
                     node.connector.record_peer(&report.peer);
+                    node.record_alias(&address, &report.peer.address);
                     self.learn_addresses(&report);
                     self.learned_addresses.extend(configured_addresses.iter().cloned());
                     for configured_address in &configured_addresses {
@@ -79,7 +87,7 @@ impl PeerQuery {
                 }
                 None => {}
             }
-            self.links.insert(address, (link, configured_addresses));
+            self.links.insert(address, (link, has_description));
         }
         silent_addresses.retain(|address, _| !answered_addresses.contains(address));
         Answers { reports: reports.into_values().collect(), silent_addresses }
@@ -87,11 +95,11 @@ impl PeerQuery {
 
     /// Sends a request whose reply is `()`.
     pub async fn call_leader(&mut self, node: &Node, leader: &Peer, request: &Request) -> anyhow::Result<()> {
-        let Some((mut link, configured_addresses)) = self.links.remove(&leader.address) else {
+        let Some((mut link, has_description)) = self.links.remove(&leader.address) else {
             return call_peer(&mut node.connector.connect_to_peer(leader).await?, request).await;
         };
         call_peer::<()>(&mut link, request).await?;
-        self.links.insert(leader.address.clone(), (link, configured_addresses));
+        self.links.insert(leader.address.clone(), (link, has_description));
         Ok(())
     }
 
@@ -101,11 +109,11 @@ impl PeerQuery {
     }
 }
 
-/// Returns a link and the peer's `--stores`, which are empty for release 0.2.
-async fn open_link(node: &Node, address: &str) -> anyhow::Result<(Link, Vec<String>)> {
+/// Returns a link and the peer's description, which release 0.2 lacks.
+async fn open_link(node: &Node, address: &str) -> anyhow::Result<(Link, Option<Description>)> {
     let mut link = node.connector.connect_to_address(address, None).await?;
     match fetch_description(&mut link).await? {
-        Some(description) => Ok((link, description.configured_addresses)),
-        None => Ok((node.connector.connect_to_address(address, None).await?, Vec::new())),
+        None => Ok((node.connector.connect_to_address(address, None).await?, None)),
+        description => Ok((link, description)),
     }
 }

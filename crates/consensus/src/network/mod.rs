@@ -18,6 +18,7 @@ pub(crate) use self::append::MIN_BYTES_PER_SECOND;
 pub(crate) use self::client::{ClientFactory, Connector, ReplicationState, call_peer, fetch_description};
 pub(crate) use self::server::serve_link;
 use crate::MAX_ENTRY_BYTES;
+use crate::admission::VacatedAddresses;
 use crate::types::{LogId, Peer, RaftId, Types, Vote};
 
 pub(crate) const RAFT_SERVICE: Service = Service {
@@ -49,12 +50,17 @@ pub(crate) enum Request {
     FeatureLevel,
     /// Answered with a [`Description`]. Release 0.2 closes the link.
     Describe,
+    /// Answered with those of `serials` that no committed entry through `log_id` revokes. Release 0.2 closes the link.
+    CheckRevocations { cluster_id: u64, serials: Vec<String>, log_id: Option<LogId> },
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Description {
     /// The node's `--stores`, which are constant for a process.
     pub configured_addresses: Vec<String>,
+    /// Those of them that a recovery waits for.
+    pub awaited_addresses: Vec<String>,
+    pub vacated_addresses: VacatedAddresses,
     pub last_applied: Option<LogId>,
 }
 

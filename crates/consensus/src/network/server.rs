@@ -44,6 +44,10 @@ async fn serve_requests(node: &Arc<Node>, mut link: Link) -> anyhow::Result<()> 
             Request::Describe => {
                 link.sender.send(&node.create_description());
             }
+            Request::CheckRevocations { cluster_id, serials, log_id } => {
+                check_cluster_id(node, cluster_id)?;
+                link.sender.send(&node.applier.list_unrevoked_serials(serials, log_id).await);
+            }
             Request::FeatureLevel => link.sender.send(&node.feature_level),
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;

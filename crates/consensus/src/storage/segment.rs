@@ -46,6 +46,12 @@ impl Segment {
         Ok(Self { number, file: Arc::new(file), length })
     }
 
+    /// Returns the offset from which the next segment should take over. One that got no zeros on a nearly full disk grows to
+    /// the same size as any other, since each keeps a file open until it is purged. Segment 0 only bridges the first start.
+    pub fn get_capacity(&self) -> u64 {
+        if self.length == 0 && self.number > 0 { get_nominal_length(self.number) } else { self.length }
+    }
+
     /// Opens every segment of `directory`, in order.
     pub fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
         let mut segments = Vec::new();
@@ -64,6 +70,10 @@ impl Segment {
         segments.sort_by_key(|segment| segment.number);
         Ok(segments)
     }
+}
+
+fn get_nominal_length(number: u64) -> u64 {
+    FIRST_SEGMENT_BYTES << number.min(MAX_DOUBLING_COUNT)
 }
 
 enum Task {
@@ -128,7 +138,7 @@ fn run_tasks(directory: &Path, tasks: &mpsc::Receiver<Task>, prepared: &mpsc::Se
                 }
             }
             (Err(mpsc::RecvTimeoutError::Timeout), Some(number)) => {
-                let length = FIRST_SEGMENT_BYTES << number.min(MAX_DOUBLING_COUNT);
+                let length = get_nominal_length(number);
                 earliest_start = Instant::now() + Duration::from_secs_f64(length as f64 / ZEROED_BYTES_PER_SECOND);
                 // On a nearly full disk, an empty segment still allows the current one to be deleted later.
                 match Segment::create(directory, number, length).or_else(|_| Segment::create(directory, number, 0)) {

@@ -160,7 +160,7 @@ impl Writer {
     fn execute_operation(&mut self, operation: Operation) -> io::Result<()> {
         if matches!(operation, Operation::Append(_))
             && self.unsynced_bytes == 0
-            && self.buffer_offset >= self.get_segment().length
+            && self.buffer_offset >= self.get_segment().get_capacity()
         {
             self.rotate_segment()?;
         }

@@ -106,3 +106,18 @@ fn a_snapshot_that_does_not_fit_leaves_space_for_the_log() {
     build(7).unwrap();
     assert!(min_space >= 8 << 20, "only {min_space} bytes were left");
 }
+
+#[tokio::test]
+async fn a_nearly_full_disk_does_not_get_a_segment_for_every_write() {
+    let mut cluster = Cluster::create(1, 1).await;
+    CAPACITIES.lock().push((cluster.get_data_directory(0).to_owned(), 64 << 20));
+    cluster.start_stores([0]).await;
+    for _ in 0..30 {
+        cluster.write_entry(0).await;
+        // Lets the allocator prepare the next segment.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    let names = std::fs::read_dir(cluster.get_data_directory(0)).unwrap().map(|entry| entry.unwrap().file_name());
+    let segment_count = names.filter(|name| name.to_string_lossy().starts_with("log-")).count();
+    assert!(segment_count <= 3, "{segment_count} segments; expected the first, the current and the next");
+}

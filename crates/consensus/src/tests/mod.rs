@@ -11,6 +11,7 @@ mod raft_peer;
 mod random_faults;
 mod replication;
 mod returning;
+mod surviving_voters;
 mod total_loss;
 mod voter_lists;
 
@@ -75,6 +76,10 @@ impl History {
 
 impl StateMachine for History {
     type Output = usize;
+
+    fn is_certificate_revoked(&self, serial: &str) -> bool {
+        self.entries.lock().iter().flatten().any(|(_, data)| data.as_deref() == Some(serial.as_bytes()))
+    }
 
     fn apply(&self, new_entries: Vec<CommittedEntry>) -> Vec<usize> {
         block_while(&self.is_stalled);

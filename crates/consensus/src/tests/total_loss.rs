@@ -175,7 +175,7 @@ async fn only_a_voter_that_recovers_with_its_disk_has_vacated_its_address() {
     cluster.start_stores(0..3).await;
     cluster.wait_until_converged().await;
     let leader = cluster.get_consensus(cluster.wait_for_leader().await);
-    assert_eq!(leader.list_vacated_addresses(), [(members[0].id.clone(), members[0].address.clone())]);
+    assert_eq!(leader.list_vacated_addresses().await, [(members[0].id.clone(), members[0].address.clone())]);
 }
 
 #[tokio::test]
