@@ -293,6 +293,12 @@ impl State {
         let author = request.author.as_ref();
         if let Some(id) = request.command.get_dependency_id() {
             self.check_author(&id, author)?;
+            // "Not found" also tells the caller that it is gone.
+            if matches!(request.command, Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. })
+                && self.get_version(&id) == 0
+            {
+                self.record_answers([answers::Subject::Dependency(id)]);
+            }
         }
         let subjects = self.list_subjects(&request.command);
         let outcome = match request.command {

@@ -238,6 +238,16 @@ fn edit_of_one_nic_hides_no_lost_change_of_another_nic_or_field() {
 }
 
 #[test]
+fn deletion_of_a_policy_whose_creation_was_lost_is_an_answer() {
+    let (fleet, mut fixture) = lose_commands([put_policy("acme.new", [5])]);
+    let id = parse_id("acme.new");
+    assert_eq!(fleet.list_outdated(&fixture), [DependencyId::Policy(id.clone())]);
+    let result = fixture.state.apply(TERM, Some(Command::DeletePolicy { id: id.clone() }.into())).0;
+    assert_eq!(result.unwrap_err(), Refusal::PolicyNotFound(id));
+    assert_eq!(fleet.list_outdated(&fixture), []);
+}
+
+#[test]
 fn patch_hides_no_lost_rule() {
     let (fleet, mut fixture) = lose_commands(list_lost_commands());
     let patch = epochwall_policy::RulePatch { add: build_rules([9]), remove: Vec::new() };
