@@ -100,6 +100,7 @@ impl Fencing {
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
             stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
+            had_dedicated_set: state.had_dedicated_set,
         };
         self.fencer.handle_tick(&state.leases, &input, now);
     }

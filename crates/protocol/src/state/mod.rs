@@ -123,6 +123,9 @@ pub struct Tables {
     /// The revision of the last [`Command::BeginMembershipChange`].
     #[serde(skip)]
     pub last_membership_request: Option<Revision>,
+    /// Whether a dedicated witness set has been in use at feature level 3.
+    #[serde(skip)]
+    pub had_dedicated_set: bool,
     /// The revision at which each VM that has had another tenant got its current one.
     #[serde(skip)]
     pub tenant_changes: OrdMap<Id, Revision>,
@@ -161,6 +164,7 @@ impl Tables {
             evicted_keys: Vector::new(),
             request_clock: None,
             last_membership_request: None,
+            had_dedicated_set: false,
             tenant_changes: OrdMap::new(),
         }
     }

@@ -122,6 +122,8 @@ impl State {
             return Err(Refusal::Void);
         }
         let had_secret = self.leases.has_secret();
+        self.tables.had_dedicated_set |=
+            self.feature_level >= LEVEL_3 && self.list_dedicated_witnesses().next().is_some();
         self.effects.has_new_witnesses = self.tables.leases.apply(self.tables.revision, command);
         self.effects.has_new_secret = self.leases.has_secret() != had_secret;
         self.accept()

@@ -53,6 +53,7 @@ pub(crate) enum Record {
     VmAnswers(Id, VmAnswers),
     DependencyAnswer(DependencyId, Revision),
     FleetAnswer(Revision),
+    HadDedicatedSet,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +93,7 @@ impl Tables {
             .chain(self.answers.vms.iter().map(|(id, answers)| Record::VmAnswers(id.clone(), answers.clone())))
             .chain(self.answers.dependencies.iter().map(|(id, &last)| Record::DependencyAnswer(id.clone(), last)))
             .chain(self.answers.fleet.map(Record::FleetAnswer))
+            .chain(self.had_dedicated_set.then_some(Record::HadDedicatedSet))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -160,6 +162,7 @@ impl Tables {
                 Record::RefusedRequest(revision, request) => drop(self.refused_requests.insert(revision, request)),
                 Record::RequestClock(clock) => self.request_clock = Some(clock),
                 Record::LastMembershipRequest(revision) => self.last_membership_request = Some(revision),
+                Record::HadDedicatedSet => self.had_dedicated_set = true,
                 Record::TenantChange(id, revision) => _ = self.tenant_changes.insert(id, revision),
                 Record::EvictedKey(key) => self.evicted_keys.push_back(key),
                 Record::RestoreSource(source) => self.restore_sources.push_back(*source),

@@ -352,3 +352,11 @@ fn a_forced_expiry_of_an_ended_session_spares_its_successor() {
     assert_eq!(world.hosts[0].session, session);
     assert!(!world.is_awaited(0));
 }
+
+#[test]
+fn two_witnesses_form_no_set_after_a_voter_is_removed() {
+    let mut world = World::start(1, 2, 2);
+    world.voters.pop();
+    world.run_for(6 * LEASE_MS);
+    assert!(world.table.list_sets().iter().all(|set| set.kind != SetKind::Dedicated));
+}

@@ -181,7 +181,8 @@ impl Membership {
         let can_install = |members: &[Member]| {
             is_stored(find_announcement(members).map_or(table.get_settings_revision(), |set| set.id + 1))
         };
-        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, can_install, now).filter(is_safe);
+        let dedicated_plan =
+            self.plan_dedicated_set(table, witness_limit, input.had_dedicated_set, can_install, now).filter(is_safe);
         let mut ready_plan = None;
         for (kind, plan, full_size) in [
             (SetKind::Dedicated, dedicated_plan, get_set_size(witness_limit)),
@@ -251,6 +252,7 @@ impl Membership {
         &mut self,
         table: &LeaseTable,
         limit: usize,
+        had_dedicated_set: bool,
         can_install: impl Fn(&[Member]) -> bool,
         now: Time,
     ) -> Option<Vec<Member>> {
@@ -263,9 +265,8 @@ impl Membership {
         let is_retained =
             |member: &&Member| self.missing_since.get(&member.id).is_none_or(|&since| now < since + REPLACEMENT_DELAY);
         let retained: Vec<_> = current.iter().filter(is_retained).cloned().collect();
-        let is_dedicated = |id: &&Id| self.voters.as_ref().is_some_and(|voters| !voters.contains(id));
-        let known_count = table.get_settings().registrations.keys().filter(is_dedicated).count();
-        let size = match candidates.len() == REDUCED_SET_SIZE && get_set_size(limit.min(known_count)) > 0 {
+        let may_reduce = (had_dedicated_set || !current.is_empty()) && get_set_size(limit) > 0;
+        let size = match candidates.len() == REDUCED_SET_SIZE && may_reduce {
             true => REDUCED_SET_SIZE,
             false => get_set_size(limit.min(candidates.len())),
         };

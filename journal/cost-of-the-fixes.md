@@ -1,0 +1,21 @@
+# What the fixes of release 0.3 cost
+
+Commit 818a215 beside c273afd: release builds, three alternating runs on an otherwise idle virtual machine with 32 AMD EPYC cores. Commit 818a215 has most fixes,
+but not the last repairs of TCP tracking, recovery and leases.
+
+| Measurement | c273afd | 818a215 |
+|---|---|---|
+| Narrow change, p50, ms | 3.02, 2.97, 2.92 | 3.37, 3.18, 3.26 |
+| Narrow change, p99, ms | 7.8, 7.7, 7.4 | 9.1, 8.0, 11.0 |
+| Wide change, the slowest of 66, ms | 15.5, 15.7, 15.1 | 18.9, 17.2, 18.3 |
+| Staging, p99, ms | 13.8, 13.5, 13.2 | 13.5, 12.4, 14.1 |
+| Cutover, p99, ms | 5.2, 5.3, 5.1 | 6.8, 6.2, 5.4 |
+| CPU time of a whole run, s | 190, 188, 187 | 241, 235, 236 |
+| Established connections, M packets/s | 11.4, 11.1, 14.6 | 10.9, 11.0, 11.1 |
+| New connections, M packets/s | 4.0, 5.9, 6.2 | 5.7, 5.7, 4.3 |
+
+The changes come from `epochwall bench fleet --scenario production --hosts 200 --duration 30`, in which no run had a violation, a failed operation or a drop. The packets
+come from `epochwall bench pipeline --worker-cpus 4 --duration-ms 2000 --repeats 1` with `--scenario steady` and `new-connections`; their runs vary by more than the builds differ.
+
+The median p99 of a narrow change is 18% higher, and the CPU time 26%. The CPU time was not traced to a fix. Each agent now writes its position for each change, which is the first suspect.
+Real ports, restarts and large fleets were not measured again.
