@@ -40,12 +40,12 @@ pub(crate) struct Entry {
     pub key: FlowKey,
     /// In milliseconds of the clock. Zero marks a free entry.
     pub(super) expiry: u64,
-    /// The VM's last TCP acknowledgement number. For another protocol: 1 if the origin is uncertain. Release 0.2 kept
-    /// a hash here.
+    /// The VM's last TCP acknowledgement number, but see [`Self::set_handshake_numbers`] and `record_reset`. For another
+    /// protocol: 1 if the origin is uncertain. Release 0.2 kept a hash here.
     pub(super) acknowledged: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
-    /// For TCP, the end of the remote data that has passed; during the handshake, the end of the VM's last segment.
+    /// For TCP, the end of the remote data that has passed; during the handshake, the end of what the VM has sent.
     /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,

@@ -3,7 +3,8 @@
 //! The VM is trusted about its own socket. A remote segment changes the state only with a sequence or acknowledgement
 //! number that a blind sender does not know.
 
-use epochwall_policy::Direction;
+use az::WrappingAs;
+use epochwall_policy::{Direction, protocol};
 
 use super::entry::{ANSWERED, ESTABLISHED, Entry, HAS_NIC, LOCAL_FIN, REMOTE_FIN, RESET};
 use crate::flow::Flow;
@@ -11,7 +12,7 @@ use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 
 /// How far the sequence number of remote data or of a remote FIN may be from the expected one.
 const SEQUENCE_WINDOW: u32 = 1 << 16;
-/// In milliseconds. A segment of the VM that follows a reset sooner may have left before the reset arrived.
+/// In milliseconds. A segment of the VM that follows a remote reset sooner may have left before the reset arrived.
 const RESET_CROSSING_TIME: u64 = 1000;
 
 impl Entry {
@@ -40,9 +41,9 @@ impl Entry {
     pub(super) fn advance_tcp_state(&mut self, flow: &Flow, direction: Direction, idle_time: u64) -> u8 {
         let (is_local, mut flags) = (direction == Direction::Egress, self.flags);
         if flow.tcp_flags & RST != 0 {
-            return if is_local || self.accepts_reset(flow) { flags | RESET } else { flags };
+            return if is_local || self.accepts_reset(flow) { self.record_reset(flow, is_local) } else { flags };
         }
-        if is_local && idle_time >= RESET_CROSSING_TIME {
+        if is_local && flags & RESET != 0 && (idle_time >= RESET_CROSSING_TIME || self.disproves_reset(flow)) {
             flags &= !RESET;
         }
         if is_local && flow.tcp_flags & SYN != 0 {
@@ -56,18 +57,79 @@ impl Entry {
         if flow.tcp_flags & FIN != 0 && (is_local || is_in_window || flags & LOCAL_FIN != 0) {
             flags |= if is_local { LOCAL_FIN } else { REMOTE_FIN };
         }
-        if flags & ESTABLISHED != 0 {
+        if flags & ESTABLISHED != 0 && !(is_local && flags & RESET != 0) {
             self.advance_sequence(flow, direction);
         }
         flags
+    }
+
+    /// Returns the `flags` after a valid RST. While an established entry is reset, `acknowledged` is the highest
+    /// acknowledgement number that can still come from a socket which the reset has closed.
+    fn record_reset(&mut self, flow: &Flow, is_local: bool) -> u8 {
+        if self.flags & ESTABLISHED == 0 {
+            // Without `ANSWERED`, an ACK of the VM that crosses the remote RST establishes nothing.
+            let is_answer_withdrawn = !is_local && self.get_origin() == Direction::Egress;
+            return RESET | if is_answer_withdrawn { self.flags & !ANSWERED } else { self.flags };
+        }
+        self.acknowledged = if is_local {
+            // The VM's segments are in order, so a closed socket sends none after its RST.
+            self.acknowledged.wrapping_sub(1)
+        } else if self.flags & REMOTE_FIN != 0 {
+            self.next_sequence
+        } else {
+            flow.remote_sequence
+        };
+        self.flags | RESET
+    }
+
+    /// Whether a segment of the VM shows that its socket has survived the reset of an established entry.
+    fn disproves_reset(&self, flow: &Flow) -> bool {
+        self.flags & ESTABLISHED != 0
+            && flow.tcp_flags & ACK != 0
+            && flow.remote_sequence.wrapping_sub(self.acknowledged).cast_signed() > 0
+    }
+
+    /// Returns how many sequence numbers before `next_sequence` the VM has sent after its SYN, as with TCP Fast Open.
+    /// Zero unless the entry is in a TCP handshake.
+    #[inline]
+    pub(super) fn get_early_data_length(&self) -> u16 {
+        let is_handshake = self.flags & (ESTABLISHED | HAS_NIC) == HAS_NIC && self.key.get_protocol() == protocol::TCP;
+        if is_handshake { (self.acknowledged >> 16).wrapping_as() } else { 0 }
+    }
+
+    /// During the handshake, `acknowledged` has `early_data_length` and the low half of the next remote number.
+    #[inline]
+    pub(super) fn set_handshake_numbers(&mut self, early_data_length: u16, remote_sequence: u32) {
+        self.acknowledged = u32::from(early_data_length) << 16 | remote_sequence & 0xffff;
+    }
+
+    /// Adds an egress segment to the range of numbers that the VM has sent in the handshake. A segment of another
+    /// socket, such as a SYN with another initial number, starts a new range.
+    fn extend_sent_range(&mut self, flow: &Flow) {
+        let (end, segment_length) = (compute_local_end(flow), u32::from(flow.sequence_length));
+        let mut length = u32::from(self.get_early_data_length());
+        let first = self.next_sequence.wrapping_sub(length);
+        let offset = end.wrapping_sub(segment_length).wrapping_sub(first);
+        let max_gap = if flow.tcp_flags & SYN == 0 { SEQUENCE_WINDOW } else { 0 };
+        if self.has_vm_sent() && offset <= length + max_gap {
+            length = length.max(offset + segment_length);
+            self.next_sequence = first.wrapping_add(length);
+        } else {
+            (self.next_sequence, length) = (end, segment_length);
+        }
+        let remote_sequence = if flow.tcp_flags & ACK != 0 { flow.remote_sequence } else { self.acknowledged };
+        self.set_handshake_numbers(u16::try_from(length).unwrap_or(u16::MAX), remote_sequence);
     }
 
     /// Records the SYN of a new entry.
     #[inline]
     pub(super) fn start_handshake(&mut self, flow: &Flow, direction: Direction) {
         match direction {
-            Direction::Egress => self.next_sequence = compute_local_end(flow),
-            Direction::Ingress => self.acknowledged = flow.remote_sequence.wrapping_add(1),
+            Direction::Egress => {
+                self.next_sequence = compute_local_end(flow);
+                self.set_handshake_numbers(flow.sequence_length, 0);
+            }
+            Direction::Ingress => self.set_handshake_numbers(0, flow.remote_sequence.wrapping_add(1)),
         }
     }
 
@@ -75,14 +137,10 @@ impl Entry {
     fn advance_handshake(&mut self, flow: &Flow, direction: Direction, flags: u8) -> u8 {
         let (is_outbound, has_syn) = (self.get_origin() == Direction::Egress, flow.tcp_flags & SYN != 0);
         if direction == Direction::Egress {
-            let has_ack = flow.tcp_flags & ACK != 0;
-            if is_outbound && has_ack && flags & ANSWERED != 0 {
+            if is_outbound && flow.tcp_flags & ACK != 0 && flags & ANSWERED != 0 {
                 return self.establish_connection(flow, flags);
             }
-            self.next_sequence = compute_local_end(flow);
-            if has_ack {
-                self.acknowledged = flow.remote_sequence;
-            }
+            self.extend_sent_range(flow);
             return if is_outbound { flags } else { flags | ANSWERED };
         }
         // Release 0.2 kept no sequence number of the VM, so the first packet after its table's import needs none.
@@ -90,22 +148,26 @@ impl Entry {
         if !is_legacy && !self.acknowledges_vm(flow) {
             flags
         } else if has_syn {
-            self.acknowledged = flow.remote_sequence.wrapping_add(1);
+            self.set_handshake_numbers(self.get_early_data_length(), flow.remote_sequence.wrapping_add(1));
             flags & !RESET | ANSWERED
         } else {
-            self.establish_connection(flow, flags & !RESET | ANSWERED)
+            self.establish_connection(flow, flags | ANSWERED)
         }
     }
 
     fn establish_connection(&mut self, flow: &Flow, flags: u8) -> u8 {
         (self.next_sequence, self.acknowledged) = (flow.remote_sequence, flow.remote_sequence);
-        flags | ESTABLISHED
+        flags & !RESET | ESTABLISHED
     }
 
-    /// Whether a remote segment in the handshake acknowledges the VM's last segment, or all but its last number.
+    fn has_vm_sent(&self) -> bool {
+        self.get_origin() == Direction::Egress || self.flags & ANSWERED != 0
+    }
+
+    /// Whether a remote segment in the handshake has an acknowledgement number in the range that the VM has sent.
     fn acknowledges_vm(&self, flow: &Flow) -> bool {
-        let has_vm_sent = self.get_origin() == Direction::Egress || self.flags & ANSWERED != 0;
-        has_vm_sent && flow.tcp_flags & ACK != 0 && self.next_sequence.wrapping_sub(flow.local_sequence) <= 1
+        let lag = self.next_sequence.wrapping_sub(flow.local_sequence);
+        self.has_vm_sent() && flow.tcp_flags & ACK != 0 && lag <= u32::from(self.get_early_data_length()) + 1
     }
 
     /// A remote RST needs an exact sequence number (RFC 5961). Data may be between the port and the VM's socket, so
@@ -113,7 +175,8 @@ impl Entry {
     fn accepts_reset(&self, flow: &Flow) -> bool {
         if self.flags & ESTABLISHED == 0 {
             let is_remote_known = self.get_origin() == Direction::Ingress || self.flags & ANSWERED != 0;
-            return self.acknowledges_vm(flow) || (is_remote_known && flow.remote_sequence == self.acknowledged);
+            let is_expected = (flow.remote_sequence ^ self.acknowledged).wrapping_as::<u16>() == 0;
+            return self.acknowledges_vm(flow) || (is_remote_known && is_expected);
         }
         flow.remote_sequence == self.acknowledged
             || self.next_sequence.wrapping_sub(flow.remote_sequence) <= u32::from(self.flags & REMOTE_FIN != 0)

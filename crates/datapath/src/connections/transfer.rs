@@ -5,8 +5,8 @@
 //! entry), and the local and remote addresses (32 or 128 each).
 //!
 //! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
-//! sequence number, and the flags [`KNOWN_NIC`] and [`UNCERTAIN_ORIGIN`]. Release 0.2 writes none, and reads one as the
-//! removal of an entry that cannot exist.
+//! sequence number, their [`Entry::get_early_data_length`] as its local address, and the flags [`KNOWN_NIC`] and
+//! [`UNCERTAIN_ORIGIN`]. Release 0.2 writes none, and reads one as the removal of an entry that cannot exist.
 
 use std::task::{Context, Poll};
 
@@ -53,18 +53,27 @@ pub(super) struct Record {
     next_sequence: u32,
     remaining_time: u32,
     is_origin_uncertain: bool,
+    early_data_length: u16,
 }
 
 impl Record {
     fn create_removal(key: FlowKey) -> Self {
-        Self { key, flags: HAS_NIC, next_sequence: 0, remaining_time: 0, is_origin_uncertain: false }
+        Self {
+            key,
+            flags: HAS_NIC,
+            next_sequence: 0,
+            remaining_time: 0,
+            is_origin_uncertain: false,
+            early_data_length: 0,
+        }
     }
 
     #[inline]
     fn new(entry: &Entry, remaining_time: u32) -> Self {
         let Entry { key, flags, next_sequence, .. } = *entry;
         let is_origin_uncertain = flags & HAS_NIC != 0 && entry.is_origin_uncertain();
-        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, is_origin_uncertain }
+        let early_data_length = entry.get_early_data_length();
+        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, is_origin_uncertain, early_data_length }
     }
 
     /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
@@ -75,14 +84,16 @@ impl Record {
         (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
 
-    /// `context` is the tag and the flags of the last context record in `chunk`, or zeros.
+    /// `context` is the tag, the flags and the early data length of the last context record in `chunk`, or zeros.
     #[inline]
-    fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8)) {
+    fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u16)) {
         let flags =
             u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC + u8::from(self.is_origin_uncertain) * UNCERTAIN_ORIGIN;
         let nic_tag = self.key.get_nic_tag();
-        if std::mem::replace(context, (nic_tag, flags)) != (nic_tag, flags) {
-            Self { flags, next_sequence: nic_tag, ..Self::create_removal(CONTEXT_KEY) }.encode(chunk);
+        let own_context = (nic_tag, flags, self.early_data_length);
+        if std::mem::replace(context, own_context) != own_context {
+            let key = FlowKey { local: [self.early_data_length.into(), 0], ..CONTEXT_KEY };
+            Self { flags, next_sequence: nic_tag, ..Self::create_removal(key) }.encode(chunk);
         }
         Self { key: self.key.with_nic_tag(0), flags: self.flags & STATE_FLAGS, ..*self }.encode(chunk);
     }
@@ -114,7 +125,7 @@ impl Record {
         };
         let key = FlowKey { local: decode_address()?, remote: decode_address()?, transport };
         let is_valid = flags & !STATE_FLAGS == 0 && transport < FlowKey::ECHO << 1;
-        is_valid.then_some(Self { key, flags, next_sequence, remaining_time, is_origin_uncertain: false })
+        is_valid.then_some(Self { flags, next_sequence, remaining_time, ..Self::create_removal(key) })
     }
 }
 
@@ -124,17 +135,19 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
-    let (mut nic_tag, mut context_flags) = (0, 0);
+    let (mut nic_tag, mut context_flags, mut early_data_length) = (0, 0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
         let record = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
-        if record.key == CONTEXT_KEY {
+        if record.key.transport == CONTEXT_KEY.transport {
+            early_data_length = record.key.local[0].wrapping_as();
             (nic_tag, context_flags) = (record.next_sequence, record.flags);
         } else {
             records.push(Record {
                 key: record.key.with_nic_tag(nic_tag),
                 flags: record.flags | if context_flags & KNOWN_NIC == 0 { 0 } else { HAS_NIC },
                 is_origin_uncertain: context_flags & UNCERTAIN_ORIGIN != 0,
+                early_data_length,
                 ..record
             });
         }
@@ -181,7 +194,7 @@ impl ConnectionStore {
 
     /// Encodes the removals, and the changed and refreshed entries from `cursor` on. Returns `None` when there are none.
     pub(super) fn export_chunk(&mut self, cursor: &mut ExportCursor, now: u64) -> Option<Vec<u8>> {
-        let (mut chunk, mut context) = (vec![FORMAT_VERSION], (0, 0));
+        let (mut chunk, mut context) = (vec![FORMAT_VERSION], (0, 0, 0));
         while chunk.len() + 2 * MAX_RECORD_LENGTH <= MAX_CHUNK_LENGTH {
             if let Some(key) = self.removed_keys.pop() {
                 match self.find_any(&key, self.hash_key(&key)) {
@@ -249,6 +262,9 @@ impl ConnectionStore {
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
         imported.acknowledged = if is_tcp { record.next_sequence } else { record.is_origin_uncertain.into() };
+        if is_tcp && record.flags & ESTABLISHED == 0 {
+            imported.set_handshake_numbers(record.early_data_length, record.next_sequence);
+        }
         self.has_uncertain_origins |= record.is_origin_uncertain;
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());

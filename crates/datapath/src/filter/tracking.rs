@@ -57,7 +57,10 @@ impl VmState {
         for index in iter_bits(deferred) {
             let (packet, entry_index) = (&packets[index], entry_indexes[index]);
             let entry = self.connections.get(entry_index);
-            if entry.has_action(Action::Allow) {
+            if packet.flow.can_open && entry.is_closed() {
+                // An earlier deferred packet has closed the entry.
+                untracked |= 1 << index;
+            } else if entry.has_action(Action::Allow) {
                 self.forward_packet(context, packet, entry_index, verdicts);
             } else if entry.has_action(Action::AllowStateless) {
                 stateless |= 1 << index;

@@ -4,7 +4,7 @@ use epochwall_policy::Direction::{self, Egress, Ingress};
 
 use super::fixture::{TestVm, allow_port};
 use super::frames::{FAMILIES, Packet};
-use crate::flow::tcp_flag::{ACK, RST, SYN};
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::verdict::Verdict;
 
 /// The initial sequence numbers. The remote one wraps around.
@@ -118,4 +118,60 @@ fn a_busy_connection_outlives_a_reset_that_the_vm_has_ignored() {
     }
     vm.advance_seconds(3600);
     vm.assert_forwarded(&create_segment(INBOUND[2]));
+}
+
+#[test]
+fn an_acknowledgement_of_any_early_data_establishes_the_entry_and_no_other_does() {
+    // The VM retransmits the first of two segments.
+    let response = [(Egress, ACK, 1, 1, 300), (Egress, ACK, 301, 1, 100), (Egress, ACK, 1, 1, 300)];
+    for (number, expected) in [(u32::MAX, false), (1, true), (301, true), (401, true), (402, false)] {
+        let inbound = [&INBOUND[..2], &response, &[(Ingress, ACK, 1, number, 0)]].concat();
+        assert_established_with_any_move(&inbound, expected);
+        let outbound = [(Egress, SYN, 0, 0, 400), OUTBOUND[0], (Ingress, SYN | ACK, 0, number, 0), OUTBOUND[2]];
+        assert_established_with_any_move(&outbound, expected);
+    }
+    // The numbers between two initial ones were never sent.
+    let second_answer = (Egress, SYN | ACK, 5000, 1, 0);
+    assert_established_with_any_move(&[INBOUND[0], INBOUND[1], second_answer, (Ingress, ACK, 1, 2500, 0)], false);
+}
+
+#[test]
+fn a_prompt_segment_of_the_vm_undoes_a_reset_that_it_cannot_have_crossed() {
+    let (own_reset, data) = ((Egress, RST, 777, 0, 0), (Ingress, ACK, 1, 1, 100));
+    let [reset, acknowledge] = [|number| (Ingress, RST, number, 0, 0), |number| (Egress, ACK, 1, number, 0)];
+    assert_established_with_any_move(&[OUTBOUND[0], OUTBOUND[1], own_reset, OUTBOUND[2]], true);
+    for (ending, expected) in [
+        (&[own_reset, acknowledge(1)][..], true),
+        // The data has reached the socket first, so the VM answers the RST with a challenge ACK.
+        (&[data, reset(1), acknowledge(101)], true),
+        // The VM has discarded an exact RST, and the exchange continues.
+        (&[reset(1), (Egress, ACK, 1, 1, 10), data, acknowledge(101)], true),
+        (&[data, reset(1), reset(101), acknowledge(101)], false),
+        // The peer answers a crossing segment with another RST.
+        (&[data, reset(101), acknowledge(1), reset(1), acknowledge(101)], false),
+        (&[(Ingress, FIN | ACK, 1, 1, 0), reset(1), acknowledge(2)], false),
+        // A window update crosses the RST.
+        (&[reset(1), acknowledge(1)], false),
+    ] {
+        for handshake in [OUTBOUND, INBOUND] {
+            assert_eq!(is_established(&[&handshake[..], ending].concat(), None), expected, "{ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_syn_that_follows_a_reset_in_one_batch_replaces_an_unjudged_entry() {
+    let rules = [allow_port(Ingress, 0)];
+    let (mut source, mut vm) = (TestVm::new(&rules), TestVm::new(&rules));
+    INBOUND.into_iter().for_each(|segment| source.assert_forwarded(&create_segment(segment)));
+    vm.import_chunks(&source.gate.connections.export_all());
+    // The new initial number is below the old one.
+    let start = 9000u32.wrapping_neg();
+    let batch = [(Ingress, RST, 1, 0, 0), (Ingress, SYN, start, 0, 0)].map(create_segment);
+    let [reset, syn] = batch.map(|packet| packet.to_frame());
+    assert_eq!(vm.send_batch(Ingress, &[&reset, &syn]), [Verdict::Forward; 2]);
+    vm.assert_forwarded(&create_segment((Egress, SYN | ACK, 0, start + 1, 0)));
+    vm.assert_forwarded(&create_segment((Ingress, ACK, start + 1, 1, 0)));
+    vm.advance_seconds(3600);
+    vm.assert_forwarded(&create_segment((Egress, ACK, 1, start + 1, 0)));
 }
