@@ -212,6 +212,9 @@ impl AgentCore {
     /// The table replaces any file that it was restored from.
     pub(crate) fn label_table(&mut self, vm: Id, label: TableLabel) {
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
+        if files.labels.get(&vm).is_some_and(|old| old.epoch != label.epoch) {
+            table.abandon_delivery();
+        }
         table.set_delivery_deadline(label.get_delivery_deadline());
         let old_path = files.get_labeled_path(&vm);
         files.labels.insert(vm.clone(), label);

@@ -131,7 +131,7 @@ impl AgentNode {
     /// Returns whether every connection of `chunk` is now in the VM's table.
     fn merge_chunk(&self, vm: &Id, chunk: &[u8]) -> bool {
         let table = self.core.lock().tables.get(vm).cloned().context("the VM has no connection table");
-        let result = table.and_then(|table| Ok(table.import(chunk)?));
+        let result = table.and_then(|table| Ok(table.import_from_peer(chunk)?));
         result.inspect_err(|error| tracing::warn!(%vm, %error, "cannot merge connections")).is_ok()
     }
 }

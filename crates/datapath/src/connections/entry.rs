@@ -41,7 +41,7 @@ pub(crate) struct Entry {
     /// In milliseconds of the clock. Zero marks a free entry.
     pub(super) expiry: u64,
     /// The VM's last TCP acknowledgement number, but see [`Self::set_handshake_numbers`] and `record_reset`. For another
-    /// protocol: 1 if the origin is uncertain. Release 0.2 kept a hash here.
+    /// protocol: an [`OriginCertainty`]. Release 0.2 kept a hash here.
     pub(super) acknowledged: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
@@ -66,6 +66,16 @@ enum TimeoutClass {
     UdpStream,
     Icmp,
     Other,
+}
+
+/// Whether an entry's first packet may have been a reply, in a flow whose entry has not arrived from another host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OriginCertainty {
+    Certain,
+    /// Uncertain until the delivery that this table awaits is complete.
+    Pending,
+    /// Uncertain because of a delivery to another host or epoch, of which this table's completion says nothing.
+    Inherited,
 }
 
 /// The kinds of entry that a full table may evict.
@@ -148,15 +158,24 @@ impl Entry {
         if self.flags & EGRESS_ORIGIN == 0 { Direction::Ingress } else { Direction::Egress }
     }
 
-    /// Whether the entry's first packet may have been a reply, in a flow whose entry has not arrived from another host.
+    #[inline(always)]
+    pub(super) fn get_origin_certainty(&self) -> OriginCertainty {
+        match self.acknowledged {
+            _ if self.key.get_protocol() == protocol::TCP => OriginCertainty::Certain,
+            1 => OriginCertainty::Pending,
+            2 => OriginCertainty::Inherited,
+            _ => OriginCertainty::Certain,
+        }
+    }
+
     #[inline(always)]
     pub fn is_origin_uncertain(&self) -> bool {
-        self.key.get_protocol() != protocol::TCP && self.acknowledged == 1
+        self.get_origin_certainty() != OriginCertainty::Certain
     }
 
     /// The entry must not be TCP's.
-    pub(super) fn set_origin_uncertain(&mut self, is_uncertain: bool) {
-        self.acknowledged = is_uncertain.into();
+    pub(super) fn set_origin_certainty(&mut self, certainty: OriginCertainty) {
+        self.acknowledged = certainty as u32;
     }
 
     #[inline(always)]

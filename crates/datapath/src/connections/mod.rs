@@ -16,6 +16,7 @@ use std::{fmt, fs};
 
 use bytes::Bytes;
 pub(crate) use entry::Entry;
+use entry::OriginCertainty;
 use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub(crate) use store::ConnectionStore;
@@ -90,6 +91,19 @@ impl ConnectionTable {
         self.import_records(&transfer::decode_chunk(chunk)?)
     }
 
+    /// As [`Self::import`], for a chunk of another host. That host's handoff does not confirm its uncertain origins.
+    pub fn import_from_peer(&self, chunk: &[u8]) -> Result<(), ImportError> {
+        let mut records = transfer::decode_chunk(chunk)?;
+        records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
+        self.import_records(&records)
+    }
+
+    /// Call this when the table passes to another epoch, which admits no delivery for the previous one. The origins that
+    /// are uncertain now stay so, whatever [`Self::set_delivery_deadline`] says later.
+    pub fn abandon_delivery(&self) {
+        self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Inherited));
+    }
+
     /// Says until when the VM's previous host may still deliver entries, or with `None` that all have been imported.
     ///
     /// Only TCP and ICMP echoes show which side has opened a flow. Another flow that starts before `deadline`, and that
@@ -98,7 +112,8 @@ impl ConnectionTable {
         let milliseconds = deadline.map_or(0, |deadline| u64::try_from(deadline.as_millis()).unwrap_or(u64::MAX));
         self.delivery_deadline.store(milliseconds, Ordering::Relaxed);
         if deadline.is_none() {
-            self.access_state(|state| state.connections.confirm_origins());
+            // The table's records have corrected every origin that was wrong.
+            self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Certain));
         }
     }
 

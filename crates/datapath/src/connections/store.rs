@@ -8,7 +8,7 @@ use az::{Az, WrappingAs};
 use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
-use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, HAS_NIC, RESET, Timeouts};
+use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, HAS_NIC, OriginCertainty, RESET, Timeouts};
 use super::entry_array::EntryArray;
 use super::index::HashIndex;
 use crate::ConnectionConfig;
@@ -54,7 +54,7 @@ pub(crate) struct ConnectionStore {
     nic_tags: BTreeSet<u32>,
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
-    /// Whether any entry may have an uncertain origin.
+    /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
     eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
@@ -394,17 +394,17 @@ impl ConnectionStore {
     }
 
     pub fn mark_origin_uncertain(&mut self, index: u32) {
-        self.get_mut(index).set_origin_uncertain(true);
+        self.get_mut(index).set_origin_certainty(OriginCertainty::Pending);
         self.has_uncertain_origins = true;
     }
 
-    /// Call this once the table is complete: its records have corrected every origin that was wrong.
-    pub(super) fn confirm_origins(&mut self) {
+    /// Gives `certainty` to every entry that is [`OriginCertainty::Pending`].
+    pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty) {
         if std::mem::take(&mut self.has_uncertain_origins) {
             for index in 0..self.used_count {
                 let entry = self.get_mut(index);
-                if entry.expiry != 0 && entry.is_origin_uncertain() {
-                    entry.set_origin_uncertain(false);
+                if entry.expiry != 0 && entry.get_origin_certainty() == OriginCertainty::Pending {
+                    entry.set_origin_certainty(certainty);
                     entry.generation = 0;
                     self.changed.set(index, true);
                 }

@@ -5,8 +5,9 @@
 //! entry), and the local and remote addresses (32 or 128 each).
 //!
 //! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
-//! sequence number, their [`Entry::get_early_data_length`] as its local address, and the flags [`KNOWN_NIC`] and
-//! [`UNCERTAIN_ORIGIN`]. Release 0.2 writes none, and reads one as the removal of an entry that cannot exist.
+//! sequence number, their [`Entry::get_early_data_length`] as its local address, and the flags [`KNOWN_NIC`],
+//! [`UNCERTAIN_ORIGIN`] and [`INHERITED_UNCERTAINTY`]. Release 0.2 writes none, and reads one as the removal of an entry
+//! that cannot exist.
 
 use std::task::{Context, Poll};
 
@@ -14,7 +15,9 @@ use az::WrappingAs;
 use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
-use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, RESET, STATE_FLAGS};
+use super::entry::{
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, OriginCertainty, RESET, STATE_FLAGS,
+};
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
 
@@ -27,6 +30,7 @@ const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
 const CONTEXT_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
 const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
+const INHERITED_UNCERTAINTY: u8 = 4;
 /// Bounds the memory of the removals that a repeated copy includes. Other protocols' copies expire within minutes.
 const MAX_EXPORTED_REMOVALS: usize = 65_536;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
@@ -52,7 +56,7 @@ pub(super) struct Record {
     flags: u8,
     next_sequence: u32,
     remaining_time: u32,
-    is_origin_uncertain: bool,
+    origin_certainty: OriginCertainty,
     early_data_length: u16,
 }
 
@@ -63,7 +67,7 @@ impl Record {
             flags: HAS_NIC,
             next_sequence: 0,
             remaining_time: 0,
-            is_origin_uncertain: false,
+            origin_certainty: OriginCertainty::Certain,
             early_data_length: 0,
         }
     }
@@ -71,9 +75,10 @@ impl Record {
     #[inline]
     fn new(entry: &Entry, remaining_time: u32) -> Self {
         let Entry { key, flags, next_sequence, .. } = *entry;
-        let is_origin_uncertain = flags & HAS_NIC != 0 && entry.is_origin_uncertain();
+        let origin_certainty =
+            if flags & HAS_NIC == 0 { OriginCertainty::Certain } else { entry.get_origin_certainty() };
         let early_data_length = entry.get_early_data_length();
-        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, is_origin_uncertain, early_data_length }
+        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, origin_certainty, early_data_length }
     }
 
     /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
@@ -84,11 +89,21 @@ impl Record {
         (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
 
+    pub fn inherit_uncertainty(&mut self) {
+        if self.origin_certainty == OriginCertainty::Pending {
+            self.origin_certainty = OriginCertainty::Inherited;
+        }
+    }
+
     /// `context` is the tag, the flags and the early data length of the last context record in `chunk`, or zeros.
     #[inline]
     fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u16)) {
-        let flags =
-            u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC + u8::from(self.is_origin_uncertain) * UNCERTAIN_ORIGIN;
+        let flags = u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC
+            + match self.origin_certainty {
+                OriginCertainty::Certain => 0,
+                OriginCertainty::Pending => UNCERTAIN_ORIGIN,
+                OriginCertainty::Inherited => UNCERTAIN_ORIGIN | INHERITED_UNCERTAINTY,
+            };
         let nic_tag = self.key.get_nic_tag();
         let own_context = (nic_tag, flags, self.early_data_length);
         if std::mem::replace(context, own_context) != own_context {
@@ -146,7 +161,11 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
             records.push(Record {
                 key: record.key.with_nic_tag(nic_tag),
                 flags: record.flags | if context_flags & KNOWN_NIC == 0 { 0 } else { HAS_NIC },
-                is_origin_uncertain: context_flags & UNCERTAIN_ORIGIN != 0,
+                origin_certainty: match context_flags & (UNCERTAIN_ORIGIN | INHERITED_UNCERTAINTY) {
+                    0 => OriginCertainty::Certain,
+                    UNCERTAIN_ORIGIN => OriginCertainty::Pending,
+                    _ => OriginCertainty::Inherited,
+                },
                 early_data_length,
                 ..record
             });
@@ -261,11 +280,11 @@ impl ConnectionStore {
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
-        imported.acknowledged = if is_tcp { record.next_sequence } else { record.is_origin_uncertain.into() };
+        imported.acknowledged = if is_tcp { record.next_sequence } else { record.origin_certainty as u32 };
         if is_tcp && record.flags & ESTABLISHED == 0 {
             imported.set_handshake_numbers(record.early_data_length, record.next_sequence);
         }
-        self.has_uncertain_origins |= record.is_origin_uncertain;
+        self.has_uncertain_origins |= record.origin_certainty == OriginCertainty::Pending;
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
@@ -296,8 +315,8 @@ impl ConnectionStore {
                 flags = (flags ^ EGRESS_ORIGIN) | ANSWERED | ESTABLISHED;
                 entry.generation = 0;
             }
-            if entry.is_origin_uncertain() && !record.is_origin_uncertain {
-                entry.set_origin_uncertain(false);
+            if !is_tcp && entry.get_origin_certainty() != record.origin_certainty {
+                entry.set_origin_certainty(record.origin_certainty);
                 entry.generation = 0;
             }
             let is_newer = entry.flags & ESTABLISHED == 0

@@ -345,6 +345,28 @@ fn a_flow_that_either_side_may_have_opened_on_the_source_needs_both_rules_until_
 }
 
 #[test]
+fn the_complete_table_of_a_later_epoch_confirms_no_origin_of_an_earlier_one() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
+    let [mut target, next_target, mut early_target, successor] = [(); 4].map(|()| TestVm::new(&rules));
+    for vm in [&mut target, &mut early_target] {
+        vm.gate.connections.set_delivery_deadline(Some(std::time::Duration::MAX));
+        vm.assert_forwarded(&request.to_reply());
+    }
+    for chunk in target.gate.connections.export_all() {
+        [&next_target, &early_target].iter().for_each(|vm| vm.gate.connections.import_from_peer(&chunk).unwrap());
+    }
+    successor.import_chunks(&next_target.gate.connections.export_all());
+    target.gate.connections.abandon_delivery();
+    for mut vm in [target, next_target, early_target, successor] {
+        vm.gate.connections.set_delivery_deadline(None);
+        vm.assert_forwarded(&request);
+        vm.apply_delta(0, &rules[..1], &[]);
+        vm.assert_dropped(&request, ConnectionRevoked);
+    }
+}
+
+#[test]
 fn a_repeated_copy_removes_a_connection_whose_end_a_failed_link_has_lost() {
     let rules = [allow_port(Egress, 0)];
     let (mut source, mut target) = (TestVm::with_limit(&rules, 1), TestVm::new(&rules));

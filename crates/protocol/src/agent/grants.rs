@@ -124,6 +124,8 @@ impl GrantTracker {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
             self.predecessors.hosts = match inherited.filter(|inherited| inherited.epoch == own.epoch) {
                 Some(inherited) => inherited.hosts.clone(),
+                // Release 0.2 passes no predecessors on. Only a handoff permits an epoch that the log has not activated.
+                None if self.permitted_epoch == Some(own.epoch) && own.state != Active => BTreeMap::new(),
                 None => view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect(),
             };
         }

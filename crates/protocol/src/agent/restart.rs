@@ -312,6 +312,35 @@ mod tests {
     }
 
     #[test]
+    fn successor_of_a_released_agent_awaits_a_table_only_before_the_handoff() {
+        let id: Id = "vm".parse().unwrap();
+        let source = Peer { host: "source".parse().unwrap(), handoff_address: String::new() };
+        let view = VmView {
+            modified: 4,
+            spec_version: 3,
+            tenant: id.clone(),
+            policies: Vec::new(),
+            operator_policy_count: 0,
+            identity: Default::default(),
+            grants: vec![
+                GrantView { epoch: 3, state: GrantState::Active, peer: Some(source) },
+                GrantView { epoch: 4, state: GrantState::Staged, peer: None },
+            ],
+        };
+        for (permitted_epoch, expected_deadline) in [(None, Some(Time::MAX)), (Some(4), None)] {
+            let saved = SavedAgent {
+                session: Some(Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4)),
+                vms: vec![(id.clone(), view.clone(), GrantTracker { permitted_epoch, ..GrantTracker::default() })],
+                table_records: BTreeMap::from([(id.clone(), ConnectionTableRecord::new(4, false))]),
+                additions: None,
+                ..Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO).save()
+            };
+            let agent = Agent::<NoIndex>::resume(create_config(), saved, Time::ZERO);
+            assert_eq!(agent.table_records[&id].get_predecessors().get_delivery_deadline(), expected_deadline);
+        }
+    }
+
+    #[test]
     fn policy_that_a_released_agent_lacked_is_fetched_once_its_key_arrives() {
         let [vm, policy]: [Id; 2] = ["vm", "policy"].map(|text| text.parse().unwrap());
         let grants = vec![GrantView { epoch: 4, state: GrantState::Active, peer: None }];
