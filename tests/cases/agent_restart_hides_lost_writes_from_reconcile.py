@@ -1,0 +1,38 @@
+"""An agent that restarts between a restore and `cluster reconcile` no longer reports the writes that the restore lost.
+
+Trigger: after a backup, the operator quarantines a VM. The store is restored, and the VM's agent crashes and starts again.
+Expected: reconcile applies or lists the quarantine.
+Got: it exits with 1 because the host is unreported, and does not name the VM's change. The quarantine is lost.
+`--control` does not restart the agent.
+"""
+
+from api_driver import require, run_script
+from fault_driver import build_rule, wait_until
+from operator_driver import OperatorCluster
+
+
+def check_promise(is_control):
+    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+        get_session = lambda: cluster.call_api("GET", "/v1/hosts/host-0")["session"]
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
+        cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("deny", 1000, "deny")]})
+        backup = cluster.take_backup("backup")
+        cluster.run_client("vm", "update", "web", "--operator-policies", "quarantine")
+        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.wait_until_ready()
+
+        if not is_control:
+            session = get_session()
+            cluster.stop_nodes("host-0")
+            cluster.start_nodes("host-0")
+            require(wait_until(lambda: get_session() not in (None, session), 30) is not None, "no new session")
+            cluster.wait_until_ready()
+        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        output = result.stderr + result.stdout
+        print(output)
+        policies = cluster.list_vms()["web"].get("operator_policies")
+        is_lost = not policies and "quarantine" not in output
+        return is_lost, f"reconcile exited with {result.returncode}, and the operator policies are {policies}"
+
+
+run_script(check_promise)

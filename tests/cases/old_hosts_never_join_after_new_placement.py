@@ -1,0 +1,55 @@
+"""In a cluster that starts again from its initial data directory, old hosts never join if a new host gets a VM first.
+
+Trigger: the voters' disks return to their state just after `store init`, as from a machine image. host-0 keeps running, and
+is paused until the new host-1 has joined and got a VM.
+Expected: host-0 joins, or the store reports that it has stopped.
+Got: the store is ready and reports nothing, while host-0 does not join.
+`--control` places no VM on host-1.
+"""
+
+import shutil
+import signal
+
+from fault_driver import wait_until
+from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
+
+JOIN_TIMEOUT_SECONDS = 20
+
+
+class ImagedCluster(Cluster):
+    def initialize_store(self, *flags, **options):
+        super().initialize_store(*flags, **options)
+        self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image")
+
+
+def list_violations():
+    with ImagedCluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
+        cluster.create_vm("old", "host-0", [ALLOW_RULE])
+        # The new log stays shorter than the one that host-0 knows.
+        for index in range(50):
+            cluster.call_api("PATCH", "/v1/policies/acme.old", {"add": [{**ALLOW_RULE, "id": f"rule-{index}"}]})
+        cluster.signal_nodes(signal.SIGSTOP, "host-0")
+        nodes = cluster.stores + cluster.witnesses + cluster.relays
+        cluster.stop_nodes(*nodes)
+        vars(cluster.connections).clear()
+        cluster.clear_runtime_directories(*cluster.stores)
+        for store in cluster.stores:
+            cluster.replace_disk(store, cluster.image if store == "store-0" else None)
+        cluster.start_nodes(*nodes)
+        cluster.add_host()
+        cluster.wait_until_ready(live_host_count=1)
+        if not IS_CONTROL:
+            cluster.create_vm("new", "host-1", [ALLOW_RULE])
+        cluster.signal_nodes(signal.SIGCONT, "host-0")
+
+        def has_outcome():
+            status = cluster.get_status()
+            return status.get("suspension") or status.get("live_host_count") == 2
+
+        if wait_until(has_outcome, JOIN_TIMEOUT_SECONDS) is not None:
+            return []
+        hosts = [host["id"] for host in cluster.call_api("GET", "/v1/hosts")["items"]]
+        return [f"after {JOIN_TIMEOUT_SECONDS} s the store lists only {hosts}, and reports no suspension"]
+
+
+run_check(list_violations)

@@ -1,0 +1,45 @@
+"""A repeated `policy rollback` without `--to` undoes a write that somebody else made between its two runs.
+
+Trigger: the tenant's rollback commits, and exits with 6 because the VM's host is paused. The operator then revokes a rule
+of that policy. The tenant repeats the command.
+Expected: the repeat changes nothing, as it does without the operator's write.
+Got: it exits with 0, and the revoked rule is in force again.
+`--control` revokes the rule before the mistake.
+"""
+
+import signal
+
+from api_driver import create_token, require, run_script
+from fault_driver import Cluster, build_rule, wait_until
+
+POLICY_PATH = "/v1/policies/acme.web"
+
+
+def check_promise(is_control):
+    with Cluster(relay_count=0, host_count=1, lease_ms=20000) as cluster:
+        list_rule_ids = lambda: [rule["id"] for rule in cluster.call_api("GET", POLICY_PATH)["rules"]]
+        revoke_rule = lambda: cluster.call_api("PATCH", POLICY_PATH, {"remove": ["revoked"]})
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000), build_rule("revoked", 1001)])
+        operator_token, tenant_token = cluster.token, create_token(cluster, "alice", "tenant", "acme")
+
+        def run_rollback(*flags):
+            cluster.token = tenant_token
+            result = cluster.run_client("policy", "rollback", "acme.web", *flags, check=False)
+            cluster.token = operator_token
+            print(f"{result.stdout}{result.stderr}exit code {result.returncode}")
+            return result.returncode
+
+        if is_control:
+            revoke_rule()
+        cluster.call_api("PATCH", POLICY_PATH, {"add": [build_rule("mistake", 22)]})
+        cluster.signal_nodes(signal.SIGSTOP, "host-0")
+        require(run_rollback("--timeout-ms", 3000) == 6, "the first rollback did not exit with 6")
+        cluster.signal_nodes(signal.SIGCONT, "host-0")
+        require(wait_until(lambda: "mistake" not in list_rule_ids(), 10) is not None, "the rollback did not commit")
+        if not is_control:
+            revoke_rule()
+        exit_code, rule_ids = run_rollback(), list_rule_ids()
+        return rule_ids != ["service"], f"the repeat exited with {exit_code}, and the rules are {rule_ids}"
+
+
+run_script(check_promise)

@@ -1,0 +1,50 @@
+"""Two of three voters elect no leader if the log of one ends with an uncommitted revocation of the other's certificate.
+
+Trigger: the leader store-0 appends a revocation of store-1's certificate, and all voters crash before a follower has stored
+it. store-0 and store-1 start again, and store-2 stays down.
+Expected: a majority runs, so the store accepts writes.
+Got: store-0 refuses store-1, and no write succeeds.
+`--control` appends a policy instead of the revocation.
+"""
+
+import time
+
+from api_driver import require
+from store_driver import StoreCluster, run_case, wait_until
+
+WRITE_TIMEOUT_SECONDS = 20
+
+
+def check_case(is_control):
+    with StoreCluster() as cluster:
+        list_serials = lambda: {
+            item["node"]: item["serial"] for item in cluster.call_api("GET", "/v1/certificates")["items"]
+        }
+        require(wait_until(lambda: "store/store-1" in list_serials(), 15) is not None, "store-1 reported no serial")
+        serial = list_serials()["store/store-1"]
+        cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-0"})
+        time.sleep(1)
+        # Each follower's writer is busy with an earlier entry, so the next reaches only the leader's disk.
+        tracers = [cluster.delay_log_syncs(store, 5000) for store in ("store-1", "store-2")]
+        cluster.send_request("PUT", "/v1/policies/acme.before?timeout_ms=100", {"rules": []})
+        if is_control:
+            status, reply = cluster.send_request("PUT", "/v1/policies/acme.pending?timeout_ms=1000", {"rules": []})
+        else:
+            status, reply = cluster.send_request("POST", "/v1/revoked-certificates?timeout_ms=1000", {"serial": serial})
+        require(status >= 500, f"the pending write returned {status}: {reply}")
+        cluster.stop_nodes(*cluster.stores)
+        for tracer in tracers:
+            tracer.wait()
+        vars(cluster.connections).clear()
+        cluster.start_nodes("store-0", "store-1")
+        can_write = lambda: (
+            cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0] == 200
+        )
+        seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)
+        if seconds is not None:
+            return False, f"a write succeeded after {seconds:.1f} s"
+        require(cluster.is_running("store-0") and cluster.is_running("store-1"), "a voter has exited")
+        return True, f"store-0 and store-1 run, and no write succeeded in {WRITE_TIMEOUT_SECONDS} s"
+
+
+run_case(check_case)
