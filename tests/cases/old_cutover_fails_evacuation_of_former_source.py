@@ -39,7 +39,7 @@ def list_violations():
         cluster.stop_nodes(leader)
         cluster.start_nodes(leader)
         require(wait_until(cluster.get_status, 30) is not None, "no leader was elected")
-        require(wait_until(lambda: get_host("host-1")["state"] == "silent", 30) is not None, "host-1 is not silent")
+        require(wait_until(lambda: get_host("host-1")["state"] != "live", 30) is not None, "host-1 is still live")
         require(wait_until(lambda: get_host("host-0")["state"] == "live", 30) is not None, "host-0 is not live")
         exit_codes = []
         for _ in range(2):

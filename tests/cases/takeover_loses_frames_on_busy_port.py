@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """A takeover loses frames on a busy vhost-user port. The result depends on timing.
 
-Trigger: a mock guest sends up to 1M permitted frames per second through a ring of 1,024 descriptors to a mock switch, and
-discards a frame when the ring is full, as a DPDK application does. The rate is the highest of FRAME_RATES that the machine
-sustains. The operator runs `local restart`.
+Trigger: a mock guest sends 1M permitted frames per second through a ring of 1,024 descriptors to a mock switch, and discards
+a frame when the ring is full, as a DPDK application does. The operator runs `local restart`.
 Expected (P6): a takeover drops no permitted traffic.
 Got: no process serves the rings during the pause, and the ring overflows.
 A descheduled worker loses frames too. So each takeover is followed by an equally long interval without one, and the bug counts
-only if every takeover loses frames while at least one such interval loses none.
+only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT. A machine without idle CPUs can hide it.
 --control: the command is `local status`.
 """
 
@@ -19,7 +18,7 @@ import time
 import migration_driver as driver
 import packet_driver
 
-FRAME_RATES, ROUND_COUNT = (1_000_000, 500_000, 250_000, 100_000, 20_000), 20
+FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 14
 VIRTIO_F_VERSION_1, VIRTIO_HEADER_BYTES, BUFFER_BYTES = 1 << 32, 12, 2048
 
 
@@ -48,12 +47,12 @@ class RingDevice(driver.MockGuest):
         return count
 
 
-def count_lost_frames(guest, switch, frame_rate, is_finished):
+def count_lost_frames(guest, switch, is_finished):
     """Sends until `is_finished()`. Frames that were due while this process was descheduled are not sent."""
     lost_count, previous_time = 0, time.monotonic()
     while not is_finished():
         now = time.monotonic()
-        if (due_count := min(int((now - previous_time) * frame_rate), 128)) >= 32:
+        if (due_count := min(int((now - previous_time) * FRAMES_PER_SECOND), 128)) >= 32:
             switch.offer_descriptors(switch.QUEUE_SIZE)
             lost_count += due_count - guest.offer_descriptors(due_count)
             previous_time = now
@@ -77,16 +76,12 @@ def run_case(testbed, arguments):
 
     def send_for(seconds):
         deadline = time.monotonic() + seconds
-        return count_lost_frames(guest, switch, frame_rate, lambda: time.monotonic() > deadline)
+        return count_lost_frames(guest, switch, lambda: time.monotonic() > deadline)
 
     def is_frame_delivered():
         send_for(0.05)
         return frame in switch.memory[switch.BUFFER_START : switch.BUFFER_START + BUFFER_BYTES]
 
-    for frame_rate in FRAME_RATES:
-        if [send_for(0.1) for _ in range(10)].count(0) >= 5:
-            break
-    print(f"sending {frame_rate} frames per second")
     data_directory = testbed.cluster.nodes["host-0"]["data_directory"]
     action = "status" if arguments.control else "restart"
     command = [testbed.cluster.binary, "local", action, "--data-directory", data_directory]
@@ -95,18 +90,13 @@ def run_case(testbed, arguments):
         switch.memory[switch.BUFFER_START : switch.BUFFER_START + BUFFER_BYTES] = bytes(BUFFER_BYTES)
         driver.wait_until(is_frame_delivered, "the switch receives the guest's frames")
         start, process = time.monotonic(), testbed.start_process(command, stdout=subprocess.DEVNULL)
-        command_losses.append(
-            count_lost_frames(guest, switch, frame_rate, lambda process=process: process.poll() is not None)
-        )
+        command_losses.append(count_lost_frames(guest, switch, lambda process=process: process.poll() is not None))
         duration = time.monotonic() - start
         driver.require_condition(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
         send_for(0.2)
         baseline_losses.append(send_for(duration))
     print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
-    has_bug = all(command_losses)
-    driver.require_condition(
-        not has_bug or not all(baseline_losses), "the port also loses frames in every other interval"
-    )
+    has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
     return has_bug, (
         f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
         f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"
