@@ -69,15 +69,6 @@ impl Predecessors {
     pub fn get_delivery_deadline(&self) -> Option<Time> {
         self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX)).filter(|time| !time.is_zero()).max()
     }
-
-    /// Returns the earliest time at which a host's table is no longer awaited.
-    pub fn get_next_expiry(&self) -> Option<Time> {
-        self.hosts.values().flatten().copied().filter(|time| !time.is_zero()).min()
-    }
-
-    pub fn remove_expired_hosts(&mut self, now: Time) {
-        self.hosts.retain(|_, deadline| deadline.is_none_or(|time| time.is_zero() || now < time));
-    }
 }
 
 /// The move of a VM from this host to the holder of `epoch`.

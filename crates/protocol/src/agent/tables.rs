@@ -96,9 +96,7 @@ impl ConnectionTableRecord {
     }
 
     fn list_deadlines(&self) -> impl Iterator<Item = Time> {
-        let TableLabel { delivery, predecessors, .. } = &self.state.label;
-        let deadlines = delivery.iter().map(|delivery| delivery.deadline).chain(self.state.orphan_deadline);
-        deadlines.chain(predecessors.get_next_expiry())
+        self.state.label.delivery.iter().map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
     }
 }
 
@@ -185,7 +183,6 @@ impl<I: RuleIndex> Agent<I> {
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
         };
-        self.table_deadline = self.table_deadline.into_iter().chain(label.predecessors.get_next_expiry()).min();
         self.edit_table_label(id, |old| *old = label);
     }
 
@@ -216,7 +213,6 @@ impl<I: RuleIndex> Agent<I> {
         for id in Vec::from_iter(self.table_records.iter().filter(is_overdue).map(|(id, _)| id.clone())) {
             self.cancel_delivery(&id);
         }
-        self.expire_predecessors(now);
         let is_unused = |id: &Id, ConnectionTableRecord { state, .. }: &mut ConnectionTableRecord| {
             state.is_orphan &= state.orphan_deadline.take_if(|deadline| now >= *deadline).is_none();
             !state.is_orphan && state.label.delivery.is_none() && !self.vms.contains_key(id)
@@ -224,19 +220,6 @@ impl<I: RuleIndex> Agent<I> {
         self.deferred_actions
             .extend(self.table_records.extract_if(.., is_unused).map(|(id, _)| AgentAction::DropTable(id)));
         self.table_deadline = self.table_records.values().flat_map(ConnectionTableRecord::list_deadlines).min();
-    }
-
-    /// Labels a table as complete once no late part of it is admitted, which ends the doubt about its flows' origins.
-    fn expire_predecessors(&mut self, now: Time) {
-        let is_expired = |(_, record): &(&Id, &ConnectionTableRecord)| {
-            record.get_predecessors().get_next_expiry().is_some_and(|expiry| now >= expiry)
-        };
-        for id in Vec::from_iter(self.table_records.iter().filter(is_expired).map(|(id, _)| id.clone())) {
-            if let Some(vm) = self.vms.get_mut(&id) {
-                vm.grants.predecessors.remove_expired_hosts(now);
-            }
-            self.edit_table_label(&id, |label| label.predecessors.remove_expired_hosts(now));
-        }
     }
 
     fn edit_table_label(&mut self, id: &Id, edit: impl FnOnce(&mut TableLabel)) {

@@ -152,14 +152,14 @@ fn table_stays_complete_through_an_abort_before_the_release() {
 }
 
 #[test]
-fn table_is_labeled_complete_once_no_late_handoff_is_admitted() {
+fn table_that_never_arrives_is_never_labeled_complete() {
     run_scenario_once(Config::default(), 0, |scenario| {
         let target = scenario.target;
         lose_handoff(scenario);
         scenario.wait(TABLE_DELIVERY_TIMEOUT - LEASE * 5);
         assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
         scenario.wait(LEASE * 10);
-        assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
+        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
     });
 }
 
