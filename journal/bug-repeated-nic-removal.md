@@ -6,7 +6,7 @@
 
 **Cause.** The command refused from a read of the committed VM.
 
-**Fix.** It first waits for that version.
+**Fix.** It first waits for that version, and says so if the host does not confirm it.
 
 **Tests.** `repeated_removal_of_a_nic_waits_for_the_host`.
 

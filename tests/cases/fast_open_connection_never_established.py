@@ -102,7 +102,10 @@ def check():
         require("packets 0 " not in run_shell("nft list ruleset"), "a loss rule of the bridge dropped no segment")
         time.sleep(4)
         is_delivered = is_data_delivered(guest, peer) if IS_INBOUND else is_data_delivered(peer, guest)
-        return not is_delivered, f"the server's data was {'delivered' if is_delivered else 'dropped'} after 4 s of idle time"
+        return (
+            not is_delivered,
+            f"the server's data was {'delivered' if is_delivered else 'dropped'} after 4 s of idle time",
+        )
 
 
 run_check(check)

@@ -46,7 +46,7 @@ pub enum Obstacle {
     CordonedHost,
     #[error("no host reports it, but it may have been moving; use `vm place` if it exists, and otherwise `vm delete`")]
     Unclaimed,
-    #[error("other fields were written after the restore; set these with `vm update`, to either value")]
+    #[error("other fields were written after the restore; set these with `vm update`, or PUT the whole VM")]
     ChangedSinceRestore,
     #[error("the store was restored more than once, so this may be outdated; confirm it in a plan, or write the VM")]
     RepeatedRestore,

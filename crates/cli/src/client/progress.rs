@@ -66,14 +66,10 @@ impl WaitArgs {
         if self.no_wait {
             return Ok(change);
         }
-        confirm_revision(context, change.revision).await
+        let revision = change.revision;
+        let result = wait_until_enforced(context, revision).await;
+        result.map_err(|error| anyhow::Error::new(error).context(UnconfirmedChange { revision }))
     }
-}
-
-/// Waits until the committed `revision` is enforced. Any failure is an [`UnconfirmedChange`].
-pub async fn confirm_revision(context: &Context, revision: u64) -> Result<Change> {
-    let result = wait_until_enforced(context, revision).await;
-    result.map_err(|error| anyhow::Error::new(error).context(UnconfirmedChange { revision }))
 }
 
 /// For a failure after earlier writes of the same command, which `progress` describes. The exit code of a refusal would say

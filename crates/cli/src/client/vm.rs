@@ -15,7 +15,7 @@ use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::progress::{WaitArgs, confirm_revision, describe_partial_failure, format_change, retry_while_limited};
+use super::progress::{WaitArgs, describe_partial_failure, format_change, retry_while_limited, wait_until_enforced};
 use super::rules::format_rule;
 use super::{Context, PageArgs};
 
@@ -308,9 +308,14 @@ async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs
             false => None,
         };
         let patch = fields.clone().build_patch(current.as_ref().map(|vm| vm.additional_nics.clone()));
-        if let (Err(_), Some(current)) = (&patch, &current) {
-            // An earlier run may have removed the NIC, which is gone only once its host has that version.
-            confirm_revision(context, current.version).await?;
+        // An earlier run may have removed the NIC, which is gone only once its host has that version.
+        if let (Err(error), Some(Vm { version, .. })) = (&patch, &current)
+            && let Err(cause) = wait_until_enforced(context, *version).await
+        {
+            anyhow::bail!(
+                "{error} at version {version}, but its host has not confirmed that version ({cause}); this command wrote \
+                 nothing, so repeat it"
+            );
         }
         let patch = patch?;
         let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;

@@ -1,0 +1,39 @@
+"""After a restore, no `vm update` keeps the backup's value of an additional NIC, so reconcile never moves the VM.
+
+Trigger: after a backup, NIC b gets a second address, and the VM moves to host-1. The store is restored. The operator sets
+the addresses of NIC b to the backup's value, before and after reconcile asks for a `vm update`.
+Expected (J11; docs/operations.md): that write answers the lost change, and reconcile moves the VM to host-1.
+Got: the VM stays blocked, reconcile exits with 1, and host-1 drops its traffic.
+`--control` does the same with the first NIC.
+"""
+
+from fault_driver import build_rule
+from operator_driver import OperatorCluster
+from store_driver import run_case
+
+
+def check_case(is_control):
+    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+        update_vm = lambda flags: cluster.run_client("vm", "update", "web", *flags.split())
+        nic_flag = "" if is_control else "--nic b"
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
+        update_vm("--nic b --mac 52:54:00:00:01:02 --addresses 10.0.2.1")
+        update_vm(f"{nic_flag} --addresses 10.0.3.1")
+        backup = cluster.take_backup("backup")
+        update_vm(f"{nic_flag} --addresses 10.0.3.1,10.0.3.2")
+        cluster.run_client("vm", "migrate", "web", "--to", "host-1")
+        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.wait_until_ready()
+
+        for _ in range(2):
+            update_vm(f"{nic_flag} --addresses 10.0.3.1")
+            result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+            print(result.stdout[:400], result.stderr)
+        host = cluster.list_vms()["web"]["host"]
+        return (
+            result.returncode != 0 or host != "host-1",
+            f"reconcile exited with {result.returncode}; the VM is on {host}",
+        )
+
+
+run_case(check_case)
