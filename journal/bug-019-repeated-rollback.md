@@ -12,3 +12,5 @@
   `--address-set`.
 - **Cost.** One more read of a version. Undoing a manual revert needs `--to`. If someone else writes between the two runs, the
   repeat undoes that write: only `--to` is exact.
+
+**Still open.** The case `repeated_rollback_undoes_other_write` shows what remains, as an expected failure.

@@ -7,3 +7,5 @@
 - **Test.** `a_damaged_log_is_a_source_only_if_the_loss_is_accepted`.
 - **Case.** `restore_from_damaged_log_loses_writes`.
 - **Cost.** A source that lost power during a write needs the flag, or another voter's directory.
+
+**Still open.** The case `restore_from_lagging_voter_loses_writes` shows what remains, as an expected failure.

@@ -7,3 +7,5 @@
 - **Tests.** `cutover_to_a_dead_target_is_confirmed_neither_by_a_repeat_nor_as_a_change`.
 - **Cases.** `repeated_evacuation_succeeds_before_fence`, also with `--dead-target`.
 - **Cost.** One scan of the VM table for each source. The store does not record where a cold move came from, so a repeat of `--cold` waits for the source's fence, but not for the new host's gate.
+
+**Still open.** The case `repeated_cold_evacuation_skips_target_gate` shows what remains, as an expected failure.

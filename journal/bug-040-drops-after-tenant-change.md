@@ -7,3 +7,5 @@
   version or a later one. The API also checks the tenant again after the host has answered.
 - **Tests.** `new_tenant_of_a_vm_reads_only_its_own_drops`. Case: `drops_leak_after_tenant_change`.
 - **Cost.** One row for each VM that has changed its tenant. The packet and connection counts still continue across the change.
+
+**Still open.** The case `counters_leak_after_tenant_change` shows what remains, as an expected failure.

@@ -15,3 +15,5 @@ One order remains. If the rule is revoked before the flow's first packet on the 
 **Cases.** `late_table_keeps_revoked_udp_flow`, also with `--short-fault`.
 
 **Cost.** One load for each new connection, and one comparison for each entry that is judged again. While a table is late, a revocation can also cut a flow that really started in the other direction. If the table never comes, as from a dead host, that holds for the life of each flow that began in the first 16 minutes. Clearing the marks at that deadline was built and removed again: a peer's long flow then survived its rule's revocation. `table_that_never_arrives_is_never_labeled_complete` shows that.
+
+**Still open.** The case `late_table_reopens_revoked_udp_flow` shows what remains, as an expected failure.

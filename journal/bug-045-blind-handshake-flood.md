@@ -13,3 +13,5 @@
 **Cases.** `blind_handshake_flood_fills_table`, with a Linux guest.
 
 **Cost.** The parser reads one more TCP field.
+
+**Still open.** The case `forged_udp_streams_fill_table` shows what remains, as an expected failure.

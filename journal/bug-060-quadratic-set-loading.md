@@ -10,3 +10,5 @@
 - **Cost.** Among more than 64 waiting bodies of one owner, age decides before urgency. Each set is still one fetch, with eight of an owner
   in flight, and a relay
   serves a host 2,000 a second: the case's restart now takes 5 s.
+
+**Still open.** The case `restart_stops_vm_with_many_sets` shows what remains, as an expected failure.

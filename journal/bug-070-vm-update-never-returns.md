@@ -8,3 +8,5 @@
   now stop at the timeout with exit code 4.
 - **Tests.** `vm_update_sends_only_the_given_fields`. Case: `vm_update_never_returns`.
 - **Cost.** None. Such a tenant can still make an edit of the additional NICs fail.
+
+**Still open.** The case `tenant_edits_block_nic_update` shows what remains, as an expected failure.

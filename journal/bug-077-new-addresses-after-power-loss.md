@@ -8,3 +8,5 @@
 - **Tests.** `only_a_voter_that_recovers_with_its_disk_has_vacated_its_address`, `a_set_has_stopped_once_a_majority_has_vacated_its_addresses`.
 - **Case.** `new_addresses_after_power_loss`.
 - **Cost.** None. Voters that get new addresses and also lose their disks still need `cluster fence-witnesses`.
+
+**Still open.** The case `moved_witnesses_suspend_recovery` shows what remains, as an expected failure.

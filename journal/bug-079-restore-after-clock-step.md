@@ -9,3 +9,5 @@
 - **Tests.** `a_restore_that_is_starting_moves_beyond_revisions_that_were_issued_before`, `a_restore_with_an_earlier_history_id_raises_the_epochs_by_itself`.
 - **Case.** `restore_clock_step`.
 - **Cost.** The history's id can differ from the one that `store init` printed. If the first such node connects after 30 s or an election, the store still stops.
+
+**Still open.** The case `late_host_stops_restore_after_clock_step` shows what remains, as an expected failure.

@@ -7,3 +7,5 @@
 - **Tests.** `host_is_unknown_until_it_has_not_reported_for_a_lease_after_an_election`, `host_that_has_just_lost_its_routes_is_not_silent`, `host_that_inherited_witnesses_may_renew_is_not_silent`.
 - **Cases.** `cold_evacuation_moves_live_host_after_election`, `host_remove_succeeds_after_election`, `host_fence_ends_live_session_after_election`, `running_released_host_counts_as_dead`.
 - **Cost.** A crashed host is silent only after a lease. The API has a new value of `state`.
+
+**Still open.** The case `previous_client_fails_on_unknown_host` shows what remains, as an expected failure.

@@ -22,3 +22,5 @@ there too. `source_that_restarts_while_its_target_is_down_keeps_the_connections_
 `source_restart_while_staged_loses_connections`.
 
 **Cost.** Up to 250 ms more for the stop of a source whose target does not answer. A VM that is moved away and back while the agent is down gets its old entries again.
+
+**Still open.** The case `edit_of_stopped_source_loses_connections` shows what remains, as an expected failure.

@@ -11,4 +11,4 @@ dirty-page log. It was not built: a mistake would corrupt a guest's ring, and th
 
 The fix of bug 44 lengthens the pause by the TCP connections that received data during the takeover. That of bug 48 at first added every active flow, 3.6 ms for 32,768, and was changed.
 
-**Case.** None. `scripts/benchmark_vhost_user.py` shows it.
+**Case.** `takeover_loses_frames_on_busy_port`, which depends on timing. `scripts/benchmark_vhost_user.py` also shows it.

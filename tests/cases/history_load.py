@@ -702,6 +702,7 @@ class Load(asyncio.DatagramProtocol):
             cluster.replace_disk(store)
         cluster.initialize_store("--from-backup", backup_file)
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)
+        cluster.attest_restore()
         cluster.wait_until_ready()
         plan = cluster.call_api("GET", "/v1/reconciliation")
         fault["end"] = read_clock()
