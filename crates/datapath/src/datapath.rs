@@ -4,7 +4,9 @@
 mod test_ports;
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
@@ -17,13 +19,13 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::gate::Gates;
 use crate::pipeline::Pipeline;
 use crate::ports::replay::ReplayPort;
-use crate::ports::vm_port::VmPort;
+use crate::ports::vm_port::{VmPort, count_backlog_bytes};
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
 use crate::{
-    ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortDevices, PortId,
-    PortStatus, read_clock,
+    Backlog, ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortBacklogs,
+    PortDevices, PortId, PortStatus, read_clock,
 };
 
 /// How long a suspension waits for the turns of frames that ports have already received.
@@ -34,6 +36,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(10);
 pub struct Descriptors {
     pub probe_socket: Option<OwnedFd>,
     pub ports: Vec<(PortId, PortDevices)>,
+    /// The frames that ports have received and not filtered.
+    pub backlogs: BTreeMap<PortId, PortBacklogs>,
 }
 
 #[derive(Default)]
@@ -146,11 +150,15 @@ impl Datapath {
 
     /// Connects `devices` through the gate of the port's VM, which need not be open yet.
     pub fn attach_port(&self, id: PortId, devices: PortDevices) -> io::Result<()> {
+        self.resume_port(id, devices, PortBacklogs::default())
+    }
+
+    fn resume_port(&self, id: PortId, devices: PortDevices, backlogs: PortBacklogs) -> io::Result<()> {
         let mut ports = self.ports.lock();
         if ports.real.contains_key(&id) {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {id} already has a port")));
         }
-        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices)));
+        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices, backlogs)));
         let mut locked_port = port.lock();
         let registration = self.select_worker().add_port(port.clone());
         let mut devices = locked_port.devices.iter_mut().flat_map(PortDevices::iter_mut);
@@ -178,33 +186,65 @@ impl Datapath {
         Some(port.lock().read_status())
     }
 
+    /// Stops filtering, and returns the probe socket and the file of the backlogs. Until [`Self::suspend`], each port only
+    /// moves frames from its devices to its backlogs, so that no queue overflows. If this fails, nothing has changed.
+    pub fn start_buffering(&self) -> io::Result<(Option<OwnedFd>, File)> {
+        let mut ports = self.ports.lock();
+        let (file, backlogs) = Backlog::create_file(2 * ports.real.len())?;
+        let mut backlogs = backlogs.into_iter();
+        for (port, _) in ports.real.values() {
+            port.lock().start_buffering([(); 2].map(|()| backlogs.next().expect("each port has two backlogs")));
+        }
+        Ok((ports.take_probe_socket(), file))
+    }
+
+    /// Calls `visit` with the devices of each port, between two of its turns.
+    pub fn visit_ports(&self, mut visit: impl FnMut(&PortId, &PortDevices) -> io::Result<()>) -> io::Result<()> {
+        let ports = self.ports.lock();
+        ports
+            .real
+            .iter()
+            .try_for_each(|(id, (port, _))| port.lock().devices.iter().try_for_each(|devices| visit(id, devices)))
+    }
+
     /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.
     pub fn suspend(&self) -> Descriptors {
         let mut ports = self.ports.lock();
-        let probe_socket = cfg_select! {
-            feature = "test-tools" => ports.test.take_probe_socket(),
-            _ => None,
-        };
+        let probe_socket = ports.take_probe_socket();
         let deadline = read_clock() + DRAIN_TIMEOUT;
         while ports.real.values().filter(|(port, _)| port.lock().stop_receiving()).count() > 0
             && read_clock() < deadline
         {
             std::thread::sleep(DRAIN_TIMEOUT / 100);
         }
-        let take_port =
-            |(id, (port, registration)): (PortId, (Arc<_>, _))| Some((id, take_devices(&port, &registration)?));
-        Descriptors { probe_socket, ports: std::mem::take(&mut ports.real).into_iter().filter_map(take_port).collect() }
+        // The busiest port stops last, and resumes first.
+        let mut ports = Vec::from_iter(std::mem::take(&mut ports.real));
+        ports.sort_by_cached_key(|(_, (port, _))| count_backlog_bytes(&port.lock().backlogs));
+        let mut descriptors = Descriptors { probe_socket, ..Descriptors::default() };
+        for (id, (port, registration)) in ports {
+            descriptors.ports.extend(take_devices(&port, &registration).map(|devices| (id.clone(), devices)));
+            descriptors.backlogs.insert(id, std::mem::take(&mut port.lock().backlogs));
+        }
+        descriptors
     }
 
     /// Gives the result of [`Self::suspend`], possibly another process's, to the workers. Publish the gates first:
     /// the frames that queued meanwhile are then filtered, not dropped.
-    pub fn resume(&self, descriptors: Descriptors) -> io::Result<()> {
+    ///
+    /// A port that fails is closed, and the others still resume. The error is that of the first failure.
+    pub fn resume(&self, mut descriptors: Descriptors) -> io::Result<()> {
+        let get_backlog_bytes = |id: &PortId| descriptors.backlogs.get(id).map(count_backlog_bytes);
+        descriptors.ports.sort_by_cached_key(|(id, _)| Reverse(get_backlog_bytes(id)));
+        let mut result = Ok(());
         for (id, devices) in descriptors.ports {
-            self.attach_port(id, devices)?;
+            let port_result =
+                self.resume_port(id.clone(), devices, descriptors.backlogs.remove(&id).unwrap_or_default());
+            result =
+                result.and(port_result.map_err(|error| io::Error::new(error.kind(), format!("port {id}: {error}"))));
         }
         #[cfg(feature = "test-tools")]
-        self.open_probe_port(descriptors.probe_socket)?;
-        Ok(())
+        let result = result.and(self.open_probe_port(descriptors.probe_socket));
+        result
     }
 
     /// Passes `frames` through a worker under the gate of `vm`, and returns their verdicts. It blocks until then.
@@ -229,6 +269,13 @@ impl Datapath {
 }
 
 impl Ports {
+    fn take_probe_socket(&mut self) -> Option<OwnedFd> {
+        cfg_select! {
+            feature = "test-tools" => self.test.take_probe_socket(),
+            _ => None,
+        }
+    }
+
     /// Empties and locks each port whose gate is closed under `current` and open under `next`, each a lease deadline
     /// with its gates. The ports must stay locked until `next` is published. Otherwise a slow or paused worker would
     /// deliver frames that arrived while the gate was closed.

@@ -34,6 +34,7 @@ pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{Decision, Prediction, is_identity_declared, predict_verdict};
 pub use gate::{Gate, GateIndex, IndexReplacement, Tiers};
+pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};
 pub use ports::kernel_device::{DeviceKind, KernelDevice};
 pub use ports::port_id::PortId;

@@ -1,13 +1,16 @@
-//! Arrays that use memory only where they are written, and cache prefetching.
+//! Arrays that use memory only where they are written, the release of mappings, and cache prefetching.
 #![allow(unsafe_code)]
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use bytemuck::Pod;
 use memmap2::{Advice, MmapMut, MmapOptions};
 
 pub(crate) const HUGE_PAGE_SIZE: usize = 2 << 20;
+const MAX_QUEUED_RELEASES: usize = 1024;
 
 /// A zeroed, page-aligned array in a mapping of its own.
 pub(crate) struct MappedArray<T> {
@@ -82,4 +85,19 @@ pub(crate) fn prefetch_address(address: *const u8, is_write: bool) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = (address, is_write);
+}
+
+/// Unmaps on another thread. The last reference to an exited guest's memory frees all of it, which can take seconds.
+pub(crate) fn release_mappings(mappings: impl IntoIterator<Item = impl Send + 'static>) {
+    static RELEASER: LazyLock<SyncSender<Box<dyn Send>>> = LazyLock::new(|| {
+        let (sender, receiver) = sync_channel(MAX_QUEUED_RELEASES);
+        let thread = std::thread::Builder::new().name("memory-releaser".into());
+        let _ = thread.spawn(move || {
+            crate::worker::use_main_thread_cpus();
+            receiver.into_iter().for_each(drop)
+        });
+        sender
+    });
+    // If the thread is missing or behind, the error holds the mapping, and this thread drops it.
+    mappings.into_iter().for_each(|mapping| drop(RELEASER.try_send(Box::new(mapping))));
 }

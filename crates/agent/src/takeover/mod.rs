@@ -6,12 +6,15 @@
 //! | sends its rules, and then their changes, until few are left | indexes each round, and sends `()` |
 //! | stops its event loop, and sends the state while its workers forward | |
 //! | | patches the indexes, imports the tables, and sends `()` |
-//! | suspends its workers, and sends the tables' changes and the ports | |
-//! | | imports the changes, sends `()`, and resumes the workers |
+//! | stops filtering, and sends the tables' changes and the ports; its workers move frames to backlogs | |
+//! | | imports the changes, restores the ports, and sends `()` |
+//! | suspends its workers, and sends the backlogs' positions | |
+//! | | sends `()`, and resumes the workers |
 //! | exits | |
 //!
-//! The second `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
-//! only once it can no longer be written. Frames wait in the kernel while the workers are suspended.
+//! The last `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
+//! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended. The
+//! formats of earlier releases have no backlogs, so the workers are suspended from the tables' changes on.
 
 mod channel;
 mod predecessor;
@@ -25,7 +28,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use epochwall_datapath::{PortId, SavedDevice};
+use epochwall_datapath::{BacklogPosition, PortId, SavedDevice};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{SavedAdditions, SavedAgent};
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,8 @@ const PREVIOUS_FORMAT_VERSION: u32 = 2;
 const RELEASED_FORMAT_VERSION: u32 = 1;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
+/// Follows the descriptor of the backlogs' file, and the successor's `()`.
+type BacklogPositions = Vec<(PortId, [Option<BacklogPosition>; 2])>;
 
 /// The first message and its answer. Their encodings are only ever extended.
 #[derive(Serialize, Deserialize)]

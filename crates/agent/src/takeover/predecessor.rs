@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use az::Az;
 use bytes::Bytes;
-use epochwall_datapath::{ConnectionTable, Descriptors, unpin_all_threads};
+use epochwall_datapath::{
+    ConnectionTable, Descriptors, PortBacklogs, PortDevices, PortId, SavedDevice, unpin_all_threads,
+};
 use epochwall_protocol::agent::SavedAgent;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
@@ -18,7 +21,8 @@ use tokio::process::Command;
 use super::channel::Channel;
 use super::preload::{Preload, SentRules, count_rules};
 use super::{
-    Answer, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot,
+    TAKE_OVER_VARIABLE, TableChunks,
 };
 use crate::{AgentCore, AgentNode};
 
@@ -100,7 +104,7 @@ impl AgentNode {
             let (mut channel, saved) = self.preload_rules(channel).await?;
             let core = self.core.lock();
             // The exports have consumed changes that the targets of staged migrations still need.
-            self.send_state(&core, saved, &mut channel)
+            self.send_state(&core, saved, &mut channel, format_version)
                 .inspect_err(|_| core.transfers.values().for_each(|to| to.resend_table()))?;
             std::mem::forget(core);
         }
@@ -148,7 +152,13 @@ impl AgentNode {
         }
     }
 
-    fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
+    fn send_state(
+        &self,
+        core: &AgentCore,
+        mut agent: SavedAgent,
+        channel: &mut Channel,
+        format_version: u32,
+    ) -> Result<()> {
         channel.send_message(&Snapshot {
             additions: agent.additions.take(),
             agent,
@@ -160,12 +170,42 @@ impl AgentNode {
         channel.send_descriptor(&self.resources.api_listener)?;
         channel.send_descriptor(&self.resources.takeover_listener)?;
         channel.receive_message::<()>().context("the successor did not load the state")?;
-        let descriptors = self.datapath.suspend();
-        let result = send_remainder(core, &descriptors, channel).and_then(|()| channel.receive_commit());
+        let (descriptors, result) = match format_version {
+            PREVIOUS_FORMAT_VERSION => self.send_suspended_ports(core, channel),
+            _ => self.send_buffering_ports(core, channel).context("cannot create the ports' backlogs")?,
+        };
+        let result = result.and_then(|()| channel.receive_commit());
         if result.is_err() {
             self.datapath.resume(descriptors).context("cannot resume the ports")?;
         }
         result.context("the successor did not adopt the ports")
+    }
+
+    fn send_suspended_ports(&self, core: &AgentCore, channel: &mut Channel) -> (Descriptors, io::Result<()>) {
+        let (descriptors, mut ports) = (self.datapath.suspend(), SavedPorts::default());
+        let result = descriptors.ports.iter().try_for_each(|(id, devices)| ports.add_port(id, devices));
+        let result = result.and_then(|()| ports.send_remainder(core, descriptors.probe_socket.as_ref(), channel));
+        (descriptors, result)
+    }
+
+    /// The datapath is suspended afterwards, unless the outer result is an error.
+    fn send_buffering_ports(
+        &self,
+        core: &AgentCore,
+        channel: &mut Channel,
+    ) -> io::Result<(Descriptors, io::Result<()>)> {
+        let ((probe_socket, backlog_file), mut ports) = (self.datapath.start_buffering()?, SavedPorts::default());
+        let result = self.datapath.visit_ports(|id, devices| ports.add_port(id, devices)).and_then(|()| {
+            ports.send_remainder(core, probe_socket.as_ref(), channel)?;
+            channel.send_descriptor(&backlog_file)?;
+            channel.receive_message::<()>()
+        });
+        let descriptors = Descriptors { probe_socket, ..self.datapath.suspend() };
+        let get_positions =
+            |backlogs: &PortBacklogs| backlogs.each_ref().map(|backlog| backlog.as_ref()?.get_position());
+        let positions = descriptors.backlogs.iter().map(|(id, backlogs)| (id.clone(), get_positions(backlogs)));
+        let result = result.and_then(|()| channel.send_message(&BacklogPositions::from_iter(positions)));
+        Ok((descriptors, result))
     }
 }
 
@@ -173,22 +213,27 @@ fn export_tables(core: &AgentCore, export: fn(&ConnectionTable) -> Vec<Bytes>) -
     core.tables.iter().map(|(vm, table)| (vm.clone(), export(table))).collect()
 }
 
-fn send_remainder(
-    core: &AgentCore,
-    Descriptors { probe_socket, ports }: &Descriptors,
-    channel: &mut Channel,
-) -> io::Result<()> {
-    let (mut saved_ports, mut port_descriptors) = (Vec::new(), Vec::new());
-    for (id, devices) in ports {
+#[derive(Default)]
+struct SavedPorts {
+    ports: Vec<(PortId, [SavedDevice; 2])>,
+    descriptors: Vec<OwnedFd>,
+}
+
+impl SavedPorts {
+    fn add_port(&mut self, id: &PortId, devices: &PortDevices) -> io::Result<()> {
         let ((guest, guest_descriptors), (uplink, uplink_descriptors)) =
             (devices.guest.save()?, devices.uplink.save()?);
-        saved_ports.push((id.clone(), [guest, uplink]));
-        port_descriptors.extend(guest_descriptors.into_iter().chain(uplink_descriptors));
+        self.ports.push((id.clone(), [guest, uplink]));
+        self.descriptors.extend(guest_descriptors.into_iter().chain(uplink_descriptors));
+        Ok(())
     }
-    channel.send_message(&Remainder {
-        table_changes: export_tables(core, ConnectionTable::export_changes),
-        has_probe_socket: probe_socket.is_some(),
-        ports: saved_ports,
-    })?;
-    probe_socket.iter().chain(&port_descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
+
+    fn send_remainder(self, core: &AgentCore, probe_socket: Option<&OwnedFd>, channel: &mut Channel) -> io::Result<()> {
+        channel.send_message(&Remainder {
+            table_changes: export_tables(core, ConnectionTable::export_changes),
+            has_probe_socket: probe_socket.is_some(),
+            ports: self.ports,
+        })?;
+        probe_socket.into_iter().chain(&self.descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
+    }
 }

@@ -1,6 +1,8 @@
 //! The new process's side of a takeover.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
@@ -10,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::SocketPath;
 use epochwall_clock::{convert_boot_time_to_lease_time, read_boot_clock, read_lease_clock};
-use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices};
+use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
 use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent};
 use epochwall_protocol::{Time, released};
 use epochwall_transport::Endpoint;
@@ -19,8 +21,8 @@ use super::channel::Channel;
 use super::preflight::check_cluster;
 use super::preload::PreloadedPolicies;
 use super::{
-    Answer, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request, SOCKET_NAME,
-    Snapshot, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request,
+    SOCKET_NAME, Snapshot, TableChunks,
 };
 use crate::lock::DirectoryLock;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
@@ -59,6 +61,7 @@ impl AgentNode {
             Err(error) if is_disconnection(&error) => return Ok(Takeover::NoPredecessor),
             result => result.context("the running agent did not answer")?,
         };
+        let has_backlogs = matches!(answer, Answer::Accepted { format_version: FORMAT_VERSION });
         let snapshot = match answer {
             Answer::Accepted { format_version: format_version @ PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION } => {
                 receive_snapshot(&mut channel, format_version)
@@ -72,8 +75,9 @@ impl AgentNode {
             }
             Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
         };
-        let result = snapshot
-            .and_then(|(snapshot, policies)| Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies));
+        let result = snapshot.and_then(|(snapshot, policies)| {
+            Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies, has_backlogs)
+        });
         result.map_err(|error| match error.downcast_ref::<io::Error>().filter(|error| is_disconnection(error)) {
             Some(_) => anyhow!("the takeover failed: the running agent gave it up or exited, and its log says why"),
             None => error.context("the takeover failed"),
@@ -86,6 +90,7 @@ impl AgentNode {
         channel: &mut Channel,
         Snapshot { mut agent, tables, listen_address, handoff_address, additions }: Snapshot,
         policies: &PreloadedPolicies,
+        has_backlogs: bool,
     ) -> Result<Takeover> {
         let started_at = Instant::now();
         let now = read_lease_clock();
@@ -108,11 +113,17 @@ impl AgentNode {
         let spare_descriptors = spare_descriptors.context("too few file descriptors are left")?;
         let loaded_at = Instant::now();
         channel.send_message(&())?;
-        let descriptors = node.receive_remainder(channel)?;
+        let mut descriptors = node.receive_remainder(channel)?;
+        if has_backlogs {
+            descriptors.backlogs = receive_backlogs(channel)?;
+        }
         channel.send_message(&())?;
         // This is the host's only agent now, so no error may end it.
         drop(spare_descriptors);
-        node.resume_ports(descriptors);
+        // A port that fails is left to `reattach_ports`.
+        if let Err(error) = node.datapath.resume(descriptors) {
+            tracing::warn!(%error, "cannot resume a port");
+        }
         {
             let mut core = node.core.lock();
             core.table_files.remove_outdated_tables();
@@ -148,18 +159,6 @@ impl AgentNode {
         deferred_actions
     }
 
-    /// A port that fails is left to [`Self::reattach_ports`].
-    fn resume_ports(&self, Descriptors { probe_socket, ports }: Descriptors) {
-        for (id, devices) in ports {
-            if let Err(error) = self.datapath.attach_port(id.clone(), devices) {
-                tracing::warn!(port = %id, %error, "cannot resume the port");
-            }
-        }
-        if let Err(error) = self.datapath.resume(Descriptors { probe_socket, ports: Vec::new() }) {
-            tracing::warn!(%error, "cannot resume the probe port");
-        }
-    }
-
     fn receive_remainder(&self, channel: &mut Channel) -> Result<Descriptors> {
         let Remainder { table_changes, has_probe_socket, ports } = channel.receive_message()?;
         self.import_tables(table_changes)?;
@@ -168,7 +167,7 @@ impl AgentNode {
         let ports = ports.into_iter().map(|(id, [guest, uplink])| {
             Ok((id, PortDevices { guest: receive_device(guest)?, uplink: receive_device(uplink)? }))
         });
-        Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()? })
+        Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()?, backlogs: BTreeMap::new() })
     }
 
     /// Fails rather than lose a connection, as a lower `--max-connections` could.
@@ -180,6 +179,15 @@ impl AgentNode {
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })
     }
+}
+
+/// No process serves the ports from the `()` of this function until they resume.
+fn receive_backlogs(channel: &mut Channel) -> io::Result<BTreeMap<PortId, PortBacklogs>> {
+    let file = File::from(channel.receive_descriptor()?);
+    channel.send_message(&())?;
+    let map_backlog = |position: Option<_>| position.map(|position| Backlog::map_file(&file, position)).transpose();
+    let positions = channel.receive_message::<BacklogPositions>()?.into_iter();
+    positions.map(|(id, [first, second])| Ok((id, [map_backlog(first)?, map_backlog(second)?]))).collect()
 }
 
 fn is_disconnection(error: &io::Error) -> bool {

@@ -40,6 +40,10 @@ impl DeferredFrames {
         frame_count
     }
 
+    pub fn take_frames(&mut self) -> VecDeque<Vec<u8>> {
+        std::mem::take(&mut self.frames)
+    }
+
     /// Removes the frames of one turn, at most `frame_limit`.
     #[inline]
     pub fn take_turn(&mut self, frame_limit: usize) -> Vec<Vec<u8>> {

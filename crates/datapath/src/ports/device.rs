@@ -129,6 +129,11 @@ impl PortDevice {
         }
     }
 
+    /// Returns how many buffers the receiver has for transmitted frames, if the device knows it.
+    pub(super) fn count_receive_buffers(&self) -> Option<usize> {
+        if let Self::VhostUser(device) = self { device.count_receive_buffers() } else { None }
+    }
+
     /// Empties the receive queue. Returns the number of frames in it.
     pub(super) fn discard_frames(&self) -> usize {
         match self {

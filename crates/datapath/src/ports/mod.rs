@@ -1,5 +1,6 @@
 //! The sources and destinations of frames.
 
+pub(crate) mod backlog;
 mod deferred;
 pub(crate) mod device;
 mod held;

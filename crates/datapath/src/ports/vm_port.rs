@@ -1,18 +1,25 @@
 //! A real port: the only path between a VM's interface and its uplink.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
+use super::backlog::{Backlog, PortBacklogs};
 use super::deferred::DeferredFrames;
 use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
 use super::{FrameBuffers, NextPoll, Port};
+use crate::clock::read_clock;
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::mask::iter_bits;
 use crate::pipeline::Pipeline;
 use crate::verdict::{BatchResult, Verdict};
+
+/// For this long after a takeover, a backlog waits for the buffers of a vhost-user receiver.
+const PACING_PERIOD: Duration = Duration::from_millis(200);
 
 /// Both sides of one VM's port. No other port may use either.
 #[derive(Debug)]
@@ -65,21 +72,30 @@ pub(crate) struct VmPort {
     held: HeldFrames<Direction>,
     /// Indexed by [`Direction`].
     deferred: [DeferredFrames; 2],
+    /// Newer than the deferred frames, and older than those in the devices' queues.
+    pub backlogs: PortBacklogs,
+    pacing_deadline: Duration,
     is_receiving: bool,
+    /// Whether frames only go to `backlogs`, and a front end's requests wait.
+    is_buffering: bool,
     /// From the last batch.
     frame_limit: usize,
     has_event: bool,
 }
 
 impl VmPort {
-    pub fn new(id: PortId, devices: PortDevices) -> Self {
+    pub fn new(id: PortId, mut devices: PortDevices, backlogs: PortBacklogs) -> Self {
+        devices.iter_mut().filter_map(PortDevice::get_vhost_user).for_each(|device| device.restore_position());
         Self {
             id,
             devices: Some(devices),
             counters: PortCounters::default(),
             held: HeldFrames::new(),
             deferred: Direction::ALL.map(|_| DeferredFrames::new()),
+            backlogs,
+            pacing_deadline: read_clock() + PACING_PERIOD,
             is_receiving: true,
+            is_buffering: false,
             frame_limit: BATCH_SIZE,
             has_event: false,
         }
@@ -94,10 +110,39 @@ impl VmPort {
         PortStatus { counters: self.counters, disconnections }
     }
 
-    /// Leaves further frames in the devices' queues. Returns whether received frames still wait for their turn.
+    /// Stops filtering. The unfiltered frames, and all later ones, go to `backlogs`.
+    pub fn start_buffering(&mut self, backlogs: [Backlog; 2]) {
+        self.is_buffering = true;
+        for ((mut next, current), deferred) in backlogs.into_iter().zip(&mut self.backlogs).zip(&mut self.deferred) {
+            let mut push_frame = |frame: &[u8]| self.counters.receive_errors += u64::from(!next.push_frame(frame));
+            deferred.take_frames().iter().for_each(|frame| push_frame(frame));
+            current.iter_mut().for_each(|current| current.drain_frames(&mut push_frame));
+            *current = Some(next);
+        }
+    }
+
+    /// Leaves further frames in the devices' queues, unless the port is buffering. Returns whether received frames still
+    /// wait for their turn.
     pub fn stop_receiving(&mut self) -> bool {
         self.is_receiving = false;
-        self.deferred.iter().any(|deferred| deferred.get_frame_count() > 0)
+        let has_deferred_frames = self.deferred.iter().any(|deferred| deferred.get_frame_count() > 0);
+        !self.is_buffering && (has_deferred_frames || count_backlog_bytes(&self.backlogs) > 0)
+    }
+
+    #[cold]
+    fn buffer_frames(&mut self, now: Duration, buffers: &mut FrameBuffers) -> NextPoll {
+        let Self { devices: Some(devices), backlogs, counters, .. } = self else { return NextPoll::Never };
+        let mut may_have_frames = false;
+        for direction in Direction::ALL {
+            if let Some(backlog) = &mut backlogs[direction as usize] {
+                let input = devices.get_path(direction).0;
+                may_have_frames |= backlog.receive_frames(input, buffers, now, &mut counters.receive_errors);
+            }
+        }
+        if may_have_frames {
+            return NextPoll::Immediately;
+        }
+        devices.iter_mut().map(|device| device.prepare_to_sleep(now)).fold(NextPoll::Never, NextPoll::min)
     }
 
     /// Discards every frame that has arrived and not been transmitted.
@@ -106,15 +151,25 @@ impl VmPort {
         for deferred in &mut self.deferred {
             self.counters.discarded += std::mem::replace(deferred, DeferredFrames::new()).get_frame_count() as u64;
         }
+        for backlog in self.backlogs.iter_mut().flatten() {
+            backlog.drain_frames(|_| self.counters.discarded += 1);
+        }
         if let Some(PortDevices { guest, uplink }) = &self.devices {
             self.counters.discarded += (guest.discard_frames() + uplink.discard_frames()) as u64;
         }
     }
 }
 
+pub(crate) fn count_backlog_bytes(backlogs: &PortBacklogs) -> usize {
+    backlogs.iter().flatten().map(Backlog::get_byte_count).sum()
+}
+
 impl Port for VmPort {
     fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
-        let Self { id, devices: Some(devices), counters, held, deferred, is_receiving, frame_limit, has_event } = self
+        if self.is_buffering {
+            return self.buffer_frames(pipeline.now, buffers);
+        }
+        let Self { id, devices: Some(devices), counters, held, deferred, backlogs, frame_limit, has_event, .. } = self
         else {
             return NextPoll::Never;
         };
@@ -139,10 +194,24 @@ impl Port for VmPort {
             let (input, output) = devices.get_path(direction);
             let (deferred, deferred_frames) = (&mut deferred[direction as usize], &mut Vec::new());
             let receive_limit = deferred.get_frame_limit().min(*frame_limit);
+            let backlog = &mut backlogs[direction as usize];
+            backlog.take_if(|backlog| backlog.get_byte_count() == 0);
+            if let Some(backlog) = backlog.as_mut().filter(|_| self.is_receiving) {
+                backlog.receive_frames(input, buffers, pipeline.now, &mut counters.receive_errors);
+            }
             let frames = if deferred.get_frame_count() > 0 {
                 *deferred_frames = deferred.take_turn(*frame_limit);
                 deferred_frames.iter().map(Vec::as_slice).collect()
-            } else if *is_receiving
+            } else if let Some(backlog) = backlog {
+                let buffer_count = output.count_receive_buffers().filter(|_| pipeline.now < self.pacing_deadline);
+                let mut frames = backlog.take_frames(receive_limit, buffer_count.unwrap_or(usize::MAX));
+                if frames.is_empty() {
+                    may_have_frames = true;
+                    continue;
+                }
+                frames.truncate(deferred.defer_excess(&frames));
+                frames
+            } else if self.is_receiving
                 && let Some(mut frames) =
                     input.receive_frames(buffers, receive_limit, pipeline.now, &mut counters.receive_errors)
             {
@@ -193,7 +262,7 @@ mod tests {
             [&peer, &device].into_iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
             (peer, KernelDevice { kind: DeviceKind::PacketSocket, descriptor: device.into() }.into())
         });
-        let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink });
+        let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default());
         let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());
         // Each stands for 400 datagrams of one byte.
         let messages = [0, 1, 2, 3, 4, 5, 6].map(|source_port| {

@@ -13,8 +13,9 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 
 use super::bus_error::catch_bus_error;
 use super::features::{self, Features};
-use super::memory::{Extent, GuestMemory, RegionAddresses, SharedMapping, release_mappings};
+use super::memory::{Extent, GuestMemory, RegionAddresses, SharedMapping};
 use super::ring::{MAX_QUEUE_SIZE, Queue, QueueState, Ring};
+use crate::memory::release_mappings;
 
 /// The queues are named from the driver's side.
 pub(super) const RECEIVE_QUEUE: usize = 0;

@@ -6,18 +6,17 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
-use std::sync::mpsc::{SyncSender, sync_channel};
 
 use az::Az;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
 
+use crate::memory::release_mappings;
+
 /// The bytes of guest memory that one bit of the log stands for.
 const LOG_PAGE_SIZE: u64 = 4096;
-const MAX_QUEUED_RELEASES: usize = 1024;
 /// For all front ends together: half of a 47-bit address space, so that the agent's own allocations succeed.
 pub(super) const MAX_MAPPED_BYTES: usize = 64 << 40;
 
@@ -168,19 +167,4 @@ impl Drop for GuestMemory {
     fn drop(&mut self) {
         release_mappings(self.regions.drain(..).map(|(_, mapping)| mapping).chain(self.log.take()));
     }
-}
-
-/// Unmaps on another thread. The last reference to an exited guest's memory frees all of it, which can take seconds.
-pub(super) fn release_mappings(mappings: impl IntoIterator<Item = SharedMapping>) {
-    static RELEASER: LazyLock<SyncSender<SharedMapping>> = LazyLock::new(|| {
-        let (sender, receiver) = sync_channel(MAX_QUEUED_RELEASES);
-        let thread = std::thread::Builder::new().name("memory-releaser".into());
-        let _ = thread.spawn(move || {
-            crate::worker::use_main_thread_cpus();
-            receiver.into_iter().for_each(drop)
-        });
-        sender
-    });
-    // If the thread is missing or behind, the error holds the mapping, and this thread drops it.
-    mappings.into_iter().for_each(|mapping| drop(RELEASER.try_send(mapping)));
 }

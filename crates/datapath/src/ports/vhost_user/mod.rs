@@ -223,6 +223,18 @@ impl VhostUserDevice {
         self.connection.as_ref().and_then(write_to_ring).unwrap_or(frames.len())
     }
 
+    /// Returns `None` unless the driver's receive queue is running.
+    pub(super) fn count_receive_buffers(&self) -> Option<usize> {
+        self.connection.as_ref()?.lock_backend().access_ring(RECEIVE_QUEUE, |ring, _| ring.count_available())
+    }
+
+    /// Skips the frames that another process has taken from the driver's transmit queue since [`Self::save`].
+    pub(super) fn restore_position(&self) {
+        if let Some(connection) = &self.connection {
+            connection.lock_backend().access_started_ring(TRANSMIT_QUEUE, |ring, _| ring.restore_position());
+        }
+    }
+
     /// Empties the driver's transmit queue. Returns the number of frames in it.
     pub(super) fn discard_frames(&self) -> usize {
         let discard_from_ring = |connection: &Connection| {

@@ -1,5 +1,6 @@
 //! Ports with a vhost-user front end on both sides.
 
+mod backlogs;
 mod front_end;
 mod invalid_input;
 
@@ -53,17 +54,23 @@ impl Link {
     /// Replaces the datapath, as a takeover does. `while_suspended` runs in between.
     fn take_over(&mut self, while_suspended: impl FnOnce(&mut Self)) {
         let (id, devices) = self.datapath.suspend().ports.remove(0);
-        let [guest, uplink] = [devices.guest, devices.uplink].map(|device| {
-            let (saved, descriptors) = device.save().unwrap();
-            let (bytes, mut descriptors) = (postcard::to_stdvec(&saved).unwrap(), descriptors.into_iter());
-            PortDevice::restore(postcard::from_bytes(&bytes).unwrap(), || Ok(descriptors.next().unwrap())).unwrap()
-        });
+        let ports = vec![(id, copy_devices(&devices))];
+        drop(devices);
         while_suspended(self);
         self.datapath = Datapath::start_suspended(&DatapathConfig::default()).unwrap();
         self.datapath.publish(VALID_LEASE, vec![create_gate(&self.datapath, "a", 1, 53)]);
-        let ports = vec![(id, PortDevices { guest, uplink })];
-        self.datapath.resume(Descriptors { probe_socket: None, ports }).unwrap();
+        self.datapath.resume(Descriptors { ports, ..Descriptors::default() }).unwrap();
     }
+}
+
+/// Returns the devices as a successor restores them.
+fn copy_devices(devices: &PortDevices) -> PortDevices {
+    let [guest, uplink] = [&devices.guest, &devices.uplink].map(|device| {
+        let (saved, descriptors) = device.save().unwrap();
+        let (bytes, mut descriptors) = (postcard::to_stdvec(&saved).unwrap(), descriptors.into_iter());
+        PortDevice::restore(postcard::from_bytes(&bytes).unwrap(), || Ok(descriptors.next().unwrap())).unwrap()
+    });
+    PortDevices { guest, uplink }
 }
 
 /// An ingress TCP segment as Linux offloads it: the checksum field has the sum of the pseudo-header.
