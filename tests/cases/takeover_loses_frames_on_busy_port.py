@@ -10,41 +10,13 @@ only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_CO
 --control: the command is `local status`.
 """
 
-import os
-import struct
 import subprocess
 import time
 
 import migration_driver as driver
-import packet_driver
+from ring_driver import BUFFER_BYTES, attach_ring_port
 
 FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 14
-VIRTIO_F_VERSION_1, VIRTIO_HEADER_BYTES, BUFFER_BYTES = 1 << 32, 12, 2048
-
-
-class RingDevice(driver.MockGuest):
-    """Each slot of `queue` always holds the same descriptor, so offering a frame only advances the available index."""
-
-    QUEUE_SIZE = 1024
-    QUEUE_STRIDE, AVAILABLE_OFFSET, USED_OFFSET, BUFFER_START = 0x10000, 0x4000, 0x8000, 0x20000
-
-    def fill_ring(self, queue, length, flags):
-        self.queue, self.ring_offset = queue, queue * self.QUEUE_STRIDE + self.AVAILABLE_OFFSET
-        for index in range(self.QUEUE_SIZE):
-            self.write_descriptor(queue, index, self.BUFFER_START, length, flags)
-            struct.pack_into("=H", self.memory, self.ring_offset + 4 + 2 * index, index)
-        # `struct.pack_into` clears its destination first, which the agent would see.
-        self.words = memoryview(self.memory).cast("H")
-
-    def offer_descriptors(self, count):
-        """Returns how many of `count` descriptors fit into the ring."""
-        used_index = self.words[(self.queue * self.QUEUE_STRIDE + self.USED_OFFSET) // 2 + 1]
-        available_index = self.words[self.ring_offset // 2 + 1]
-        count = min(count, self.QUEUE_SIZE - ((available_index - used_index) & 0xFFFF))
-        if count:
-            self.words[self.ring_offset // 2 + 1] = (available_index + count) & 0xFFFF
-            os.eventfd_write(self.kicks[self.queue], 1)
-        return count
 
 
 def count_lost_frames(guest, switch, is_finished):
@@ -60,19 +32,7 @@ def count_lost_frames(guest, switch, is_finished):
 
 
 def run_case(testbed, arguments):
-    testbed.create_vm("web", "host-0", [packet_driver.EGRESS_RULE], mac="02:00:00:00:00:02")
-    guest_path, switch_path = testbed.directory / "web.vhost", testbed.directory / "uplink.vhost"
-    guest, switch = RingDevice(guest_path), RingDevice(switch_path)
-    testbed.run_local_command(
-        "host-0", "port", "attach", "web", "--vhost-user", guest_path, "--uplink-vhost-user", switch_path
-    )
-    frame = packet_driver.build_udp_frame(driver.GUEST_ADDRESS, packet_driver.PEER_ADDRESS, 4000, 5000)
-    content = bytes(VIRTIO_HEADER_BYTES) + frame
-    for device in (guest, switch):
-        device.start_device(VIRTIO_F_VERSION_1)
-    guest.memory[guest.BUFFER_START : guest.BUFFER_START + len(content)] = content
-    guest.fill_ring(guest.TRANSMIT_QUEUE, len(content), 0)
-    switch.fill_ring(switch.RECEIVE_QUEUE, BUFFER_BYTES, switch.IS_WRITABLE)
+    guest, switch, frame = attach_ring_port(testbed)
 
     def send_for(seconds):
         deadline = time.monotonic() + seconds

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""A takeover loses frames if its pause is longer than a vhost-user ring covers, whatever the machine's speed.
+
+Trigger: a mock guest sends 2,000 permitted frames per second through a ring of 1,024 descriptors, and discards a frame when the
+ring is full. strace delays each `dup3` of the successor, which makes its restoration of the port last 1.2 s.
+Expected (P6): the switch receives every frame.
+Got: no process serves the rings during the pause, and the ring overflows.
+--control: without the delay.
+"""
+
+import time
+
+import migration_driver as driver
+import ring_driver
+
+FRAMES_PER_SECOND, DELAY_MS = 2_000, 200
+
+
+def run_case(testbed, arguments):
+    guest, switch, _ = ring_driver.attach_ring_port(testbed)
+    ring_driver.wait_for_delivery(guest, switch)
+    start_count, predecessor_id = switch.get_used_index(), testbed.signal_agent("host-0", 0)
+    injection = [] if arguments.control else ["-e", f"inject=dup3:delay_enter={DELAY_MS}ms"]
+    trace_file = testbed.directory / "successor.trace"
+    tracer = ["strace", "-f", "--seccomp-bpf", "-o", trace_file, "-e", "trace=dup3", *injection]
+    testbed.start_process([*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"])
+    due_count, lost_count, deadline = 0, 0, time.monotonic() + 30
+    while not driver.has_exited(predecessor_id):
+        driver.require_condition(time.monotonic() < deadline, "the successor did not take over")
+        switch.offer_descriptors(switch.QUEUE_SIZE)
+        due_count += FRAMES_PER_SECOND // 100
+        lost_count += FRAMES_PER_SECOND // 100 - guest.offer_descriptors(FRAMES_PER_SECOND // 100)
+        time.sleep(0.01)
+    driver.require_condition(trace_file.read_text().count("dup3(") >= 6, "the successor restored no vhost-user device")
+    deadline = time.monotonic() + 5
+    while (delivered_count := (switch.get_used_index() - start_count) & 0xFFFF) < due_count - lost_count:
+        switch.offer_descriptors(switch.QUEUE_SIZE)
+        if time.monotonic() > deadline:
+            break
+    has_bug = delivered_count != due_count
+    return has_bug, f"the switch received {delivered_count} of {due_count} frames; {lost_count} found the ring full"
+
+
+driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1)
