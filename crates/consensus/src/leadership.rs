@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{LinearizableReadError, RaftError};
 use openraft::raft::VoteRequest;
 use openraft::{Instant, LogIdOptionExt, ReadPolicy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::network::fetch_description;
 use crate::node::{Instance, Node};
@@ -93,17 +93,26 @@ impl Node {
             successor = Err(MembershipError::Lagging(peer.name.clone()));
         }
         let (target, name) = successor?;
+        // The waits above outlast a removal.
+        if !is_voter(instance.get_membership().membership(), target) {
+            return Err(MembershipError::NotVoter(name.clone()));
+        }
+        self.hand_over(&instance, target, name).await
+    }
+
+    /// If `target` does not take over in time, the leader's checks end this term, also after the call is cancelled.
+    pub async fn hand_over(&self, instance: &Instance, target: RaftId, name: &Id) -> Result<Id, MembershipError> {
+        let deadline = tokio::time::Instant::now() + 4 * self.config.get_election_timeout();
+        let term = self.status.borrow().term;
+        instance.transfer_deadline.lock().take_if(|(earlier_term, _)| *earlier_term != term);
+        instance.transfer_deadline.lock().get_or_insert((term, deadline));
         tracing::info!(target = %name, "transferring leadership");
         let mut status = self.status.subscribe();
         let transfer = async {
             instance.raft.trigger().transfer_leader(target).await.ok()?;
             status.wait_for(|status| status.leader.as_ref() == Some(name)).await.ok().map(|_| name.clone())
         };
-        timeout(4 * self.config.get_election_timeout(), transfer)
-            .await
-            .ok()
-            .flatten()
-            .ok_or(MembershipError::OutcomeUnknown)
+        timeout_at(deadline, transfer).await.ok().flatten().ok_or(MembershipError::OutcomeUnknown)
     }
 
     /// Waits until `peer` has applied what this node has now. A peer of release 0.2 cannot be asked, and passes.

@@ -70,6 +70,12 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
             let term = node.status.borrow().term;
             tracing::warn!(term, "stepping down: no majority of the voters answers");
             node.step_down(&instance, term).await;
+        } else if let Some(term) = find_expired_transfer(&node, &instance) {
+            tracing::warn!(
+                term,
+                "stepping down: the successor has not taken over, and Raft accepts no write in this term"
+            );
+            node.step_down(&instance, term).await;
         } else if let Some(stall) =
             commit_monitor.record_progress(read_progress(&node, &instance), node.config.get_heartbeat_interval())
         {
@@ -87,6 +93,12 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
             tokio::spawn(async move { node.finish_abandoned_change(&instance).await });
         }
     }
+}
+
+/// Returns the current term if a transfer of leadership has timed out in it.
+fn find_expired_transfer(node: &Node, instance: &Instance) -> Option<u64> {
+    let (term, deadline) = (*instance.transfer_deadline.lock())?;
+    (term == node.status.borrow().term && tokio::time::Instant::now() >= deadline).then_some(term)
 }
 
 fn read_progress(node: &Node, instance: &Instance) -> Progress {

@@ -50,6 +50,8 @@ pub(crate) struct Instance {
     pub is_campaign_delayed: AtomicBool,
     /// The node does not campaign before this time, after it has led and committed nothing.
     pub abstains_until: Mutex<tokio::time::Instant>,
+    /// The term in which this node began a transfer of leadership, and its deadline. Raft accepts no write from then on.
+    pub transfer_deadline: Mutex<Option<(u64, tokio::time::Instant)>>,
     pub replication: Arc<ReplicationState>,
     /// Set while this node considers its leader failed.
     pub suspected_since: watch::Sender<Option<tokio::time::Instant>>,

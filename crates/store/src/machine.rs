@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_consensus::{CommittedEntry, Consensus, StateMachine};
+use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
 use epochwall_policy::Id;
 use epochwall_protocol::command::{FEATURE_LEVEL, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
@@ -145,9 +145,9 @@ impl Machine {
                 }
             }
             StoreAction::CancelWatches => core.watchers.clear(),
-            StoreAction::TransferLeadership(voter) => {
+            StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {
-                    self.runtime.spawn(transfer_leadership(consensus.clone(), voter));
+                    self.runtime.spawn(transfer_leadership(consensus.clone(), voters));
                 }
             }
         }
@@ -162,10 +162,14 @@ async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
     });
 }
 
-async fn transfer_leadership(consensus: Consensus<Machine>, voter: Id) {
-    tracing::warn!(%voter, "another voter reaches far more relays; transferring the leadership to it");
-    if let Err(error) = consensus.transfer_leadership(Some(&voter)).await {
+async fn transfer_leadership(consensus: Consensus<Machine>, voters: Vec<Id>) {
+    for voter in voters {
+        tracing::warn!(%voter, "another voter reaches more relays or witnesses; transferring the leadership to it");
+        let Err(error) = consensus.transfer_leadership(Some(&voter)).await else { return };
         tracing::warn!(%voter, %error, "the leadership was not transferred");
+        if !matches!(error, MembershipError::Lagging(_) | MembershipError::NotVoter(_)) {
+            return;
+        }
     }
 }
 

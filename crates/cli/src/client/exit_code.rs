@@ -48,7 +48,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
     print_diagnostic(&format!("error: {}", lines.join("\n")));
     ExitCode::from(match error.downcast_ref::<ClientError>() {
-        _ if error.is::<UnconfirmedChange>() || error.is::<PendingError>() => 6,
+        _ if is_unconfirmed(error) => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
@@ -58,9 +58,16 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     })
 }
 
+/// Whether the failed write is committed or may yet be.
+pub fn is_unconfirmed(error: &anyhow::Error) -> bool {
+    let problem = error.downcast_ref::<ClientError>().and_then(ClientError::get_problem);
+    error.is::<UnconfirmedChange>()
+        || error.is::<PendingError>()
+        || problem.is_some_and(|problem| problem.state.is_some())
+}
+
 fn get_problem_exit_code(problem: &Problem) -> u8 {
     match problem.status {
-        _ if problem.state.is_some() => 6,
         404 => 3,
         401 | 403 => 5,
         429 | 502 | 503 | 504 => 7,

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::Context;
 use super::apply::{ApplyArgs, Content, Snapshot, fetch_current};
 use super::output::format_quantity;
-use super::progress::{describe_partial_failure, retry_while_limited};
+use super::progress::{describe_partial_failure, describe_skipped_writes, retry_while_limited};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,7 +38,7 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
     let missing_references = find_missing_references(context, &policies, &sets).await?;
 
-    let mut write_count = 0;
+    let (mut write_count, planned_count) = (0, sets.len() + missing_references.len() + order.len());
     let apply_all = async {
         for (id, (addresses, current)) in sets {
             apply.apply_content(context, &id, current, &addresses).await?;
@@ -66,7 +66,12 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
         }
         Ok(())
     };
-    apply_all.await.map_err(|error| match write_count > 0 && !apply.dry_run {
+    let Err(mut error) = apply_all.await else { return Ok(()) };
+    if let skipped_count @ 1.. = planned_count - write_count - 1 {
+        let writes = format_quantity(skipped_count, "later write");
+        error = describe_skipped_writes(error, || format!("the import did not send {writes}; repeat it"));
+    }
+    Err(match write_count > 0 && !apply.dry_run {
         true => describe_partial_failure(
             error,
             format!("the import stopped after {}", format_quantity(write_count, "write")),

@@ -9,7 +9,7 @@ use epochwall_client::{ClientError, WriteOptions};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::Context;
-use super::exit_code::UnconfirmedChange;
+use super::exit_code::{UnconfirmedChange, is_unconfirmed};
 use super::output::{format_count, format_list, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -78,6 +78,12 @@ pub fn describe_partial_failure(error: anyhow::Error, progress: String) -> anyho
     let is_refusal = error.downcast_ref::<ClientError>().is_some_and(ClientError::is_definite_refusal);
     let error = if is_refusal && !error.is::<UnconfirmedChange>() { anyhow::anyhow!("{error:#}") } else { error };
     error.context(progress)
+}
+
+/// For a failure that keeps the command from sending its later writes, as `remedy` says. Exit code 6 would say that waiting
+/// completes the command, so such an error loses its type.
+pub fn describe_skipped_writes(error: anyhow::Error, remedy: impl FnOnce() -> String) -> anyhow::Error {
+    if is_unconfirmed(&error) { anyhow::anyhow!("{}: {error:#}", remedy()) } else { error }
 }
 
 /// Repeats `call` after each 429, until the timeout.

@@ -15,7 +15,10 @@ use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::progress::{WaitArgs, describe_partial_failure, format_change, retry_while_limited, wait_until_enforced};
+use super::progress::{
+    WaitArgs, describe_partial_failure, describe_skipped_writes, format_change, retry_while_limited,
+    wait_until_enforced,
+};
 use super::rules::format_rule;
 use super::{Context, PageArgs};
 
@@ -232,7 +235,10 @@ impl VmCommand {
                         _ => return anyhow::Error::from(error),
                     };
                     anyhow::Error::from(error).context(hint)
-                })?;
+                });
+                let remedy = || format!("VM {vm} was not placed; once its creation is confirmed, `vm place` places it");
+                let change = change
+                    .map_err(|error| if host.is_some() { describe_skipped_writes(error, remedy) } else { error })?;
                 match host {
                     Some(host) => {
                         let result = place_vm(context, &vm, Placement { host, expected_epoch: None }).await;

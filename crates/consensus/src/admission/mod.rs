@@ -235,6 +235,7 @@ async fn start_instance(
         is_excluded: false.into(),
         is_campaign_delayed: false.into(),
         abstains_until: Instant::now().into(),
+        transfer_deadline: None.into(),
         replication,
         suspected_since: Default::default(),
     });

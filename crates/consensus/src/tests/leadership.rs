@@ -89,6 +89,17 @@ async fn a_leader_hands_over_to_its_only_responsive_follower() {
     cluster.write_entry(2).await;
 }
 
+#[tokio::test]
+async fn a_sole_voter_accepts_writes_after_a_transfer_to_a_node_that_has_been_removed() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.write_entry(0).await;
+    let (node, removed) = (cluster.get_consensus(0).node.clone(), "removed".parse().unwrap());
+    let instance = node.get_leading_instance().unwrap();
+    let result = node.hand_over(&instance, instance.raft_id + 1, &removed).await;
+    assert_eq!(result, Err(MembershipError::OutcomeUnknown));
+    cluster.write_entry(1).await;
+}
+
 /// Returns three running voters without a leader.
 async fn start_without_election_timeout() -> Cluster {
     let mut cluster = Cluster::create(3, 3).await;

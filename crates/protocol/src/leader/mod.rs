@@ -360,10 +360,11 @@ impl Leader {
     }
 
     fn plan_handover(&mut self, state: &State, relays: &RelayLinks, reach: Reach, now: Time) {
-        let better_store = relays.find_better_store(state, reach, now);
-        self.handover_at = better_store.map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + delay));
-        if let Some((store, _)) = better_store.filter(|_| self.handover_at.take_if(|time| now >= *time).is_some()) {
-            self.actions.push_back(StoreAction::TransferLeadership(store.clone()));
+        let candidates = relays.list_better_stores(state, reach, now);
+        self.handover_at = candidates.first().map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + *delay));
+        if self.handover_at.take_if(|time| now >= *time).is_some() {
+            let stores = candidates.into_iter().map(|(store, _)| store.clone()).collect();
+            self.actions.push_back(StoreAction::TransferLeadership(stores));
         }
     }
 

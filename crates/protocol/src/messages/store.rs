@@ -54,7 +54,8 @@ pub struct Delivery {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToStore {
-    /// `best_store` is the store node whose pings have the highest `relay_count`, with that value.
+    /// `best_store` is each store node whose pings have a higher `relay_count` in turn, with that value. A relay of
+    /// release 0.2 always names the highest.
     Pong {
         best_store: Option<(Id, u32)>,
     },

@@ -175,7 +175,7 @@ impl Relay {
         match message {
             StoreToRelay::Ping { relay_count } => {
                 self.stores.record_ping(link, relay_count, now);
-                let best_store = self.stores.find_best_store(now);
+                let best_store = self.stores.select_better_store(link, now);
                 self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Pong { best_store }));
                 let notices = self.stores.list_era_notices(link).into_iter();
                 self.actions.extend(notices.map(|(link, notice)| RelayAction::SendToStore(link, notice)));

@@ -16,6 +16,8 @@ struct StoreLink {
     pinged_at: Time,
     /// The number of dedicated relays that answer this store node.
     relay_count: u32,
+    /// The link of the store node that the last answer to this one's ping named.
+    named_link: Option<LinkId>,
     /// The history and era in which this store node last announced its leadership.
     led_era: Option<(HistoryId, Era)>,
 }
@@ -33,7 +35,10 @@ pub(super) struct StoreLinks {
 
 impl StoreLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, now: Time) {
-        self.links.insert(link, StoreLink { id, opened_at: now, pinged_at: now, relay_count: 0, led_era: None });
+        self.links.insert(
+            link,
+            StoreLink { id, opened_at: now, pinged_at: now, relay_count: 0, named_link: None, led_era: None },
+        );
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -106,10 +111,15 @@ impl StoreLinks {
         self.links.get(&link).is_none_or(|store| now < store.opened_at + STORE_CATCH_UP_DURATION)
     }
 
-    /// Returns the store node that reaches the most dedicated relays, with their number.
-    pub fn find_best_store(&self, now: Time) -> Option<(Id, u32)> {
-        let (_, best) = self.list_connected(now).max_by_key(|(_, store)| store.relay_count)?;
-        Some((best.id.clone(), best.relay_count))
+    /// Returns each store node with a higher `relay_count` than the one on `link` in turn, and that count. A leader may be
+    /// unable to hand over to the best one.
+    pub fn select_better_store(&mut self, link: LinkId, now: Time) -> Option<(Id, u32)> {
+        let own = self.links.get(&link)?;
+        let better_stores = self.list_connected(now).filter(|(_, store)| store.relay_count > own.relay_count);
+        let (&named_link, store) = better_stores.min_by_key(|(other, _)| Some(**other) <= own.named_link)?;
+        let result = (store.id.clone(), store.relay_count);
+        self.links.get_mut(&link)?.named_link = Some(named_link);
+        Some(result)
     }
 
     fn list_connected(&self, now: Time) -> impl Iterator<Item = (&LinkId, &StoreLink)> {

@@ -60,7 +60,8 @@ pub enum StoreAction {
     /// No watch of this node will be resolved any more.
     CancelWatches,
     /// Ask Raft to make this voter the leader.
-    TransferLeadership(Id),
+    /// The first of these nodes that can lead is the successor.
+    TransferLeadership(Vec<Id>),
 }
 
 #[derive(Clone, Debug)]

@@ -12,7 +12,7 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    /// Returns the `relay_count` of a ping. A relay picks the highest. Below level 3, a store node may be of release 0.2,
+    /// Returns the `relay_count` of a ping. A relay names the higher ones. Below level 3, a store node may be of release 0.2,
     /// which takes the value for the count.
     pub fn encode(self, state: Option<&State>) -> u32 {
         match state.is_some_and(|state| state.feature_level >= LEVEL_3) {

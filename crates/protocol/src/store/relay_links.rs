@@ -1,6 +1,7 @@
 //! A store node's links to relays. Every voter keeps and tests them, so an election needs no handshake.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use az::Az;
@@ -23,8 +24,8 @@ pub struct RelayLink {
     answered_at: Time,
     /// The relay answers each ping, so this measures the round trip.
     unanswered_ping_count: u32,
-    /// The store node with the highest encoded [`Reach`], as far as this relay knows.
-    best_store: Option<(Id, u32)>,
+    /// The store nodes that the relay names in turn, each with its encoded [`Reach`]. The latest is last.
+    named_stores: Vec<(Id, u32)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,8 +33,10 @@ pub struct RelayLinks(BTreeMap<LinkId, RelayLink>);
 
 impl RelayLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, is_embedded: bool, now: Time) {
-        self.0
-            .insert(link, RelayLink { id, is_embedded, answered_at: now, unanswered_ping_count: 0, best_store: None });
+        self.0.insert(
+            link,
+            RelayLink { id, is_embedded, answered_at: now, unanswered_ping_count: 0, named_stores: Vec::new() },
+        );
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -62,7 +65,11 @@ impl RelayLinks {
     pub fn record_pong(&mut self, link: LinkId, best_store: Option<(Id, u32)>) {
         if let Some(relay) = self.0.get_mut(&link) {
             relay.unanswered_ping_count = relay.unanswered_ping_count.saturating_sub(1);
-            relay.best_store = best_store;
+            // A node that was not named between two mentions of another has left the rotation.
+            let is_named = |(id, _): &(Id, u32)| best_store.as_ref().is_none_or(|(named_id, _)| named_id == id);
+            let outdated_count = relay.named_stores.iter().rposition(is_named).map_or(0, |index| index + 1);
+            relay.named_stores.drain(..outdated_count);
+            relay.named_stores.extend(best_store);
         }
     }
 
@@ -94,17 +101,19 @@ impl RelayLinks {
         self.list_connected(now).filter(|relay| !relay.is_embedded).count().az::<u32>()
     }
 
-    /// Returns a store node that reaches more than twice as many dedicated relays as this one, whose reach is `own`, or as
-    /// many and the witnesses that this one lacks. Also returns for how long that must hold before a handover.
-    pub(crate) fn find_better_store(&self, state: &State, own: Reach, now: Time) -> Option<(&Id, Duration)> {
-        let stores = self.list_connected(now).filter_map(|relay| relay.best_store.as_ref());
-        let (id, value) = stores.max_by_key(|(_, value)| value)?;
-        let best = Reach::decode(*value, state);
-        if best.relay_count > 2 * own.relay_count {
-            return Some((id, HANDOVER_DELAY));
-        }
-        let is_better = best.has_witnesses && !own.has_witnesses && best.relay_count >= own.relay_count;
-        is_better.then_some((id, WITNESS_HANDOVER_DELAY))
+    /// Returns the store nodes that reach more than twice as many dedicated relays as this one, whose reach is `own`, or as
+    /// many and the witnesses that this one lacks, the best first. Also returns for how long that must hold before a handover.
+    pub(crate) fn list_better_stores(&self, state: &State, own: Reach, now: Time) -> Vec<(&Id, Duration)> {
+        let stores = self.list_connected(now).flat_map(|relay| &relay.named_stores);
+        let get_delay = |reach: Reach| match reach.relay_count > 2 * own.relay_count {
+            true => Some(HANDOVER_DELAY),
+            false => (reach.has_witnesses && !own.has_witnesses && reach.relay_count >= own.relay_count)
+                .then_some(WITNESS_HANDOVER_DELAY),
+        };
+        let candidates =
+            stores.filter_map(|(id, value)| Some((Reverse(value), id, get_delay(Reach::decode(*value, state))?)));
+        let (candidates, mut listed_ids) = (BTreeSet::from_iter(candidates), BTreeSet::new());
+        candidates.into_iter().filter(|(_, id, _)| listed_ids.insert(*id)).map(|(_, id, delay)| (id, delay)).collect()
     }
 
     fn list_connected(&self, now: Time) -> impl Iterator<Item = &RelayLink> {

@@ -150,10 +150,10 @@ impl Cluster {
                 self.propose(node, command.into());
             }
             StoreAction::Resolve(watch, resolution) => self.resolve_watch(node, watch, resolution.is_met),
-            StoreAction::TransferLeadership(voter) if self.get_leader() == Some(node) => {
+            StoreAction::TransferLeadership(voters) if self.get_leader() == Some(node) => {
                 self.count("handovers");
-                let successor = self.find_node(voter.as_str());
-                if self.can_send(node, successor) {
+                let mut successors = voters.iter().map(|voter| self.find_node(voter.as_str()));
+                if let Some(successor) = successors.find(|&successor| self.can_send(node, successor)) {
                     self.elect_leader(successor);
                 }
             }

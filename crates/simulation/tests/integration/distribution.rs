@@ -143,6 +143,17 @@ fn leader_that_reaches_no_relay_hands_over() {
 }
 
 #[test]
+fn leader_that_reaches_no_relay_hands_over_to_whichever_follower_it_reaches() {
+    for offset in [1, 2] {
+        run_scenario(Config { embedded_relay_capacity: 0, ..Config::default() }, |scenario| {
+            let (leader, relays) = (scenario.get_leader().unwrap(), scenario.list_dedicated_relays());
+            scenario.block_receivers(leader, relays.chain([(leader + offset) % 3]));
+            scenario.enforce_change("shared", Duration::from_secs(2));
+        });
+    }
+}
+
+#[test]
 fn cutting_one_node_off_from_one_role_stops_neither_changes_nor_traffic() {
     let nodes: [fn(&Scenario) -> NodeId; 5] = [
         |scenario| scenario.get_leader().unwrap(),

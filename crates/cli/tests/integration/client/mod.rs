@@ -23,5 +23,6 @@ mod requests;
 mod restrictions;
 mod revocations;
 mod roles;
+mod skipped_writes;
 mod tokens;
 mod updates;
