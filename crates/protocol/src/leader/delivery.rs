@@ -238,9 +238,10 @@ impl Deliveries {
     pub fn get_next_deadline(&self) -> Option<Time> {
         let hedge_at = self.hedge_timers.peek().map(|Reverse((time, _))| *time);
         let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
-        let state_at = self.state_queue.front().filter(|_| !self.are_states_held).map(|_| Time::ZERO);
+        let state_at = self.state_queue.front().map(|_| Time::ZERO).or_else(|| self.large_states.get_next_deadline());
+        let state_at = state_at.filter(|_| !self.are_states_held);
         let send_at = self.due_relays.front().map(|_| self.budget.get_available_time(LEADER_MESSAGE_BURST));
-        [hedge_at, retransmit_at, state_at, self.large_states.get_next_deadline(), send_at].into_iter().flatten().min()
+        [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
     }
 
     /// Returns the next relay's batch. Under overload, batches wait and grow instead of becoming more frequent.
@@ -363,4 +364,18 @@ impl Deliveries {
 fn pop_due<T: Ord>(timers: &mut Timers<T>, now: Time) -> Option<(Time, T)> {
     timers.peek().filter(|Reverse((time, _))| *time <= now)?;
     timers.pop().map(|Reverse(timer)| timer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn held_large_state_sets_no_deadline() {
+        let mut deliveries = Deliveries::default();
+        deliveries.large_states.queue_host(0);
+        assert_eq!(deliveries.get_next_deadline(), Some(Time::ZERO));
+        deliveries.are_states_held = true;
+        assert_eq!(deliveries.get_next_deadline(), None);
+    }
 }
