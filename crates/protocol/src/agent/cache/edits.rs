@@ -55,6 +55,7 @@ impl<I: RuleIndex> DependencyCache<I> {
             .filter(|id| running.iter().all(|task| task.id != **id))
             .map(|id| self.entries[id].create_task(id, BuildPriority::OpenGate));
         let selected = self.edit_scheduler.select_builds(waiting.collect(), &running);
+        self.requeue_started_tasks(TaskKind::EditJob, &selected);
         let start_job = |task: Task| {
             self.next_build += 1;
             let entry = self.entries.get_mut(&task.id).expect("a policy that waits for a job is cached");

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{CachedDependency, DependencyCache};
 use crate::agent::RuleIndex;
+use crate::agent::builds::Task;
 use crate::state::DependencyId;
 
 /// The scheduler chooses among this many of each owner's entries, those that have waited longest.
@@ -59,6 +60,19 @@ impl<I: RuleIndex> DependencyCache<I> {
             let TaskQueue { queues, queued_ids } = &mut self.task_queues[kind as usize];
             if queued_ids.insert(id.clone()) {
                 queues.entry(id.get_owner().unwrap_or_default().to_owned()).or_default().push_back(id.clone());
+            }
+        }
+    }
+
+    /// Call this for the tasks that start. An entry that changes faster than its task runs always needs one, and would
+    /// otherwise stay a candidate in place of a later entry.
+    pub(super) fn requeue_started_tasks(&mut self, kind: TaskKind, tasks: &[Task]) {
+        for task in tasks {
+            if let Some(queue) = self.task_queues[kind as usize].queues.get_mut(task.get_owner())
+                && let Some(index) = queue.iter().take(CANDIDATE_LIMIT).position(|id| *id == task.id)
+            {
+                queue.remove(index);
+                queue.push_back(task.id.clone());
             }
         }
     }

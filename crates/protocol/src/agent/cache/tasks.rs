@@ -82,6 +82,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         let waiting = missing.chain(self.list_prepared_fetches()).collect();
         let running: Vec<_> = self.fetches.iter().map(|(task, _)| task).collect();
         let selected = self.fetch_scheduler.select_fetches(waiting, &running);
+        self.requeue_started_tasks(TaskKind::Fetch, &selected);
         self.fetches.extend(selected.iter().map(|task| (task.clone(), None)));
         selected
     }
@@ -96,6 +97,8 @@ impl<I: RuleIndex> DependencyCache<I> {
             needed.filter(|task| !self.has_preceding_build(task)).chain(self.list_prepared_builds()).collect();
         let running: Vec<_> = self.builds.values().map(|build| &build.task).collect();
         let selected = self.build_scheduler.select_builds(waiting, &running);
+        self.requeue_started_tasks(TaskKind::Build, &selected);
+        self.requeue_started_tasks(TaskKind::Rebuild, &selected);
         selected.into_iter().map(|task| self.start_build(task)).collect()
     }
 

@@ -447,3 +447,35 @@ fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
     fixture.cache.discard_prepared(&id, 0);
     assert_eq!(fixture.start_fetches().len(), 1);
 }
+
+#[test]
+fn policies_that_always_need_a_fetch_starve_no_later_one() {
+    let mut fixture = Fixture::new();
+    (0..2 * queues::CANDIDATE_LIMIT).for_each(|index| _ = fixture.announce_policy(&format!("acme.busy{index}")));
+    fixture.announce_policy(POLICY);
+    let is_fetched = (0..100).any(|_| {
+        let fetches = fixture.start_fetches();
+        for (policy, _) in &fetches {
+            let version = fixture.cache.get_current(&parse_id(policy)).0;
+            fixture.announce_policy(policy);
+            fixture.cache.handle_fetched(HISTORY, &parse_id(policy), version, Content::Rules(build_rules(0..1)));
+        }
+        fetches.iter().any(|(policy, _)| policy == POLICY)
+    });
+    assert!(is_fetched);
+}
+
+#[test]
+fn policies_that_always_need_a_build_starve_no_later_one() {
+    let mut fixture = Fixture::new();
+    let busy_policies = Vec::from_iter((0..queues::CANDIDATE_LIMIT).map(|index| format!("acme.busy{index}")));
+    busy_policies.iter().for_each(|policy| fixture.replace_policy(policy, &build_rules(0..1)));
+    fixture.replace_policy(POLICY, &build_rules(0..2));
+    for _ in 0..4 * queues::CANDIDATE_LIMIT {
+        for RunningBuild { number, rules, .. } in fixture.start_builds() {
+            busy_policies.iter().for_each(|policy| fixture.replace_policy(policy, &build_rules(0..1)));
+            fixture.cache.handle_built(number, TestIndex { rules, patched_rule_count: 0 });
+        }
+    }
+    assert!(fixture.cache.get_current(&parse_id(POLICY)).1.is_some());
+}
