@@ -33,6 +33,11 @@ impl RateLimiter {
         self.paid_until = self.paid_until.max(now) + cost;
     }
 
+    /// Takes back a part of an earlier charge. It never leaves a credit.
+    pub fn refund(&mut self, cost: Duration) {
+        self.paid_until = self.paid_until.saturating_sub(cost);
+    }
+
     /// Admits a request that uses `cost` of the rate, or returns how long until it would be admitted.
     pub fn acquire(&mut self, cost: Duration, burst: Duration, now: Time) -> Result<(), Duration> {
         self.reserve(cost, burst, Duration::ZERO, now).map(drop)

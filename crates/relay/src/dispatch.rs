@@ -118,7 +118,7 @@ impl RelayNode {
             RelayAction::SendToAgent(link, message) => core.queue_agent_message(link, AgentMessage::Control(message)),
             RelayAction::SendBodyToAgent(link, encoded) => {
                 if let Some(throttle) = core.throttles_by_link.get(&link) {
-                    throttle.charge_policy(encoded.len());
+                    throttle.charge_body(&encoded);
                 }
                 core.queue_agent_message(link, AgentMessage::Body(encoded));
             }

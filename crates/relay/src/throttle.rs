@@ -8,6 +8,7 @@ use az::SaturatingAs;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::AgentToRelay;
+use epochwall_protocol::relay::is_body_found;
 use epochwall_transport::Sender;
 use parking_lot::Mutex;
 
@@ -18,6 +19,9 @@ const MESSAGE_COST: Duration = Duration::from_micros(100);
 const SESSION_MESSAGE_COST: Duration = Duration::from_millis(50);
 /// A miss is passed on to a store node.
 const FETCH_COST: Duration = Duration::from_micros(500);
+/// What a fetch and its receipt cost once the body is found. Only the key of an announced version finds one, and a repeat
+/// is served from the cache.
+const FOUND_BODY_COST: Duration = Duration::from_micros(40);
 /// Reports are passed on to the leader, on the link that carries every host's.
 const REQUEST_BYTE_COST: Duration = Duration::from_nanos(125);
 const POLICY_BYTE_COST: Duration = Duration::from_nanos(16);
@@ -45,8 +49,12 @@ impl Throttle {
         self.spend(message_cost + REQUEST_BYTE_COST * size_bytes.saturating_as::<u32>());
     }
 
-    pub fn charge_policy(&self, size_bytes: usize) {
-        self.spend(POLICY_BYTE_COST * size_bytes.saturating_as::<u32>());
+    /// `encoded` answers a fetch of this host.
+    pub fn charge_body(&self, encoded: &[u8]) {
+        self.spend(POLICY_BYTE_COST * encoded.len().saturating_as::<u32>());
+        if is_body_found(encoded) {
+            self.budget.lock().refund(FETCH_COST + MESSAGE_COST - FOUND_BODY_COST);
+        }
     }
 
     fn spend(&self, cost: Duration) {
@@ -69,5 +77,40 @@ impl Throttle {
 
     fn get_delay(&self) -> Option<Duration> {
         self.budget.lock().get_debt(read_authority_clock()).checked_sub(BURST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent};
+    use epochwall_protocol::state::{Content, DependencyId};
+    use epochwall_transport::encode;
+
+    use super::*;
+
+    /// Exceeds the duration of the test, so that the clock pays for nothing.
+    const INITIAL_DEBT: Duration = Duration::from_secs(3_600);
+
+    /// Returns what 10,000 fetches that are answered with `content` cost.
+    fn measure_fetch_cost(content: Option<Content>) -> Duration {
+        let key = BodyKey { id: DependencyId::Set("acme.set".parse().unwrap()), revision: 1, token: [0; 16] };
+        let fetch = AgentToRelay::Fetch(key.clone());
+        let answer = encode(&RelayToAgent::Body(Body { key, rules: content.map(|content| (1, content)) }));
+        let throttle = Throttle::default();
+        throttle.spend(INITIAL_DEBT);
+        let initial_debt = throttle.budget.lock().get_debt(Duration::ZERO);
+        for _ in 0..10_000 {
+            throttle.charge_request(&fetch, encode(&fetch).len());
+            throttle.charge_body(&answer);
+            throttle.charge_request(&AgentToRelay::BodyReceived, 1);
+        }
+        throttle.budget.lock().get_debt(Duration::ZERO) - initial_debt
+    }
+
+    #[test]
+    fn default_quota_of_sets_fits_in_the_burst_and_as_many_refusals_do_not() {
+        let found_cost = measure_fetch_cost(Some(Content::Addresses(Default::default())));
+        assert!((FOUND_BODY_COST * 10_000..BURST).contains(&found_cost), "{found_cost:?}");
+        assert!(measure_fetch_cost(None) >= FETCH_COST * 10_000);
     }
 }

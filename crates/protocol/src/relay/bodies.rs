@@ -244,3 +244,8 @@ pub(crate) fn encode_refusal(key: &BodyKey) -> Bytes {
     let refusal = RelayToAgent::Body(Body { key: key.clone(), rules: None });
     postcard::to_stdvec(&refusal).expect("a body has no unserializable field").into()
 }
+
+/// Returns whether an encoded [`RelayToAgent::Body`] has content, without decoding that.
+pub fn is_body_found(encoded: &[u8]) -> bool {
+    postcard::take_from_bytes::<(u32, BodyKey, Option<()>)>(encoded).is_ok_and(|((_, _, content), _)| content.is_some())
+}

@@ -22,6 +22,7 @@ use epochwall_policy::Id;
 use self::batching::ReportBatcher;
 use self::bodies::BodyCache;
 pub(crate) use self::bodies::encode_refusal;
+pub use self::bodies::is_body_found;
 use self::fanout::Fanout;
 use self::stores::StoreLinks;
 use self::terms::TermNotices;
