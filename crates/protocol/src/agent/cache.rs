@@ -171,6 +171,11 @@ impl<I: RuleIndex> DependencyCache<I> {
         self.entries.get(id)?.index.clone()
     }
 
+    /// Returns whether every announced version is indexed.
+    pub fn are_all_current(&self) -> bool {
+        self.entries.values().all(CachedDependency::is_current)
+    }
+
     pub fn is_contended(&self, id: &DependencyId) -> bool {
         self.entries.get(id).is_some_and(|entry| entry.is_contended)
     }

@@ -16,7 +16,7 @@ fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
 
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
-        self.vm_deadline = None;
+        self.vm_deadline = self.vms.list_outdated().next().map(|_| now);
         let closing_deadline = self.update_closing_deadline(now);
         if !self.index_replacements.is_empty() {
             coalesce_replacements(&mut self.index_replacements);
@@ -28,8 +28,11 @@ impl<I: RuleIndex> Agent<I> {
         {
             return;
         }
+        if let Some((required, _)) = closing_deadline.filter(|&(_, time)| now >= time) {
+            self.gate_changes.extend(self.vms.close_outdated_gates(required).into_iter().map(|id| (id, None)));
+        }
         let has_lease = self.has_lease(now);
-        let mut closed_count = 0;
+        let mut closed_count = self.vms.list_outdated().filter(|vm| vm.open_epoch.is_none()).count();
         self.vms.visit_unsettled_vms(|id, vm| {
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;

@@ -11,12 +11,15 @@ use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
 use crate::messages::{RuleChanges, VmView};
-use crate::state::DependencyId;
+use crate::state::{DependencyId, GrantState};
 use crate::{Epoch, Revision};
 
 /// A VM with more dependencies gets one rule version for all effects of an update. So the cost of a backlog does not grow
 /// with the product of its length and the VM's dependencies.
 const EAGER_DEPENDENCY_LIMIT: usize = 64;
+/// One event updates [deferrable](HostedVm::is_deferrable) VMs until they have this many dependencies in all. The others
+/// wait for later events, so that the product of the VMs and their sets delays neither a renewal nor a report.
+const EVENT_DEPENDENCY_LIMIT: usize = 8_192;
 
 #[derive(Clone, Debug)]
 pub(super) struct HostedVm<I> {
@@ -29,21 +32,34 @@ pub(super) struct HostedVm<I> {
     pub open_epoch: Option<Epoch>,
 }
 
+impl<I: RuleIndex> HostedVm<I> {
+    /// Whether the VM may stay outdated between events: its gate is costly to build, no migration depends on it, and it
+    /// is open, or was closed by [`HostedVms::close_outdated_gates`].
+    fn is_deferrable(&self) -> bool {
+        self.dependencies.ids.len() > EAGER_DEPENDENCY_LIMIT
+            && matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active)
+            && (self.is_active_and_open() || self.versions.is_empty())
+    }
+}
+
 /// Reads go through the map. Every mutable access but [`Self::replace_index`] marks its VM as unsettled.
 #[derive(Clone, Debug)]
 pub(super) struct HostedVms<I> {
     vms: BTreeMap<Id, Box<HostedVm<I>>>,
     /// Every other VM has one active grant and an open, current gate, and waits for nothing.
     unsettled_ids: BTreeSet<Id>,
-    /// The unsettled VMs that lack a rule version for the view, each with the last revision that its newest one covers.
+    /// The unsettled VMs that lack a rule version for the view, or whose gate waits for its turn to be rebuilt. Each has the
+    /// last revision that its newest version covers.
     outdated_revisions: BTreeMap<Id, Revision>,
+    /// The deferrable VM that was updated last. They take turns in the order of their ids.
+    last_updated_id: Option<Id>,
     pub graph: DependencyGraph,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        let (vms, unsettled_ids, outdated_revisions, graph) = Default::default();
-        Self { vms, unsettled_ids, outdated_revisions, graph }
+        let (vms, unsettled_ids, outdated_revisions, last_updated_id, graph) = Default::default();
+        Self { vms, unsettled_ids, outdated_revisions, last_updated_id, graph }
     }
 }
 
@@ -131,9 +147,19 @@ impl<I> HostedVms<I> {
         self.unsettled_ids.iter().map(|id| (id, &*self.vms[id]))
     }
 
-    /// Returns the last revision that the newest rule version of every VM covers, unless all are up to date.
+    /// Returns the last revision that the newest rule version of every VM covers, unless all are up to date. A VM without
+    /// any version forwards nothing, and so does not count.
     pub fn get_outdated_revision(&self) -> Option<Revision> {
-        self.outdated_revisions.values().copied().min()
+        let revisions = self.outdated_revisions.iter().filter(|(id, _)| !self.vms[*id].versions.is_empty());
+        revisions.map(|(_, &revision)| revision).min()
+    }
+
+    pub fn list_outdated(&self) -> impl Iterator<Item = &HostedVm<I>> {
+        self.outdated_revisions.keys().map(|id| &*self.vms[id])
+    }
+
+    pub fn is_outdated(&self, id: &Id) -> bool {
+        self.outdated_revisions.contains_key(id)
     }
 
     /// Visits each unsettled VM that has a rule version for the view. `visit` returns whether it has settled.
@@ -146,9 +172,38 @@ impl<I> HostedVms<I> {
 }
 
 impl<I: RuleIndex> HostedVms<I> {
-    /// Gives each outdated VM a rule version for the view.
+    /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as [`EVENT_DEPENDENCY_LIMIT`] allows.
     pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
-        self.add_selected_versions(cache, |_, _| true);
+        if self.outdated_revisions.is_empty() {
+            return;
+        }
+        let deferrable_ids = self.outdated_revisions.keys().filter(|id| self.vms[*id].is_deferrable());
+        let (earlier_ids, later_ids): (Vec<_>, Vec<_>) =
+            deferrable_ids.partition(|id| Some(*id) <= self.last_updated_id.as_ref());
+        let (mut selected_ids, mut dependency_count) = (BTreeSet::new(), 0);
+        for id in later_ids.into_iter().chain(earlier_ids) {
+            if dependency_count >= EVENT_DEPENDENCY_LIMIT {
+                break;
+            }
+            dependency_count += self.vms[id].dependencies.ids.len();
+            selected_ids.insert(id.clone());
+            self.last_updated_id = Some(id.clone());
+        }
+        self.add_selected_versions(cache, |id, vm| !vm.is_deferrable() || selected_ids.contains(id));
+    }
+
+    /// Discards the versions of each deferrable VM that waits for its turn and lacks a change through `required`. Returns
+    /// the VMs whose gates the caller must close. Each opens again at its turn.
+    pub fn close_outdated_gates(&mut self, required: Revision) -> Vec<Id> {
+        let mut closed_ids = Vec::new();
+        for (id, &revision) in &self.outdated_revisions {
+            let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
+            if vm.is_deferrable() && vm.versions.get_lag().unwrap_or(revision) < required {
+                vm.versions = RuleVersions::default();
+                closed_ids.extend(vm.open_epoch.take().map(|_| id.clone()));
+            }
+        }
+        closed_ids
     }
 
     /// Like [`Self::add_versions`], for the VMs that have few dependencies or a view in `changes`.
@@ -167,6 +222,7 @@ impl<I: RuleIndex> HostedVms<I> {
             }
             vm.dependencies = self.graph.resolve_dependencies(&vm.view);
             vm.versions.add_version(&vm.view.identity, &vm.dependencies, cache, *previous_revision);
+            vm.versions.skip_to_newest_complete();
             false
         });
     }
@@ -178,10 +234,17 @@ impl<I: RuleIndex> HostedVms<I> {
     }
 
     /// Gives `index` to every rule version that waits for it. An older version may have a dependency that the view lacks.
-    pub fn supply_index(&mut self, dependency: &DependencyId, version: Revision, index: &Index<I>) {
+    /// `revision` is that of the agent's view.
+    pub fn supply_index(&mut self, dependency: &DependencyId, version: Revision, index: &Index<I>, revision: Revision) {
         self.unsettled_ids.extend(self.list_distinct_users(dependency));
         for id in &self.unsettled_ids {
-            self.vms.get_mut(id).expect("an unsettled VM is hosted").versions.supply_index(dependency, version, index);
+            let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
+            let has_new_gate = vm.versions.supply_index(dependency, version, index);
+            if !vm.is_deferrable() {
+                vm.versions.skip_to_newest_complete();
+            } else if has_new_gate {
+                self.outdated_revisions.entry(id.clone()).or_insert(revision);
+            }
         }
     }
 

@@ -177,7 +177,7 @@ pub struct Agent<I> {
     /// The earliest time at which a table may become unused.
     table_deadline: Option<Time>,
     outage: report::OutageMeter,
-    /// The earliest time at which a handoff or a wait for rules times out.
+    /// The earliest time at which a handoff or a wait for rules times out, or an outdated VM gets its turn.
     vm_deadline: Option<Time>,
     /// Since when only lagging gates have kept the host below its floor.
     below_floor_since: Option<Time>,
@@ -279,7 +279,7 @@ impl<I: RuleIndex> Agent<I> {
                     let id = body.key.id.clone();
                     self.fetches.handle_body(&mut self.cache, session.key.history, body);
                     if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
-                        self.vms.supply_index(&id, version, &index);
+                        self.vms.supply_index(&id, version, &index, session.received);
                     }
                 }
             }
@@ -294,8 +294,9 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
+        let revision = self.session.as_ref().map_or(0, |session| session.received);
         for (policy, version, index) in self.cache.handle_built(build, index) {
-            self.vms.supply_index(&policy, version, &index);
+            self.vms.supply_index(&policy, version, &index, revision);
         }
         self.reconcile(now);
     }

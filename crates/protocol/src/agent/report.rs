@@ -120,6 +120,7 @@ impl<I: RuleIndex> Agent<I> {
         let has_lease = self.has_lease(now);
         let Some(session) = &mut self.session else { return false };
         let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
+        let outdated = outdated.filter(|range| !range.is_empty());
         let lagging = self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
         let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);

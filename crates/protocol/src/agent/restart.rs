@@ -151,11 +151,11 @@ impl<I: RuleIndex> Agent<I> {
     /// uses older ones while a policy is fetched. And it would delay a handoff that a paused VM waits for. An agent that is
     /// stopping has forgotten its grants and given up its session, so it is never resumable again.
     pub fn is_resumable(&self) -> bool {
-        let is_vm_resumable = |(_, vm): (&Id, &HostedVm<I>)| {
-            let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some();
+        let is_vm_resumable = |(id, vm): (&Id, &HostedVm<I>)| {
+            let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some() && !self.vms.is_outdated(id);
             !is_lagging && !vm.grants.is_handing_off()
         };
-        let is_up_to_date = self.vms.get_outdated_revision().is_none();
+        let is_up_to_date = self.vms.list_outdated().next().is_none() || self.cache.are_all_current();
         !self.is_stopping && is_up_to_date && self.vms.list_unsettled().all(is_vm_resumable)
     }
 

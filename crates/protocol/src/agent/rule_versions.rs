@@ -45,6 +45,12 @@ impl<I> Default for RuleVersions<I> {
     }
 }
 
+impl<I> RuleVersions<I> {
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
+}
+
 impl<I: RuleIndex> RuleVersions<I> {
     /// `previous_revision` is that of the view before this one.
     pub fn add_version(
@@ -81,7 +87,6 @@ impl<I: RuleIndex> RuleVersions<I> {
             missing_count,
             superseded: None,
         });
-        self.skip_to_newest_complete();
     }
 
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
@@ -93,20 +98,23 @@ impl<I: RuleIndex> RuleVersions<I> {
         *version
     }
 
-    pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) {
+    /// Returns whether a version that got `index` is complete.
+    pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) -> bool {
+        let mut is_complete = false;
         for (position, version) in self.versions.iter_mut().enumerate() {
             for index_position in find_positions(&version.dependencies, |(id, ..)| id, dependency) {
                 let (_, expected_version, slot) = &mut version.dependencies[index_position];
                 if *expected_version == index_version {
                     version.missing_count -= usize::from(slot.replace(index.clone()).is_none());
                     self.has_changed |= position == 0;
+                    is_complete |= version.missing_count == 0;
                 }
             }
         }
-        self.skip_to_newest_complete();
+        is_complete
     }
 
-    fn skip_to_newest_complete(&mut self) {
+    pub fn skip_to_newest_complete(&mut self) {
         self.skip_versions(self.versions.iter().rposition(RuleVersion::is_complete).unwrap_or(0));
     }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, GateIndex, RuleIndex};
-use epochwall_protocol::lease::{LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore};
+use epochwall_protocol::lease::{
+    Floor, LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore,
+};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, GrantState};
 use epochwall_protocol::{LinkId, Revision, Time};
@@ -133,6 +135,14 @@ impl AgentFixture {
         fixture.finish_build(&[1]);
         assert_eq!(fixture.get_gate("vm"), Some((10, vec![1])));
         fixture
+    }
+
+    /// Makes the witness refuse renewals below the current revision.
+    pub fn raise_floor(&mut self) {
+        let floor = Floor { session: 4, revision: self.revision };
+        self.table.apply(self.revision + 1, &LeaseCommand::RaiseFloors(vec![(0, floor)]));
+        let status = WitnessToStore::Status(self.witness.get_status(self.now));
+        self.witness.handle_message(&WitnessFeed::default().handle_message(&self.table, &status).unwrap(), self.now);
     }
 
     pub fn resume_successor(&self) -> Self {
@@ -299,7 +309,11 @@ impl AgentFixture {
                     self.agent.handle_relay_message(link, RelayToAgent::Pong, self.now);
                 }
                 AgentAction::SendToWitness { datagram, .. } => {
-                    let reply = self.witness.handle_datagram(&datagram, self.now).unwrap();
+                    let Some(reply) = self.witness.handle_datagram(&datagram, self.now) else {
+                        // The retry after a refusal has the time of the request, and so counts as a replay.
+                        assert!(self.agent.get_required_revision().is_some());
+                        continue;
+                    };
                     self.agent.handle_lease_datagram(&reply, self.now);
                     self.agent.handle_timeout(self.now);
                 }

@@ -17,9 +17,13 @@ fn list_references(set_count: usize) -> Vec<(Id, Vec<Reference>)> {
 
 /// Places [`VMS`] under a policy that names `set_count` sets, and supplies every body.
 fn load_vms(set_count: usize) -> AgentFixture {
+    load_named_vms(&VMS, set_count)
+}
+
+pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
     let mut fixture = AgentFixture::open_session();
-    let mut changes = fixture.describe_vm(VMS[0], &[POLICY]);
-    changes.vms = VMS.map(|id| (parse_id(id), changes.vms[0].1.clone())).into();
+    let mut changes = fixture.describe_vm(vms[0], &[POLICY]);
+    changes.vms = vms.iter().map(|id| (parse_id(id), changes.vms[0].1.clone())).collect();
     changes.references = list_references(set_count);
     for reference in &changes.references[0].1 {
         let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: 5, token: [7; 16] };
@@ -34,12 +38,12 @@ fn load_vms(set_count: usize) -> AgentFixture {
         fixture.receive(link, RelayToAgent::Body(Body { rules: Some((key.revision, content)), key }));
     }
     fixture.finish_build(&[1]);
-    assert_eq!(fixture.gates.len(), VMS.len());
+    assert_eq!(fixture.gates.len(), vms.len());
     fixture
 }
 
 /// Returns an edit that adds `priority` to the policy, which then names `set_count` sets.
-fn append_reference_edit(fixture: &mut AgentFixture, priority: u32, set_count: usize) -> ChainedEffect {
+pub(super) fn append_reference_edit(fixture: &mut AgentFixture, priority: u32, set_count: usize) -> ChainedEffect {
     let mut chained = fixture.append_edit(POLICY, &[], &[priority]);
     let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut chained.effect).kind else { unreachable!() };
     changes.references = list_references(set_count);

@@ -1,0 +1,125 @@
+//! An agent's work in one event, when many VMs share many sets.
+
+use std::time::Duration;
+
+use epochwall_address_set::AddressSet;
+use epochwall_protocol::messages::*;
+use epochwall_protocol::state::{Content, DependencyId};
+
+use super::agent::{append_reference_edit, load_named_vms};
+use super::count_allocated_bytes;
+use crate::agent_fixture::*;
+use crate::fixture::*;
+
+const SET_COUNT: usize = 1_000;
+
+fn load_vms(vm_count: usize) -> AgentFixture {
+    let ids = Vec::from_iter((0..vm_count).map(|index| format!("vm-{index:03}")));
+    load_named_vms(&Vec::from_iter(ids.iter().map(String::as_str)), SET_COUNT)
+}
+
+/// Adds `priority` to the policy, and removes one more set from it.
+fn remove_reference(fixture: &mut AgentFixture, priority: u32) {
+    let effect = append_reference_edit(fixture, priority, SET_COUNT - priority as usize);
+    fixture.send_effect(effect);
+}
+
+#[track_caller]
+fn assert_report_is_true(fixture: &AgentFixture) {
+    let enforced = fixture.get_report().get_enforced_revision();
+    assert!(fixture.gates.values().all(|(version, _)| *version >= enforced), "a gate is older than {enforced}");
+}
+
+/// Runs the timer until the agent enforces the current revision.
+#[track_caller]
+fn finish_update(fixture: &mut AgentFixture) {
+    for _ in 0..100 {
+        assert_report_is_true(fixture);
+        if fixture.get_report().get_enforced_revision() == fixture.revision {
+            return;
+        }
+        assert!(fixture.agent.get_next_deadline() <= fixture.now);
+        fixture.run_timer();
+    }
+    panic!("the update did not end");
+}
+
+#[test]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let size_bytes = count_allocated_bytes(|| remove_reference(&mut fixture, 2));
+        assert_eq!(fixture.get_report().received, fixture.revision);
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT + 1);
+        let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
+        let id = DependencyId::Set(parse_id(&format!("acme.s{SET_COUNT:05}")));
+        let body = BodyKey { id, revision: 5, token: [7; 16] };
+        changes.dependencies.push(Announcement { body, source: ContentSource::Body });
+        fixture.send_effect(effect);
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        let (link, key) = fixture.take_only_fetch();
+        let body = Body { key, rules: Some((5, Content::Addresses(AddressSet::default()))) };
+        let size_bytes = count_allocated_bytes(|| fixture.receive(link, RelayToAgent::Body(body)));
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn continuous_reference_edits_starve_no_vm_and_block_no_takeover() {
+    let mut fixture = load_vms(80);
+    let loaded_revision = fixture.revision;
+    for priority in 2..22 {
+        remove_reference(&mut fixture, priority);
+        assert_report_is_true(&fixture);
+    }
+    assert!((loaded_revision + 10..fixture.revision).contains(&fixture.get_report().get_enforced_revision()));
+    assert!(fixture.agent.is_resumable());
+}
+
+#[test]
+fn gates_that_wait_for_their_turn_close_before_a_floor_ends_the_lease() {
+    let mut fixture = load_vms(200);
+    remove_reference(&mut fixture, 2);
+    fixture.raise_floor();
+    let mut lowest_gate_count = usize::MAX;
+    for _ in 0..30 {
+        fixture.now += Duration::from_millis(500);
+        fixture.run_timer();
+        assert!(fixture.agent.has_lease(fixture.now));
+        assert_report_is_true(&fixture);
+        lowest_gate_count = lowest_gate_count.min(fixture.gates.len());
+    }
+    assert!(lowest_gate_count < 200);
+    assert_eq!(fixture.gates.len(), 200);
+}
+
+#[test]
+fn loading_vms_takes_linear_work() {
+    let [small, large] = [500, 2_000].map(|vm_count| {
+        let mut fixture = AgentFixture::open_gate();
+        let mut changes = fixture.describe_vm("vm", &[POLICY]);
+        let ids = Vec::from_iter((0..vm_count).map(|index| parse_id(&format!("vm-{index:04}"))));
+        changes.vms = ids.iter().map(|id| (id.clone(), changes.vms[0].1.clone())).collect();
+        count_allocated_bytes(|| {
+            fixture.send_changes(changes);
+            assert_eq!(fixture.gates.len(), vm_count + 1);
+            fixture.send_changes(RuleChanges { removed_vms: ids, ..RuleChanges::default() });
+            assert_eq!(fixture.gates.len(), 1);
+        })
+    });
+    assert!(large < 5 * small, "{small} bytes for 500 VMs, and {large} for 2,000");
+}
