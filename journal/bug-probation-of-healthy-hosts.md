@@ -10,4 +10,4 @@
 
 **Cost.** No host behind such relays goes on probation.
 
-**Open.** A host whose own round trip to the relays exceeds 300 ms still goes on probation, and its lease of 200 ms ignores that round trip.
+A host's own round trip was [fixed later](bug-distant-host-cannot-hold-lease.md).

@@ -65,7 +65,7 @@ struct Shared {
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, &[services::STORE, services::WITNESS_FEED, services::AGENT, services::RENEWAL]]
+        [epochwall_consensus::SERVICES, services::WITNESS_FEEDS, &[services::STORE, services::AGENT, services::RENEWAL]]
             .concat()
     }
 
@@ -113,7 +113,7 @@ impl Store {
         match link.service {
             name if name == services::AGENT.name => self.0.relay.accept_link(link),
             name if name == services::STORE.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
-            name if name == services::WITNESS_FEED.name => {
+            name if services::WITNESS_FEEDS.iter().any(|service| service.name == name) => {
                 drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
             }
             name if name == services::RENEWAL.name => drop(tokio::spawn(self.clone().serve_renewals(link))),

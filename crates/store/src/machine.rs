@@ -1,6 +1,6 @@
 //! Applies committed entries, and carries out the state machine's actions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -46,6 +46,8 @@ pub(crate) struct StoreCore {
     pub node: StoreNode,
     /// The links from relays and witnesses.
     pub senders: HashMap<LinkId, Sender>,
+    /// The links from witnesses of release 0.2.
+    pub previous_feed_links: HashSet<LinkId>,
     pub watchers: HashMap<WatchId, oneshot::Sender<Resolution>>,
     /// Numbers links and watches.
     next_id: u64,
@@ -78,6 +80,7 @@ impl Machine {
         let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
             senders: HashMap::new(),
+            previous_feed_links: HashSet::new(),
             watchers: HashMap::new(),
             next_id: 0,
             outbox: Outbox::default(),
@@ -127,7 +130,11 @@ impl Machine {
     fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
         match action {
             StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
-            StoreAction::SendToWitness(link, message) => core.queue_message(link, PeerMessage::Witness(message)),
+            StoreAction::SendToWitness(link, message) => {
+                if message.is_in_first_version() || !core.previous_feed_links.contains(&link) {
+                    core.queue_message(link, PeerMessage::Witness(message));
+                }
+            }
             StoreAction::ServeBody(link, job) => {
                 if let Some(sender) = core.senders.get(&link) {
                     self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));

@@ -112,10 +112,20 @@ impl Endpoint {
         service: Service,
         expected: ExpectedPeer,
     ) -> Result<Link, TransportError> {
+        self.connect_to_any_service(address, &[service], expected).await
+    }
+
+    /// Like [`Self::connect`], for the first of the server's services that is among `services`.
+    pub async fn connect_to_any_service(
+        &self,
+        address: &str,
+        services: &[Service],
+        expected: ExpectedPeer,
+    ) -> Result<Link, TransportError> {
         // Boxed so that the handshake's state does not stay in the caller's future for the life of the link.
         Box::pin(apply_handshake_timeout(async {
             let stream = connect_stream(address, self.source_address).await?;
-            run_client_handshake(self, stream, service, &expected).await
+            run_client_handshake(self, stream, services, &expected).await
         }))
         .await
     }

@@ -25,20 +25,21 @@ const VERDICT_REVOKED: u8 = 2;
 pub(crate) async fn run_client_handshake(
     endpoint: &Endpoint,
     stream: TcpStream,
-    service: Service,
+    services: &[Service],
     expected: &ExpectedPeer,
 ) -> Result<Link, TransportError> {
     let credentials = endpoint.credentials.get_current();
     let config = Arc::clone(&credentials.client_config);
     // The verifier ignores the name; an IP address keeps it out of the ClientHello.
     let server_name = ServerName::from(stream.peer_addr()?.ip());
-    let side = Side::Client(UnbufferedClientConnection::new_with_alpn(config, server_name, vec![service.name.into()])?);
+    let names = services.iter().map(|service| service.name.into()).collect();
+    let side = Side::Client(UnbufferedClientConnection::new_with_alpn(config, server_name, names)?);
     let mut handshake = Handshake::new(stream, side, &credentials.identity);
     handshake.start_client().await?;
     while handshake.session.is_handshaking() {
         handshake.process_input().await?;
     }
-    handshake.find_service(&[service])?;
+    let service = handshake.find_service(services)?;
     let peer = handshake.session.get_peer_identity()?;
     expected.check_identity(&peer)?;
     while handshake.plaintext.is_empty() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::lease::{STATUS_INTERVAL, WitnessPhase, WitnessToStore};
+use epochwall_protocol::lease::{STATUS_INTERVAL, StoreToWitness, WitnessPhase, WitnessToStore};
 use epochwall_transport::{Backoff, Endpoint, ExpectedPeer, Link, Role, services};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -16,6 +16,7 @@ use crate::Shared;
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Fences wait for the link to a restarted leader.
 const MAX_RECONNECTION_DELAY: Duration = Duration::from_millis(200);
+const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Store]);
 
 pub(crate) async fn maintain_links(shared: Arc<Shared>, endpoint: Endpoint) {
     if let Some(file) = &shared.record_file {
@@ -39,18 +40,17 @@ async fn connect_to_store(shared: Arc<Shared>, endpoint: Endpoint, address: Stri
     let mut logged_reason = String::new();
     loop {
         let attempted_at = Instant::now();
-        let reason =
-            match endpoint.connect(&address, services::WITNESS_FEED, ExpectedPeer::with_roles(&[Role::Store])).await {
-                Ok(link) => {
-                    let reason = serve_link(&shared, link).await;
-                    if attempted_at.elapsed() > LINK_TIMEOUT {
-                        backoff.reset();
-                        logged_reason.clear();
-                    }
-                    reason
+        let reason = match endpoint.connect_to_any_service(&address, services::WITNESS_FEEDS, ANY_STORE).await {
+            Ok(link) => {
+                let reason = serve_link(&shared, &endpoint, link).await;
+                if attempted_at.elapsed() > LINK_TIMEOUT {
+                    backoff.reset();
+                    logged_reason.clear();
                 }
-                Err(error) => error.to_string(),
-            };
+                reason
+            }
+            Err(error) => error.to_string(),
+        };
         if reason != logged_reason {
             tracing::warn!(address, reason, "the witness has no link to a store node");
             logged_reason = reason;
@@ -60,7 +60,7 @@ async fn connect_to_store(shared: Arc<Shared>, endpoint: Endpoint, address: Stri
 }
 
 /// Returns why the link ended.
-async fn serve_link(shared: &Shared, Link { sender, mut receiver, .. }: Link) -> String {
+async fn serve_link(shared: &Shared, endpoint: &Endpoint, Link { sender, mut receiver, .. }: Link) -> String {
     let _token = shared.link_token.clone();
     let mut ticks = interval(STATUS_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -78,6 +78,9 @@ async fn serve_link(shared: &Shared, Link { sender, mut receiver, .. }: Link) ->
                             Err(error) => return error.to_string(),
                         };
                         silence = Duration::ZERO;
+                        if let StoreToWitness::RevokedSerials(serials) = &message {
+                            endpoint.set_revoked_serials(serials.iter().cloned().collect());
+                        }
                         let mut witness = shared.witness.lock();
                         let old_phase = witness.get_phase();
                         let reply = witness.handle_message(&message, read_authority_clock());

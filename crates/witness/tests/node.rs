@@ -18,6 +18,7 @@ struct Fixture {
     listener: Listener,
     config: WitnessConfig,
     endpoint: Endpoint,
+    store_serial: String,
     _directory: tempfile::TempDir,
 }
 
@@ -30,8 +31,9 @@ impl Fixture {
             Endpoint::new(&authority.issue_files(&request, directory.path()).unwrap()).unwrap()
         };
         let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
-        let listener =
-            create_endpoint(Role::Store, "store-0").listen(any_port, &[services::WITNESS_FEED]).await.unwrap();
+        let store_endpoint = create_endpoint(Role::Store, "store-0");
+        let store_serial = store_endpoint.get_identity().serial;
+        let listener = store_endpoint.listen(any_port, &[services::WITNESS_FEED]).await.unwrap();
         let listen_address = UdpSocket::bind(any_port).unwrap().local_addr().unwrap();
         let config = WitnessConfig {
             listen_address,
@@ -42,7 +44,14 @@ impl Fixture {
         };
         let mut table = LeaseTable::new(1, Duration::from_secs(1));
         table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
-        Self { table, listener, config, endpoint: create_endpoint(Role::Witness, "witness-0"), _directory: directory }
+        Self {
+            table,
+            listener,
+            config,
+            endpoint: create_endpoint(Role::Witness, "witness-0"),
+            store_serial,
+            _directory: directory,
+        }
     }
 
     fn start_node(&self) -> std::io::Result<WitnessNode> {
@@ -150,4 +159,18 @@ async fn the_lease_socket_sends_from_the_source_address() {
     // A datagram that arrived before the wait began ends it too.
     receiver.send_to(b"reply", sender_address).unwrap();
     tokio::time::timeout(TIMEOUT, socket.wait_readable()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_witness_closes_its_link_to_a_revoked_store_node() {
+    let mut fixture = Fixture::new("127.0.0.1").await;
+    let _node = fixture.start_node().unwrap();
+    let mut link = fixture.admit_witness().await;
+    link.sender.send(&StoreToWitness::RevokedSerials(vec![fixture.store_serial.clone()]));
+    let answer_until_closed = async {
+        while link.receiver.receive::<WitnessToStore>().await.is_ok() {
+            link.sender.send(&StoreToWitness::Keepalive);
+        }
+    };
+    tokio::time::timeout(TIMEOUT, answer_until_closed).await.unwrap();
 }

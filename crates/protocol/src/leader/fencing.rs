@@ -14,7 +14,7 @@ use crate::lease::{
     AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus,
 };
 use crate::lineage::Continuity;
-use crate::state::{GrantState, State};
+use crate::state::{Grant, GrantState, State};
 use crate::timing::SESSION_RETRY_INTERVAL;
 use crate::{Epoch, HostIndex, Revision, Time};
 
@@ -52,6 +52,8 @@ pub(super) struct Fencing {
     open_requests: BTreeMap<HostIndex, Time>,
     /// Each host's oldest revocation, with the time at which this leader first saw it.
     revocations: BTreeMap<HostIndex, (Revision, Time)>,
+    /// When this leader first knew that a host has received the revocation at a revision. Its handoff began by then.
+    release_times: BTreeMap<(HostIndex, Revision), Time>,
 }
 
 impl Fencing {
@@ -62,6 +64,7 @@ impl Fencing {
             stored_revision: 0,
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
+            release_times: BTreeMap::new(),
         }
     }
 
@@ -103,20 +106,35 @@ impl Fencing {
             had_dedicated_set: state.had_dedicated_set,
         };
         self.fencer.handle_tick(&state.leases, &input, now);
+        self.update_release_times(state, now);
     }
 
     /// Returns the revoked grants of `host` whose revocation it has claimed at the witnesses, once its report is a lease overdue.
-    /// A claim proves the gate closed as a report does, and lacks only the result of the handoff.
+    /// A claim proves the gate closed as a report does, and lacks only the result of the handoff, so it counts once
+    /// the handoff has had its time.
     pub fn list_claimed_releases(&self, state: &State, host: HostIndex, now: Time) -> Vec<(Id, Epoch)> {
         let timeout = state.leases.get_lease().max(MIN_REPORT_TIMEOUT);
         let is_overdue = self.revocations.get(&host).is_some_and(|&(_, since)| now >= since + timeout);
+        let has_handoff_ended = |grant: &Grant| {
+            self.release_times.get(&(host, grant.since)).is_some_and(|&time| now >= time + MIN_REPORT_TIMEOUT)
+        };
+        let released =
+            self.list_claimed_grants(state, host).filter(|(_, grant)| is_overdue && has_handoff_ended(grant));
+        released.map(|(id, grant)| (id.clone(), grant.epoch)).collect()
+    }
+
+    fn list_claimed_grants<'a>(&self, state: &'a State, host: HostIndex) -> impl Iterator<Item = (&'a Id, &'a Grant)> {
         let claim = state.get_session_id(host).and_then(|session| self.fencer.get_stated_revision(host, session));
-        let Some(claim) = claim.filter(|_| is_overdue) else { return Vec::new() };
         let vms = state.get_revoked_grants().get(&host).into_iter().flatten();
         let grants = vms.flat_map(|id| state.vms[id].grants.iter().map(move |grant| (id, grant)));
-        let revoked = grants.filter(|(_, grant)| grant.host == host && grant.state == GrantState::Revoked);
-        let released = revoked.filter(|(_, grant)| grant.since <= claim);
-        released.map(|(id, grant)| (id.clone(), grant.epoch)).collect()
+        let revoked = grants.filter(move |(_, grant)| grant.host == host && grant.state == GrantState::Revoked);
+        revoked.filter(move |(_, grant)| claim.is_some_and(|claim| grant.since <= claim))
+    }
+
+    fn update_release_times(&mut self, state: &State, now: Time) {
+        let grants = self.revocations.keys().flat_map(|&host| self.list_claimed_grants(state, host));
+        let keys = grants.map(|(_, grant)| (grant.host, grant.since));
+        self.release_times = keys.map(|key| (key, self.release_times.get(&key).copied().unwrap_or(now))).collect();
     }
 
     fn update_revocations(&mut self, state: &State, now: Time) {

@@ -22,6 +22,8 @@ pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
 
 /// The kinds of datagram. A change to the layout needs new values.
 const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
+/// Release 0.2 ignores it.
+const ROUND_TRIP_NOTICE: u32 = u32::from_le_bytes(*b"EW1T");
 const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
 /// Release 0.2 ignores it.
 const EXTENSION: u32 = u32::from_le_bytes(*b"EW1E");
@@ -67,6 +69,8 @@ pub(super) struct Request {
     pub sent_at: Time,
     /// The revision that the agent had received when a relay last answered its ping. A reply omits it.
     pub contact_revision: Revision,
+    /// If set, the datagram only states the host's round trip, in place of `contact_revision`, and gets no reply.
+    pub round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,7 +106,7 @@ impl Datagram {
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
         let kind = head.wrapping_as::<u32>();
         let verdict = match kind {
-            REQUEST => None,
+            REQUEST | ROUND_TRIP_NOTICE => None,
             APPROVAL | EXTENSION => Some(Verdict::Approved {
                 lease: Duration::from_nanos(first),
                 floor_revision: second,
@@ -117,7 +121,8 @@ impl Datagram {
         let (contact_revision, term) = if verdict.is_none() { (first, second) } else { (0, 0) };
         // An encoded position implies its era by its term.
         let term = if get_era(term) == era { term } else { 0 };
-        Some((Request { history, era, term, host, claim, set, member, sent_at, contact_revision }, verdict))
+        let round_trip = (kind == ROUND_TRIP_NOTICE).then(|| Duration::from_nanos(first));
+        Some((Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip }, verdict))
     }
 }
 
@@ -137,7 +142,10 @@ impl Signer {
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
-            None => (REQUEST, request.contact_revision, request.term),
+            None => match request.round_trip {
+                None => (REQUEST, request.contact_revision, request.term),
+                Some(round_trip) => (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term),
+            },
             Some(Verdict::Approved { lease, floor_revision, is_extension }) => (
                 if is_extension { EXTENSION } else { APPROVAL },
                 lease.as_nanos().saturating_as::<u64>(),

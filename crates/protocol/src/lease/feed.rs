@@ -20,6 +20,8 @@ pub enum WitnessToStore {
     Status(WitnessStatus),
     Answer(FenceAnswer),
     ApprovalAges(ApprovalAges),
+    /// The hosts that have stated a long round trip to the witnesses within the last lease.
+    RoundTrips(Vec<(HostIndex, Duration)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,22 @@ pub enum StoreToWitness {
     Keepalive,
     /// Asks for [`ApprovalAges`].
     QueryApprovalAges,
+    /// Asks for [`WitnessToStore::RoundTrips`].
+    QueryRoundTrips,
+    /// The witness refuses claims below these floors for `duration`. They are not committed, so no fence relies on them.
+    TentativeFloors {
+        floors: Arc<Vec<(HostIndex, Floor)>>,
+        duration: Duration,
+    },
+    /// Every revoked certificate.
+    RevokedSerials(Vec<String>),
+}
+
+impl StoreToWitness {
+    /// Returns whether release 0.2 can decode it. No fence needs the other messages.
+    pub fn is_in_first_version(&self) -> bool {
+        matches!(self, Self::Update(_) | Self::Query(_) | Self::Keepalive | Self::QueryApprovalAges)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

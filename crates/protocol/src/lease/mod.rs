@@ -11,6 +11,7 @@ mod datagram;
 mod feed;
 mod fencer;
 mod renewer;
+mod round_trip;
 mod sets;
 mod table;
 mod timing;

@@ -7,9 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::datagram::{Datagram, Request, SessionTerms, Verdict};
+use super::round_trip::RoundTripMeter;
 use super::sets::{MemberTag, SetId, WitnessView};
 use super::table::Floor;
-use super::timing::{MAX_RENEWAL_TIMEOUT, MIN_RENEWAL_TIMEOUT};
+use super::timing::{MAX_RENEWAL_TIMEOUT, MIN_RENEWAL_TIMEOUT, REPLY_READ_DELAY};
 use crate::lineage::Era;
 use crate::{Revision, Term, Time, compute_digest};
 
@@ -18,8 +19,6 @@ const RENEWALS_PER_LEASE: u32 = 3;
 const TIMEOUTS_PER_LEASE: u32 = 16;
 /// One in this many renewals also goes to the members that have failed to answer.
 const PROBE_PERIOD: u64 = 4;
-/// Replies that wake nobody are read after this long. A refusal may be all that tells a host that its relays have failed.
-const REPLY_READ_DELAY: Duration = Duration::from_millis(40);
 /// Replies to this many of the latest attempts count.
 const ATTEMPT_LIMIT: usize = 16;
 
@@ -80,6 +79,8 @@ pub struct Renewer {
     next_attempt_at: Time,
     #[serde(skip)]
     read_at: Option<Time>,
+    #[serde(skip)]
+    round_trip: RoundTripMeter,
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
@@ -106,6 +107,7 @@ impl Renewer {
             attempts: VecDeque::new(),
             next_attempt_at: Time::ZERO,
             read_at: None,
+            round_trip: RoundTripMeter::default(),
             grant_count: 0,
             claimed: 0,
             era: 0,
@@ -159,6 +161,7 @@ impl Renewer {
     /// From now on, no packet of this session may pass under state older than `enforced_revision`.
     pub fn handle_timeout(&mut self, enforced_revision: Revision, now: Time) {
         self.read_at.take_if(|time| now >= *time);
+        self.round_trip.record_poll(now);
         let meets_floor = self.get_required_revision().is_some_and(|required| enforced_revision >= required);
         if self.is_barred() || now < self.next_attempt_at && !meets_floor {
             return;
@@ -214,6 +217,10 @@ impl Renewer {
             }
             Verdict::Refused { .. } => {}
         }
+        // The witnesses learn at once that the host has become distant, before it counts as stalling.
+        if self.round_trip.record_reply(request.sent_at, now) {
+            self.next_attempt_at = Time::ZERO;
+        }
     }
 
     /// Returns whether leases are provisional until [`Self::record_relay_contact`] is called with `received`.
@@ -244,8 +251,9 @@ impl Renewer {
 
     /// Returns false while replies can wait for the next deadline, which spares a wake-up for each.
     pub fn needs_prompt_replies(&self, now: Time) -> bool {
-        !self.is_barred()
-            && (self.attempts.len() > 1 || self.attempts.len() == 1 && self.deadline < now + self.lease / 3)
+        let is_urgent =
+            |attempt: &Attempt| self.deadline < now + self.lease / 3 || self.round_trip.is_reply_late(attempt.sent_at);
+        !self.is_barred() && (self.attempts.len() > 1 || self.attempts.front().is_some_and(is_urgent))
     }
 
     pub fn get_lease_deadline(&self) -> Time {
@@ -287,6 +295,7 @@ impl Renewer {
         let signer = self.terms.key.create_signer();
         let (claim, era, term, contact_revision) = (self.get_claim(), self.era, self.term, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
+        let round_trip = self.round_trip.get_stated_round_trip();
         for set in &mut self.sets {
             let is_responsive = set.is_responsive();
             let mut quota = if is_responsive { set.majority } else { 0 };
@@ -307,9 +316,12 @@ impl Renewer {
                         member: target.tag,
                         sent_at: now,
                         contact_revision,
+                        round_trip: None,
                     };
-                    let datagram = signer.sign_datagram(&request, None);
-                    self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
+                    for request in round_trip.map(|_| Request { round_trip, ..request }).into_iter().chain([request]) {
+                        let datagram = signer.sign_datagram(&request, None);
+                        self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
+                    }
                 }
             }
             if is_responsive && retry_count < 2 {

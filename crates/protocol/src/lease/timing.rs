@@ -8,6 +8,13 @@ use crate::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT, is_shorter};
 pub(super) const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
 pub(super) const MAX_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Replies that wake nobody are read after this long. A refusal may be all that tells a host that its relays have failed.
+pub(super) const REPLY_READ_DELAY: Duration = Duration::from_millis(40);
+/// A host states its round trip to the witnesses from this length. The delays of floors and probation cover a shorter one.
+pub(super) const MIN_STATED_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A provisional lease, or one of probation, lasts at least this many stated round trips.
+pub(super) const ROUND_TRIPS_PER_LEASE: u32 = 4;
+
 /// A provisional lease is this fraction of the cluster's, but at least `MIN_PROVISIONAL_LEASE`. A host meets a floor
 /// within two thirds of its last full lease, so the two delays add up to less than that lease.
 pub(super) const PROVISIONAL_LEASE_DIVISOR: u32 = 4;
@@ -42,6 +49,11 @@ pub(super) const AGE_LIFETIME: Duration = Duration::from_secs(3);
 /// How long a host may lack a change before its floor rises.
 pub(super) const FLOOR_DELAY: Duration = Duration::from_millis(200);
 pub(super) const PROBATION_FLOOR_DELAY: Duration = Duration::from_millis(30);
+/// A floor that a host's relays may have caused is tentative for this many thirds of a lease. A host that is refused for
+/// that long has asked at least once, has had a third of a lease to find another relay, and may still hold its lease.
+pub(super) const TENTATIVE_LEASE_THIRDS: u32 = 2;
+/// A tentative floor ends this long after the leader should have repeated it.
+pub(super) const TENTATIVE_FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 /// The interval between queries of whether the witnesses have the floors.
 pub(super) const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 /// Lengthens the interval for each host in a query, so that a mass failure does not occupy the leader or the witnesses.

@@ -2,6 +2,7 @@
 //!
 //! Its state is in memory only. Once it is registered it needs no store to go on approving.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::feed::{
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessView};
 use super::table::{Floor, HostTerms, Settings};
-use super::timing::{LEADER_SILENCE_TIMEOUT, MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
+use super::timing::{LEADER_SILENCE_TIMEOUT, MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR, ROUND_TRIPS_PER_LEASE};
 use crate::lineage::{Continuity, Position, encode_era_field};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
@@ -50,6 +51,16 @@ struct HostRecord {
     approved_at: Option<Time>,
     /// When the approvals for the session of the newest request have surely ended.
     approvals_end_at: Time,
+    /// The last tentative floor, and when it ends.
+    tentative_floor: (Floor, Time),
+}
+
+impl HostRecord {
+    /// A tentative floor that has ended refuses nothing, but still makes the leases of a host that has met it provisional.
+    fn choose_floor(&self, claim: Floor, now: Time) -> Floor {
+        let (floor, end_at) = self.tentative_floor;
+        if now < end_at || claim >= floor { floor.max(self.terms.floor) } else { self.terms.floor }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +88,8 @@ pub struct Witness {
     queried_at: Option<Time>,
     table: Option<Table>,
     hosts: Vec<HostRecord>,
+    /// The round trip that each distant host has stated, and until when it counts.
+    round_trips: BTreeMap<HostIndex, (Duration, Time)>,
     divergent_claim: Option<(HostIndex, Position)>,
     counters: WitnessCounters,
 }
@@ -96,6 +109,7 @@ impl Witness {
             queried_at: None,
             table: None,
             hosts: Vec::new(),
+            round_trips: BTreeMap::new(),
             divergent_claim: None,
             counters: WitnessCounters::default(),
         }
@@ -105,7 +119,7 @@ impl Witness {
     pub fn handle_datagram(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
         let reply = self.judge_request(datagram, now);
         self.counters.ignored += u64::from(reply.is_none());
-        reply
+        reply.flatten()
     }
 
     /// Returns the reply for the link that carried `message`.
@@ -130,7 +144,18 @@ impl Witness {
                 let ages = self.hosts.iter().map(|record| record.approved_at.map_or(0, get_age)).collect();
                 Some(WitnessToStore::ApprovalAges(ApprovalAges { history, ages: Arc::new(ages) }))
             }
-            StoreToWitness::Keepalive => None,
+            StoreToWitness::QueryRoundTrips => {
+                self.round_trips.retain(|_, (_, end_at)| now < *end_at);
+                let round_trips = Vec::from_iter(self.round_trips.iter().map(|(&host, &(time, _))| (host, time)));
+                (!round_trips.is_empty()).then_some(WitnessToStore::RoundTrips(round_trips))
+            }
+            StoreToWitness::TentativeFloors { floors, duration } => {
+                for &(host, floor) in floors.iter() {
+                    self.get_record_mut(host)?.tentative_floor = (floor, now.saturating_add(*duration));
+                }
+                None
+            }
+            StoreToWitness::Keepalive | StoreToWitness::RevokedSerials(_) => None,
         }
     }
 
@@ -175,9 +200,10 @@ impl Witness {
         self.table.as_ref().filter(|_| self.phase == WitnessPhase::Active)
     }
 
-    fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
+    /// Returns `None` for a datagram that is ignored, and otherwise its reply if it has one.
+    fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Option<Datagram>> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision } = request;
+        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip } = request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -204,10 +230,17 @@ impl Witness {
         let lease = table.settings.lease;
         let has_leader = self.queried_at.is_some_and(|time| now < time + LEADER_SILENCE_TIMEOUT);
         let provisional_lease = (lease / PROVISIONAL_LEASE_DIVISOR).max(MIN_PROVISIONAL_LEASE);
+        let stated_round_trip = self.round_trips.get(&host).filter(|(_, end_at)| now < *end_at);
+        // A distant host could not renew a shorter lease in time.
+        let minimum_lease = stated_round_trip.map_or(Duration::ZERO, |(time, _)| *time * ROUND_TRIPS_PER_LEASE);
         let record = self.get_record_mut(host)?;
         // A replay must not make a host seem alive, or prolong the wait for it.
         if (claim, sent_at) <= record.newest_request {
             return None;
+        }
+        if let Some(round_trip) = round_trip {
+            self.round_trips.insert(host, (round_trip.min(lease / ROUND_TRIPS_PER_LEASE), now + lease));
+            return Some(None);
         }
         // Only a committed session has a key, so the host's earlier sessions have ended.
         if claim.session > record.newest_request.0.session {
@@ -215,23 +248,25 @@ impl Witness {
         }
         record.newest_request = (claim, sent_at);
         record.heard_at = now;
-        let floor = record.terms.floor;
+        let floor = record.choose_floor(claim, now);
         let verdict = if claim < floor {
             self.counters.refused += 1;
             Verdict::Refused { floor }
         } else {
+            let minimum_lease = minimum_lease.min(lease);
             let mut lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
             let floor_revision = if floor.session == claim.session { floor.revision } else { 0 };
             // A late host that has not reached a relay since would delay the next change by a further lease.
             if contact_revision < floor_revision && has_leader {
                 lease = lease.min(provisional_lease);
             }
+            let lease = lease.max(minimum_lease);
             record.approvals_end_at = record.approvals_end_at.max(now + add_drift_margin(lease));
             record.approved_at = Some(now);
             self.counters.approved += 1;
             Verdict::Approved { lease, floor_revision, is_extension }
         };
-        Some(signer.sign_datagram(&request, Some(verdict)))
+        Some(Some(signer.sign_datagram(&request, Some(verdict))))
     }
 
     fn build_answer(&self, host: HostIndex, now: Time) -> HostAnswer {

@@ -71,6 +71,8 @@ struct WitnessLink {
     feed: WitnessFeed,
     /// When its last status arrived, if that said that it is registered.
     active_at: Option<Time>,
+    /// The number of revoked certificates that the link has carried.
+    revoked_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -228,7 +230,8 @@ impl StoreNode {
     }
 
     pub fn handle_witness_link_opened(&mut self, link: LinkId, id: Id, kind: SetKind) {
-        self.witnesses.insert(link, WitnessLink { id, kind, feed: WitnessFeed::default(), active_at: None });
+        self.witnesses
+            .insert(link, WitnessLink { id, kind, feed: WitnessFeed::default(), active_at: None, revoked_count: 0 });
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
@@ -270,6 +273,11 @@ impl StoreNode {
         let (Some(witness), Some(replica)) = (self.witnesses.get_mut(&link), &self.replica) else { return };
         if let WitnessToStore::Status(status) = message {
             witness.active_at = (status.phase == WitnessPhase::Active).then_some(now);
+        }
+        let serials = &replica.state.revoked_serials;
+        if std::mem::replace(&mut witness.revoked_count, serials.len()) != serials.len() {
+            let message = StoreToWitness::RevokedSerials(serials.iter().cloned().collect());
+            self.actions.push_back(StoreAction::SendToWitness(link, message));
         }
         let answer = witness.feed.handle_message(&replica.state.leases, message);
         self.actions.extend(answer.map(|answer| StoreAction::SendToWitness(link, answer)));

@@ -3,6 +3,7 @@
 mod agent;
 mod agent_fixture;
 mod changes;
+mod claimed_releases;
 mod fetches;
 mod fixture;
 mod formats;
@@ -23,3 +24,4 @@ mod store;
 mod undecided_migrations;
 mod uplinks;
 mod wire_formats;
+mod witness_revocations;

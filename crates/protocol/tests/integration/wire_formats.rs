@@ -226,6 +226,7 @@ fn witness_feed_service_matches_the_golden_file() {
         WitnessToStore::Status(status.clone()),
         WitnessToStore::Answer(FenceAnswer { history: SESSION.history, hosts }),
         witness.handle_message(&StoreToWitness::QueryApprovalAges, START_TIME).unwrap(),
+        WitnessToStore::RoundTrips(vec![(60, LEASE)]),
     ];
     status.table = None;
     let replies = [
@@ -233,8 +234,14 @@ fn witness_feed_service_matches_the_golden_file() {
         StoreToWitness::Query(Arc::new(vec![59])),
         StoreToWitness::Keepalive,
         StoreToWitness::QueryApprovalAges,
+        StoreToWitness::QueryRoundTrips,
+        StoreToWitness::TentativeFloors { floors: Arc::new(vec![(61, floor)]), duration: LEASE },
+        StoreToWitness::RevokedSerials(vec!["62".into()]),
     ];
-    assert_golden("witness-feed-v1.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
+    assert_golden("witness-feed-v2.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
+    let first_replies = replies.iter().filter(|reply| reply.is_in_first_version()).map(encode_message);
+    let first_encodings = Vec::from_iter(requests[..3].iter().map(encode_message).chain(first_replies));
+    assert_golden("witness-feed-v1.bin", &first_encodings.concat());
 }
 
 /// A change to the layout needs new values for the kinds of datagram.

@@ -45,6 +45,8 @@ pub enum Fault {
     SlowRelay(NodeId),
     /// Each message on a link of this node takes this many milliseconds longer, in each direction. Datagrams do not.
     Delayed(NodeId, u16),
+    /// The same for the datagrams from and to this node.
+    DelayedDatagrams(NodeId, u16),
     /// A second agent runs with this host's certificate, on another machine.
     Duplicated(NodeId),
 }

@@ -68,7 +68,9 @@ impl Message {
             Self::FromRelay(RelayToStore::Pong { .. })
                 | Self::ToRelay(StoreToRelay::Ping { .. })
                 | Self::FromWitness(WitnessToStore::Status(_) | WitnessToStore::ApprovalAges(_))
-                | Self::ToWitness(StoreToWitness::Keepalive | StoreToWitness::QueryApprovalAges)
+                | Self::ToWitness(
+                    StoreToWitness::Keepalive | StoreToWitness::QueryApprovalAges | StoreToWitness::QueryRoundTrips
+                )
         )
     }
 }
@@ -162,7 +164,14 @@ impl Cluster {
     pub(super) fn send_unlinked(&mut self, sender: NodeId, receiver: NodeId, message: Message) {
         let is_blocked = message.is_datagram() && !self.can_send(sender, receiver);
         if !is_blocked && !self.random.random_bool(self.config.loss_probability) {
-            let delay = self.generate_latency();
+            let mut delay = self.generate_latency();
+            for node in [sender, receiver].into_iter().filter(|_| message.is_datagram()) {
+                if let Some(&Fault::DelayedDatagrams(_, delay_ms)) =
+                    self.faults.range(Fault::DelayedDatagrams(node, 0)..=Fault::DelayedDatagrams(node, u16::MAX)).next()
+                {
+                    delay += Duration::from_millis(delay_ms.into());
+                }
+            }
             self.transmit(receiver, delay, Packet { sender, link: None, message });
         }
     }

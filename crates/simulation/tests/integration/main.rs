@@ -1,5 +1,6 @@
 //! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
 
+mod distant_hosts;
 mod distribution;
 mod expiry_races;
 mod fence_progress;
@@ -23,4 +24,5 @@ mod scenario;
 mod sessions;
 mod tables;
 mod takeovers;
+mod tentative_floors;
 mod undecided_migrations;

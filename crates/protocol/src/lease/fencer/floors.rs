@@ -11,10 +11,13 @@ use super::congestion::Congestion;
 use super::{
     BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, RecentLeases, claim_proposal,
 };
-use crate::lease::feed::HostAnswer;
+use crate::lease::feed::{HostAnswer, StoreToWitness};
 use crate::lease::sets::{MemberTag, SetKind, SetStatus, WitnessSet};
 use crate::lease::table::{Floor, LeaseCommand, LeaseTable};
-use crate::lease::timing::{FLOOR_DELAY, PROBATION_FLOOR_DELAY, QUERY_INTERVAL, QUERY_INTERVAL_PER_HOST};
+use crate::lease::timing::{
+    FLOOR_DELAY, PROBATION_FLOOR_DELAY, QUERY_INTERVAL, QUERY_INTERVAL_PER_HOST, TENTATIVE_FLOOR_TIMEOUT,
+    TENTATIVE_LEASE_THIRDS,
+};
 use crate::{HostIndex, Revision, SessionId, Time, add_drift_margin};
 
 /// Returns how many hosts that still renew may have a floor before they are a whole lease late.
@@ -22,6 +25,10 @@ use crate::{HostIndex, Revision, SessionId, Time, add_drift_margin};
 /// If more are late, the control plane may be failing unnoticed, and its floors would stop them for the whole outage.
 fn get_early_floor_limit(session_count: usize) -> usize {
     (session_count / 100).max(4)
+}
+
+fn get_query_interval(host_count: usize) -> Duration {
+    QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * host_count.az::<u32>()
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +61,8 @@ struct HostTracker {
     /// The revision of the last `Enforced` action.
     announced: Revision,
     unmet: Option<UnmetFloor>,
+    /// The revision of the first tentative floor that the host has not met, and when that was chosen.
+    tentative: Option<(Revision, Time)>,
     /// Since when the host has been below a floor without progress.
     stuck_since: Option<Time>,
     /// When it last met a floor.
@@ -168,6 +177,19 @@ impl HostTracker {
         is_new
     }
 
+    /// Returns whether `floor`, which is due, stays out of the log for now. A committed floor outlasts the store, and a host
+    /// that lacks a change because its relays have failed would then forward nothing until the store returns.
+    fn keep_tentative(&mut self, table: &LeaseTable, late: &LateHost, floor: Floor, now: Time) -> bool {
+        self.tentative.take_if(|(revision, _)| *revision <= self.progress);
+        let lacks_change = late.awaited.is_some_and(|awaited| !awaited.has_received());
+        let is_exposed = lacks_change && !late.is_path_healthy && !table.is_on_probation(late.host);
+        if !is_exposed || self.unmet.is_some() || floor.bars_session(late.session) {
+            return false;
+        }
+        let (_, since) = *self.tentative.get_or_insert((floor.revision, now));
+        now < since + table.get_lease() * TENTATIVE_LEASE_THIRDS / 3
+    }
+
     fn announce_revision(&mut self, context: &mut Context, host: HostIndex, revision: Revision) {
         if revision > self.announced {
             self.announced = revision;
@@ -246,6 +268,8 @@ pub(super) struct Floors {
     /// The hosts whose floors have risen since the last query.
     raised_hosts: Vec<HostIndex>,
     query_at: Time,
+    /// Those of the current tick, and when they are next sent.
+    tentative_floors: (Vec<(HostIndex, Floor)>, Time),
     /// When each host's session last changed in this term.
     session_change_times: BTreeMap<HostIndex, Time>,
     recent_leases: RecentLeases,
@@ -318,14 +342,26 @@ impl Floors {
                 )
                 && (allows_early_floors || !is_early)
                 && floor > context.table.get_floor(late.host)
-                && claim_proposal(&mut tracker.proposed_at, context.now)
             {
-                floors.push((late.host, floor));
+                if tracker.keep_tentative(context.table, late, floor, context.now) {
+                    self.tentative_floors.0.push((late.host, floor));
+                } else if claim_proposal(&mut tracker.proposed_at, context.now) {
+                    floors.push((late.host, floor));
+                }
             }
         }
         if !floors.is_empty() {
             context.propose(LeaseCommand::RaiseFloors(floors));
         }
+    }
+
+    /// Call this in every tick, after [`Self::raise_floors`].
+    pub fn poll_tentative_floors(&mut self, now: Time) -> Option<StoreToWitness> {
+        let (floors, send_at) = &mut self.tentative_floors;
+        let floors = Some(std::mem::take(floors)).filter(|floors| !floors.is_empty() && now >= *send_at)?;
+        let interval = get_query_interval(floors.len());
+        *send_at = now + interval;
+        Some(StoreToWitness::TentativeFloors { floors: Arc::new(floors), duration: interval + TENTATIVE_FLOOR_TIMEOUT })
     }
 
     /// Returns the hosts to ask the witnesses about.
@@ -338,7 +374,7 @@ impl Floors {
             };
             hosts = self.hosts.iter().filter(is_open).map(|(&host, _)| host).collect();
             if !hosts.is_empty() {
-                self.query_at = now + QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * hosts.len().az::<u32>();
+                self.query_at = now + get_query_interval(hosts.len());
             }
         }
         (!hosts.is_empty()).then(|| Arc::new(hosts))

@@ -8,6 +8,7 @@ mod floors;
 mod membership;
 mod probation;
 mod recent_leases;
+mod round_trips;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use membership::Membership;
 pub use membership::WitnessHealth;
 use probation::{Probation, list_overdue_hosts};
 use recent_leases::RecentLeases;
+use round_trips::RoundTrips;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerConfig {
@@ -160,6 +162,7 @@ pub struct Fencer {
     membership: Membership,
     probation: Probation,
     congestion: Congestion,
+    round_trips: RoundTrips,
     blame: Option<Blame>,
     started_at: Time,
     ticked_at: Time,
@@ -179,6 +182,7 @@ impl Fencer {
             membership: Membership::new(now),
             probation: Probation::default(),
             congestion: Congestion::default(),
+            round_trips: RoundTrips::default(),
             blame: None,
             started_at: now,
             ticked_at: now,
@@ -196,6 +200,7 @@ impl Fencer {
             blame.steady_since = now;
         }
         self.blame = input.can_blame_hosts.then_some(blame);
+        let input = &FencerInput { late_hosts: &self.round_trips.adjust_waits(input.late_hosts), ..*input };
         self.update_tags(table);
         let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
         let is_store_set_used =
@@ -207,13 +212,15 @@ impl Fencer {
             self.floors.raise_floors(context, input, self.blame, &self.congestion);
         }
         let mut queries = Vec::from_iter(self.floors.poll_query(table, now).map(StoreToWitness::Query));
+        queries.extend(self.floors.poll_tentative_floors(now));
         if now >= self.age_query_at {
+            self.round_trips.remove_expired(now);
             self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
             // A new leader asks again as soon as witnesses may have reported to it.
             let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count.az::<u32>() };
             self.age_query_at =
                 now + (AGE_QUERY_INTERVAL_PER_HOST * host_count).clamp(STATUS_INTERVAL, MAX_AGE_QUERY_INTERVAL);
-            queries.push(StoreToWitness::QueryApprovalAges);
+            queries.extend([StoreToWitness::QueryApprovalAges, StoreToWitness::QueryRoundTrips]);
         }
         for query in queries {
             for link in self.membership.list_member_links(context.sets) {
@@ -243,6 +250,7 @@ impl Fencer {
                     self.approval_ages.insert(tag, (now, report.ages.clone()));
                 }
             }
+            WitnessToStore::RoundTrips(round_trips) => self.round_trips.record_report(round_trips, now),
             WitnessToStore::Answer(answer) => {
                 if let Some(tag) = self.membership.get_tag(link).filter(|_| answer.history == table.get_history()) {
                     self.floors.handle_answers(context, tag, &answer.hosts);
