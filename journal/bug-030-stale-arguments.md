@@ -6,6 +6,4 @@
 - **Fix.** A QEMU without the migration's tag is left alone. Only a tagged, running source gets the gate back after a cutover, on the source host that the store recorded.
 - **Tests.** `qemu_of_another_vm_is_not_quit`, `untagged_source_does_not_get_the_gate_back`.
 - **Cases.** `wrong_target_socket_quits_other_vm`, `wrong_arguments_move_gate`.
-- **Cost.** None. A running source that was never tagged cannot be checked against the VM id.
-
-**Still open.** The case `wrong_source_socket_migrates_other_vm` shows what remains, as an expected failure.
+- **Cost.** None. [A QEMU that was never tagged](bug-untagged-qemu-of-other-vm.md) is checked separately.

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 
 use crate::firewall::Firewall;
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
+use crate::identity::check_identity;
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
 use crate::tag::{Role, Tag};
@@ -65,6 +66,7 @@ impl<F: Firewall> Driver<F> {
         let preparation = match (source, target, *placement) {
             (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
                 self.firewall.check_hosts().await.context("nothing was changed")?;
+                self.check_processes().await.context("nothing was changed")?;
                 self.copy_vm(uri, &pair, cancellation).await
             }
             // An earlier run ended before it tagged the source, and its target is gone.
@@ -146,6 +148,12 @@ impl<F: Firewall> Driver<F> {
             (state, _) => (state, false),
         };
         Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged })
+    }
+
+    /// Every later step trusts the tags that the copy writes.
+    async fn check_processes(&mut self) -> Result<()> {
+        let (source, target) = (self.source.read_devices().await?, self.target.read_devices().await?);
+        check_identity(&self.vm, &self.firewall.read_network().await?, &source, &target)
     }
 
     fn create_tag(&self, epoch: u64, role: Role) -> Tag {

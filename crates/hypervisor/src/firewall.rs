@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use epochwall_client::local::{AgentClient, GateStatus, GrantState};
+use epochwall_client::local::{AgentClient, GateStatus, GrantState, Port};
 use epochwall_client::types::{self, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
+
+use crate::identity::{Backend, VmNetwork};
 
 /// How long a possibly paused VM waits for the store before the target agent's view is used.
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,6 +43,7 @@ impl Placement {
 pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
+    fn read_network(&self) -> impl Future<Output = Result<VmNetwork>>;
     /// Describes a port of the VM that the target's agent reports as disconnected.
     fn find_dead_target_port(&self) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
@@ -118,6 +121,25 @@ impl Firewall for ClusterFirewall {
             );
         }
         Ok(())
+    }
+
+    async fn read_network(&self) -> Result<VmNetwork> {
+        let macs = match self.client.with_timeout(STORE_READ_TIMEOUT).get_vm(&self.vm).await {
+            Ok(vm) => {
+                let nics = vm.additional_nics.into_iter().map(|nic| (nic.mac, nic.additional_macs));
+                let nics = nics.chain([(vm.mac, vm.additional_macs)]);
+                nics.flat_map(|(mac, additional_macs)| mac.into_iter().chain(additional_macs)).collect()
+            }
+            Err(error) if is_unavailable(&error) => Default::default(),
+            Err(error) => return Err(error.into()),
+        };
+        let get_backend =
+            |Port { vm, spec, .. }| Some((vm, spec.tap.map(Backend::Tap).or(spec.vhost_user.map(Backend::VhostUser))?));
+        Ok(VmNetwork {
+            macs,
+            source_ports: self.source_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
+            target_ports: self.target_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
+        })
     }
 
     async fn find_dead_target_port(&self) -> Option<String> {

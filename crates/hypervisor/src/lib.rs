@@ -4,9 +4,11 @@
 
 mod driver;
 mod firewall;
+mod identity;
 mod qemu;
 mod qmp;
 mod tag;
 
 pub use self::driver::{Driver, MigrationReport};
 pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_late_error};
+pub use self::identity::{Backend, VmNetwork};

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::identity::{Backend, Devices};
 use crate::qmp::{Monitor, QmpError};
 use crate::tag::Tag;
 
@@ -155,18 +156,33 @@ impl Qemu {
         self.run_command("announce-self", json!({"initial": 50, "max": 550, "rounds": 5, "step": 100})).await
     }
 
+    /// Only the human monitor lists every NIC model and every network back end: `query-rx-filter` omits all but virtio.
+    pub async fn read_devices(&mut self) -> Result<Devices> {
+        let (tree, network) =
+            (self.run_human_command("info qtree").await?, self.run_human_command("info network").await?);
+        let chardevs = self.monitor.execute_command("query-chardev", json!({})).await?;
+        let drives = self.monitor.execute_command("query-block", json!({})).await?;
+        let configured_macs = tree.lines().filter_map(|line| line.trim().strip_prefix("mac = \"")?.strip_suffix('"'));
+        let list_fields = |prefix| network.split([',', '\r', '\n']).filter_map(move |field| field.strip_prefix(prefix));
+        let sockets = network.lines().filter_map(parse_vhost_user_line).filter_map(|(_, label)| {
+            let address = find_chardev_filename(&chardevs, label)?.trim_start_matches("disconnected:");
+            Some(Backend::VhostUser(address.strip_prefix("unix:")?.split(',').next()?.into()))
+        });
+        let disk_files = drives.as_array().into_iter().flatten().filter_map(|drive| drive["inserted"]["file"].as_str());
+        Ok(Devices {
+            macs: configured_macs.chain(list_fields("macaddr=")).filter_map(|text| text.parse().ok()).collect(),
+            backends: list_fields("ifname=").map(|name| Backend::Tap(name.to_owned())).chain(sockets).collect(),
+            disk_files: disk_files.map(str::to_owned).collect(),
+        })
+    }
+
     /// Sets the link of each vhost-user NIC with a connected back end up, as QEMU does whenever a back end connects.
     pub async fn raise_vhost_user_links(&mut self) -> Result<()> {
         // QMP has no command that lists the network back ends.
-        let network =
-            self.monitor.execute_command("human-monitor-command", json!({"command-line": "info network"})).await?;
+        let network = self.run_human_command("info network").await?;
         let devices = self.monitor.execute_command("query-chardev", json!({})).await?;
-        let is_connected = |label: &str| {
-            let device = devices.as_array().into_iter().flatten().find(|device| device["label"] == label);
-            device.and_then(|device| device["filename"].as_str()).is_some_and(|name| !name.starts_with("disconnected:"))
-        };
-        for (name, label) in network.as_str().unwrap_or_default().lines().filter_map(parse_vhost_user_line) {
-            if is_connected(label) {
+        for (name, label) in network.lines().filter_map(parse_vhost_user_line) {
+            if find_chardev_filename(&devices, label).is_some_and(|filename| !filename.starts_with("disconnected:")) {
                 self.run_command("set_link", json!({"name": name, "up": true})).await?;
             }
         }
@@ -193,6 +209,17 @@ impl Qemu {
     async fn run_command(&mut self, command: &'static str, arguments: Value) -> Result<()> {
         self.monitor.execute_command(command, arguments).await.map(drop)
     }
+
+    async fn run_human_command(&mut self, command_line: &str) -> Result<String> {
+        let output =
+            self.monitor.execute_command("human-monitor-command", json!({"command-line": command_line})).await?;
+        Ok(output.as_str().unwrap_or_default().to_owned())
+    }
+}
+
+/// `chardevs` is the result of `query-chardev`.
+fn find_chardev_filename<'a>(chardevs: &'a Value, label: &str) -> Option<&'a str> {
+    chardevs.as_array()?.iter().find(|chardev| chardev["label"] == label)?["filename"].as_str()
 }
 
 /// Returns the ids of the netdev and the chardev in a line such as ` \ net: index=0,type=vhost-user,vhost-user0 to port`.

@@ -1,3 +1,4 @@
 mod faults;
+mod identity;
 mod mock;
 mod tags;

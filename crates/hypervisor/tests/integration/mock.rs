@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use epochwall_hypervisor::{Driver, Firewall, Placement};
+use epochwall_hypervisor::{Driver, Firewall, Placement, VmNetwork};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 pub const SOURCE: usize = 0;
 pub const TARGET: usize = 1;
 pub const EPOCH: u64 = 7;
+pub const MAC: &str = "52:54:00:00:00:05";
 const NETWORK_DESCRIPTION: &str = "nic: index=0,type=nic,model=virtio-net-pci,macaddr=52:54:00:00:00:05\r
  \\ net: index=0,type=vhost-user,vhost-user0 to port\r
  \\ unused: index=0,type=vhost-user,vhost-user0 to spare\r
@@ -50,12 +51,17 @@ pub struct MockQemu {
     pub raised_links: Vec<Value>,
     /// The `identity` of the driver's object.
     pub tag: Option<Value>,
+    /// The output of `info network` and of `info qtree`.
+    pub network_description: String,
+    pub device_tree: String,
+    pub disk_file: &'static str,
 }
 
 #[derive(Debug)]
 pub struct World {
     pub copies: [MockQemu; 2],
     pub placement: Placement,
+    pub network: VmNetwork,
     /// The epoch that the next preparation stages.
     next_epoch: u64,
     pub is_target_agent_down: bool,
@@ -172,7 +178,11 @@ impl World {
             ("migrate", "running", status) if status != "active" => {
                 self.copies.iter_mut().for_each(|copy| copy.migration_status = "active");
             }
-            ("human-monitor-command", ..) => return Ok(NETWORK_DESCRIPTION.into()),
+            ("human-monitor-command", ..) if arguments["command-line"] == "info qtree" => {
+                return Ok(copy.device_tree.as_str().into());
+            }
+            ("human-monitor-command", ..) => return Ok(copy.network_description.as_str().into()),
+            ("query-block", ..) => return Ok(json!([{"inserted": {"file": copy.disk_file}}, {"device": "empty"}])),
             ("query-chardev", ..) => {
                 let filenames = [("port", "unix:/port,server=on"), ("spare", "disconnected:unix:/spare,server=on")];
                 return Ok(filenames.map(|(label, filename)| json!({"label": label, "filename": filename})).into());
@@ -217,11 +227,15 @@ impl Testbed {
             has_announced: false,
             raised_links: Vec::new(),
             tag: None,
+            network_description: NETWORK_DESCRIPTION.to_owned(),
+            device_tree: format!("      dev: virtio-net-pci, id \"nic\"\r\n        mac = \"{MAC}\"\r\n"),
+            disk_file: "/disks/vm",
         };
         let world = World {
             // The source still reports the migration that brought the VM there.
             copies: [create_copy("running", "completed"), create_copy("inmigrate", "none")],
             placement: Placement::OnSource,
+            network: VmNetwork { macs: [MAC.parse().unwrap()].into(), ..VmNetwork::default() },
             next_epoch: EPOCH,
             is_target_agent_down: false,
             is_release_stalled: false,
@@ -329,6 +343,10 @@ impl Testbed {
 impl Firewall for Testbed {
     async fn check_hosts(&self) -> Result<()> {
         self.call_firewall(false, |_| Ok(())).await
+    }
+
+    async fn read_network(&self) -> Result<VmNetwork> {
+        self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
     async fn find_dead_target_port(&self) -> Option<String> {

@@ -1,0 +1,79 @@
+//! Decides whether a QEMU process belongs to a VM, before a copy tags it with that VM.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use epochwall_policy::{Id, MacAddress};
+
+/// What connects a NIC to a port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Backend {
+    Tap(String),
+    VhostUser(PathBuf),
+}
+
+/// The devices of one QEMU process.
+#[derive(Debug, Default)]
+pub struct Devices {
+    /// The address that each NIC was configured with, and the one that the guest has set.
+    pub macs: BTreeSet<MacAddress>,
+    /// Lacks a back end that QEMU received as a file descriptor.
+    pub backends: Vec<Backend>,
+    pub disk_files: BTreeSet<String>,
+}
+
+/// What the firewall knows about the VM's NICs.
+#[derive(Clone, Debug, Default)]
+pub struct VmNetwork {
+    /// Empty if the VM declares none, or the store is unavailable.
+    pub macs: BTreeSet<MacAddress>,
+    /// The VM and the back end of every port on the source host.
+    pub source_ports: Vec<(Id, Backend)>,
+    pub target_ports: Vec<(Id, Backend)>,
+}
+
+/// Fails unless `source` and `target` are known to be QEMU processes of `vm`.
+pub fn check_identity(vm: &Id, network: &VmNetwork, source: &Devices, target: &Devices) -> Result<()> {
+    // No traffic depends on this gate. The remaining risk is to run one VM's memory on another's disks.
+    if source.macs.is_empty() && target.macs.is_empty() && network.source_ports.iter().all(|(owner, _)| owner != vm) {
+        ensure!(
+            source.disk_files == target.disk_files,
+            "the source and target QEMU have no NIC that identifies VM {vm}, and their disks differ: {:?} and {:?}",
+            source.disk_files,
+            target.disk_files
+        );
+        return Ok(());
+    }
+    check_process("source", vm, &network.macs, &network.source_ports, source)?;
+    // The target has the source's arguments, and lacks an address that the guest has set.
+    check_process("target", vm, &(&network.macs | &source.macs), &network.target_ports, target)
+}
+
+/// A MAC address can be reused on one host, and the name of a back end on several, so both are compared.
+fn check_process(
+    side: &str,
+    vm: &Id,
+    expected_macs: &BTreeSet<MacAddress>,
+    ports: &[(Id, Backend)],
+    devices: &Devices,
+) -> Result<()> {
+    let owners: Vec<_> =
+        ports.iter().filter(|(_, backend)| devices.backends.contains(backend)).map(|(owner, _)| owner).collect();
+    if let Some(owner) = owners.iter().find(|owner| **owner != vm) {
+        bail!("the {side} QEMU uses the port of VM {owner}, so it is not that of VM {vm}");
+    }
+    let format_macs = |macs: &BTreeSet<MacAddress>| Vec::from_iter(macs.iter().map(MacAddress::to_string)).join(", ");
+    let actual_macs = format_macs(&devices.macs);
+    ensure!(
+        !expected_macs.is_empty() || !owners.is_empty(),
+        "the {side} QEMU names no port of VM {vm}, and the store gave no mac of that VM to compare with its MAC \
+         addresses [{actual_macs}]; if it runs VM {vm}, declare one with `epochwall vm update {vm} --mac`"
+    );
+    ensure!(
+        expected_macs.is_empty() || !expected_macs.is_disjoint(&devices.macs),
+        "the {side} QEMU has the MAC addresses [{actual_macs}], and VM {vm} has [{}]; check --{side}-qmp",
+        format_macs(expected_macs)
+    );
+    Ok(())
+}
