@@ -8,4 +8,4 @@
 - **Cases.** `repeated_evacuation_succeeds_before_fence`, also with `--dead-target`.
 - **Cost.** One scan of the VM table for each source. The store does not record where a cold move came from, so a repeat of `--cold` waits for the source's fence, but not for the new host's gate.
 
-**Still open.** The case `repeated_cold_evacuation_skips_target_gate` shows what remains, as an expected failure.
+A [record of each placement's outcome](bug-late-repeat-of-placement.md) has since replaced the scan, and covers cold moves.

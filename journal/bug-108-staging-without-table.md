@@ -4,8 +4,7 @@
 - **Symptom.** A cutover after a 200 lost every tracked connection.
 - **Cause.** A source without a session counted as having copied its table. `/v1/changes/{revision}` waited only for the acknowledgement. The driver took a committed preparation for a complete one.
 - **Fix.** Staging waits for a stopped source. A derived index finds the VM of a placement's revision, so `/v1/changes` waits for the write's own conditions, and the driver waits there.
-  **Not closed:** once later moves have replaced an epoch in the VM's record, its revision is `enforced`, even if its write got 409 `superseded`.
+  Once later moves have replaced an epoch in the VM's record, its [recorded outcome](bug-late-repeat-of-placement.md) answers.
 - **Tests.** `staging_waits_for_a_source_without_a_session`, `placement_writes_are_found_by_their_revisions`, `cutover_to_a_dead_target_is_confirmed_neither_by_a_repeat_nor_as_a_change`.
-  `superseded_placement_is_found_after_its_grant_is_removed` shows what is left, and is expected to fail.
 - **Cases.** `staging_confirms_without_connection_table`, `changes_confirms_unstaged_migration`, `repeated_migration_skips_table_wait`.
 - **Cost.** Up to four index entries for each placed VM, on store nodes and relays. A VM on a stopped host is not staged; it moves cold.

@@ -24,6 +24,7 @@ mod metrics;
 mod openapi;
 mod parameters;
 mod peers;
+mod placement_waits;
 mod policy_writes;
 mod refusals;
 mod responses;

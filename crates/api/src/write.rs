@@ -14,7 +14,7 @@ use epochwall_protocol::command::{
     Author, ClockReading, Command, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request,
 };
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Tables;
+use epochwall_protocol::state::{PlacementWrite, Tables};
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
@@ -151,30 +151,25 @@ impl Call {
             return Ok(encode_change(&change));
         }
         let commit_time = (self.deadline - self.parameters.timeout).elapsed();
+        let describe_deadline =
+            |condition, change| describe_timeout(describe_unmet_condition(&self.api, &condition, change));
+        let is_staging = matches!(completion, Completion::Staged(_));
+        if let Completion::Staged(vm) | Completion::Open(vm) = completion {
+            let write = PlacementWrite { vm, epoch: outcome.epoch.unwrap_or_default(), is_staging };
+            match self.wait_for_placement(outcome.revision, &write).await {
+                Ok(true) => {}
+                Ok(false) => return Err(describe_deadline(write.into(), change)),
+                Err(error) => return Err(error.with_change(change)),
+            }
+        }
         let mut trace = None;
-        let acknowledged = Condition::Acknowledged(outcome.revision);
-        let epoch = outcome.epoch.unwrap_or_default();
-        let conditions = match completion {
-            Completion::Acknowledged => [Some(acknowledged), None],
-            Completion::Staged(vm) => [Some(Condition::Staged { vm, epoch }), None],
-            Completion::Open(vm) => [Some(Condition::Open { vm, epoch }), Some(acknowledged)],
-        };
-        for condition in conditions.into_iter().flatten() {
-            let error = match self.wait_for_resolution(condition.clone()).await {
-                Ok(Some(resolution)) if resolution.is_met => {
-                    trace = resolution.trace;
-                    continue;
-                }
-                Ok(Some(_)) => {
-                    let detail = format!("a later change revoked epoch {epoch} before its host was ready");
-                    ApiError::new(StatusCode::CONFLICT, "superseded", detail)
-                }
-                Err(error) => error,
-                Ok(None) => {
-                    return Err(describe_timeout(describe_unmet_condition(&self.api, &condition, change)));
-                }
-            };
-            return Err(error.with_change(change));
+        if !is_staging {
+            let acknowledged = Condition::Acknowledged(outcome.revision);
+            match self.wait_for_resolution(acknowledged.clone()).await {
+                Ok(Some(resolution)) if resolution.is_met => trace = resolution.trace,
+                Ok(_) => return Err(describe_deadline(acknowledged, change)),
+                Err(error) => return Err(error.with_change(change)),
+            }
         }
         change.state = ChangeState::Enforced;
         let mut response = encode_change(&change);
@@ -353,7 +348,7 @@ pub fn find_progress_within_budget(api: &Api, revision: Revision) -> Result<Opti
     })
 }
 
-fn describe_unmet_condition(api: &Api, condition: &Condition, mut change: Change) -> Change {
+pub fn describe_unmet_condition(api: &Api, condition: &Condition, mut change: Change) -> Change {
     if let Ok(Some(progress)) = find_progress_within_budget(api, change.revision) {
         return Change { epoch: change.epoch, ..progress };
     }

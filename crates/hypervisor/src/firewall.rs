@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use epochwall_client::local::{AgentClient, GateStatus, GrantState, Port};
-use epochwall_client::types::{self, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm};
+use epochwall_client::types::{self, Change, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 
@@ -86,6 +86,15 @@ impl ClusterFirewall {
             Some(MigrationDecision::Cutover) => Placement::OnTarget(*epoch),
             Some(MigrationDecision::Abort) => Placement::Aborted(*epoch),
         })
+    }
+
+    /// Returns the epoch of a decision, unless the VM was placed since. The client repeats an unanswered request with its
+    /// key, and that is confirmed if the gate ever opened.
+    async fn check_present_epoch(&self, decision: Change) -> Result<u64> {
+        let epoch = decision.epoch.context("the response has no epoch")?;
+        let actual = self.client.get_vm(&self.vm).await.map_err(convert_late_error)?.epoch;
+        ensure!(actual == epoch, "VM {} is placed at epoch {actual}, no longer at {epoch}", self.vm);
+        Ok(epoch)
     }
 
     /// Returns the target agent's grant in place of the store's answer, which was `error`.
@@ -224,13 +233,12 @@ impl Firewall for ClusterFirewall {
             .cut_over_migration(&self.vm, epoch, &WriteOptions::default())
             .await
             .map_err(convert_late_error)?;
-        change.epoch.context("the cutover response has no epoch")
+        self.check_present_epoch(change).await
     }
 
     async fn abort_migration(&self, epoch: u64) -> Result<()> {
-        // A repeat is answered only while the abort's epoch is open.
-        self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await.map_err(convert_late_error)?;
-        Ok(())
+        let result = self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await;
+        self.check_present_epoch(result.map_err(convert_late_error)?).await.map(drop)
     }
 
     async fn return_to_source(&self, epoch: u64) -> Result<()> {

@@ -339,6 +339,8 @@ pub enum Command {
     RecordReplacement {
         id: DependencyId,
     },
+    /// Decides the pending placement writes at these revisions.
+    RecordPlacements(Vec<(Revision, crate::state::PlacementOutcome)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,13 +10,14 @@ use epochwall_policy::{AddressSet, Id, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::Outcome;
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{PlacementWrite, State, Tables};
+use epochwall_protocol::state::{PlacementOutcome, PlacementWrite, State, Tables};
 
 use super::collections::has_version;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{Paging, WaitQuery};
+use crate::placement_waits::describe_unknown_outcome;
 use crate::write::{
     Completion, describe_timeout, encode_change, find_progress, find_progress_within_budget, get_first_revision,
 };
@@ -49,16 +50,26 @@ pub async fn get_change(
     if let Some(write) = placement.filter(|_| call.caller.get_tenant().is_none()) {
         return get_placement_change(&call, revision, write).await;
     }
-    let enforced = Change::new(revision, ChangeState::Enforced);
+    let confirm_change = || {
+        if call.caller.get_tenant().is_none()
+            && call.find_placement_outcome(revision)? == Some(PlacementOutcome::Unknown)
+        {
+            let detail = format!(
+                "no host is awaited for revision {revision}, but it is too old to tell whether it was a superseded placement"
+            );
+            return Err(describe_unknown_outcome(detail).with_change(Change::new(revision, ChangeState::Committed)));
+        }
+        Ok(encode_change(&Change::new(revision, ChangeState::Enforced)))
+    };
     if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
-        return Ok(encode_change(&enforced));
+        return confirm_change();
     }
     let progress = if call.parameters.should_wait || call.caller.get_tenant().is_some() {
         find_progress_within_budget(&call.api, revision)
     } else {
         find_progress(&call.api.store, revision)
     };
-    let Some(mut change) = progress? else { return Ok(encode_change(&enforced)) };
+    let Some(mut change) = progress? else { return confirm_change() };
     if let Some(tenant) = call.caller.get_tenant()
         && !is_change_of_tenant(&call, &change, tenant).await?
     {
@@ -69,16 +80,21 @@ pub async fn get_change(
 
 /// Answers as the write itself does: a staging waits for its target, and the others also for the gate.
 async fn get_placement_change(call: &Call, revision: Revision, write: PlacementWrite) -> Result<Response> {
-    let PlacementWrite { vm, epoch, is_staging } = write;
-    let (condition, completion) = match is_staging {
-        true => (Condition::Staged { vm: vm.clone(), epoch }, Completion::Staged(vm)),
-        false => (Condition::Open { vm: vm.clone(), epoch }, Completion::Open(vm)),
-    };
+    let epoch = write.epoch;
     if call.parameters.should_wait {
+        let completion = if write.is_staging { Completion::Staged(write.vm) } else { Completion::Open(write.vm) };
         return call.await_completion(Outcome { revision, epoch: Some(epoch) }, completion).await;
     }
-    let is_met = call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &condition))?;
-    let state = if is_met == Some(true) { ChangeState::Enforced } else { ChangeState::Committed };
+    let condition = write.clone().into();
+    let is_met = match call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &condition))? {
+        Some(false) => {
+            let change = Change { epoch: Some(epoch), ..Change::new(revision, ChangeState::Committed) };
+            call.check_revoked_placement(revision, &write).map_err(|error| error.with_change(change))?;
+            true
+        }
+        result => result.is_some() || call.is_placement_confirmed(revision, &write)?,
+    };
+    let state = if is_met { ChangeState::Enforced } else { ChangeState::Committed };
     let change = find_progress(&call.api.store, revision)?.unwrap_or(Change::new(revision, state));
     Ok(encode_change(&Change { epoch: Some(epoch), ..change }))
 }

@@ -5,9 +5,12 @@ use std::time::Duration;
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
-use epochwall_client::types::{MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic};
+use epochwall_client::types::{
+    Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic,
+};
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
+use epochwall_protocol::command::{Command, LEVEL_3, Outcome, Refusal};
+use epochwall_protocol::leader::Condition;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_protocol::state::{Decision, GrantState, State};
 use epochwall_protocol::{Epoch, Revision};
@@ -17,7 +20,8 @@ use crate::call::{Call, CallExtension};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
-use crate::write::Completion;
+use crate::placement_waits::describe_superseded_epoch;
+use crate::write::{Completion, describe_timeout, describe_unmet_condition};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The most versions that a cutover waits for, one after another, so that continuous edits cannot block it.
@@ -158,5 +162,27 @@ async fn check_source_forwards(call: &Call, id: &Id, epoch: Epoch) -> Result<()>
 }
 
 async fn finish_migration(call: &Call, id: Id, epoch: Epoch, decision: Decision) -> Result<Response> {
-    call.write(Command::FinishMigration { id: id.clone(), epoch, decision }, Completion::Open(id)).await
+    let idempotency = call.compute_idempotency().await?;
+    let (known_revision, is_repeat) = call.read_local_state(|state| {
+        Ok((state.revision, idempotency.and_then(|key| state.find_repeated_result(key)).is_some()))
+    })?;
+    let outcome = call.commit(Command::FinishMigration { id: id.clone(), epoch, decision }).await?;
+    if outcome.revision <= known_revision && !is_repeat && call.parameters.should_wait {
+        wait_for_present_gate(call, &id, outcome).await?;
+    }
+    call.await_completion(outcome, Completion::Open(id)).await
+}
+
+/// A new request for a decision that was already made is confirmed only if its gate is open now.
+async fn wait_for_present_gate(call: &Call, id: &Id, outcome: Outcome) -> Result<()> {
+    let change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
+    let epoch = outcome.epoch.unwrap_or_default();
+    let condition = Condition::Open { vm: id.clone(), epoch };
+    let error = match call.wait_for(condition.clone()).await {
+        Ok(Some(true)) => return Ok(()),
+        Ok(Some(false)) => describe_superseded_epoch(format!("a later change revoked epoch {epoch}")),
+        Ok(None) => return Err(describe_timeout(describe_unmet_condition(&call.api, &condition, change))),
+        Err(error) => error,
+    };
+    Err(error.with_change(change))
 }

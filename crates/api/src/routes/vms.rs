@@ -185,6 +185,8 @@ pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
     let (tables, candidate_ids) =
         call.read_state(|state| Ok((Tables::clone(state), select_candidates(state, &filter)))).await?;
     call.run_blocking(move || {
+        let list_departures = |host| tables.list_unconfirmed_departures(host).cloned().collect();
+        let candidate_ids = filter.departing_from.as_ref().map(list_departures).or(candidate_ids);
         let candidates: Box<dyn Iterator<Item = _>> = match &candidate_ids {
             Some(ids) => Box::new(ids.range::<_, str>(paging.get_range()).map(|id| (id, &tables.vms[id]))),
             None => Box::new(tables.vms.range::<_, str>(paging.get_range())),
@@ -211,12 +213,9 @@ fn select_candidates(state: &state::State, filter: &VmFilter) -> Option<OrdSet<I
 
 fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
     let is_placed_on = |host: &Id| vm.get_placement().is_some_and(|grant| tables.get_host(grant.host).id == *host);
-    let is_migrated_from =
-        |host: &Id| vm.get_current_migration().is_some_and(|migration| tables.get_host(migration.source).id == *host);
     !vm.is_deleted
         && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
         && filter.migrating.is_none_or(|migrating| migrating == vm.get_undecided_migration().is_some())
-        && filter.migration_source.as_ref().is_none_or(is_migrated_from)
         && filter.host.as_ref().is_none_or(is_placed_on)
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
 }

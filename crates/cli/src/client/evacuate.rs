@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use epochwall_client::types::{
-    Host, HostFilter, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Placement, VmFilter,
-};
+use epochwall_client::types::{Host, HostFilter, HostState, MigrationRecord, MigrationTarget, Placement, VmFilter};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 use futures_util::{StreamExt, stream};
@@ -242,7 +240,7 @@ impl EvacuateArgs {
     }
 }
 
-/// Succeeds once no source can forward or receive a VM, and the gate of every VM that has migrated from one has opened.
+/// Succeeds once no source can forward or receive a VM, and the gate of every VM that has left one has opened.
 async fn confirm_evacuation(context: &Context, sources: &[Host]) -> Result<()> {
     let client = &context.client;
     let is_source = |id: &Id| sources.iter().any(|host| host.id == *id);
@@ -263,27 +261,24 @@ async fn confirm_evacuation(context: &Context, sources: &[Host]) -> Result<()> {
         if let Some(vm) = client.list_all_vms(&filter).await?.first() {
             bail!("VM {} was placed on {} meanwhile; run the command again to move it", vm.id, host.id);
         }
-        confirm_cutovers(client, &host.id).await?;
+        confirm_departures(context, &host.id).await?;
         wait_until_fenced(context, &host.id).await?;
     }
     Ok(())
 }
 
-/// Waits for the gates of the VMs that were cut over from `source` without a confirmed handoff.
-async fn confirm_cutovers(client: &Client, source: &Id) -> Result<()> {
-    for vm in client.list_all_vms(&VmFilter { migration_source: Some(source.clone()), ..VmFilter::default() }).await? {
-        if let Some(MigrationRecord { target, epoch, decision: Some(MigrationDecision::Cutover), .. }) =
-            vm.current_migration
-            && vm.last_cutover.is_none_or(|cutover| cutover.gap_us.is_none())
-        {
-            let repeat = client.cut_over_migration(&vm.id, epoch, &WriteOptions::default()).await;
-            repeat.with_context(|| {
-                format!(
-                    "VM {} has left {source}, but its gate is not open on {target}; repair or evacuate {target}",
-                    vm.id
-                )
-            })?;
+/// Waits for the gates of the VMs that this command or an earlier one has moved from `source`.
+async fn confirm_departures(context: &Context, source: &Id) -> Result<()> {
+    let deadline = Instant::now() + context.timeout;
+    let filter = VmFilter { departing_from: Some(source.clone()), ..VmFilter::default() };
+    while let Some(vm) = context.client.list_all_vms(&filter).await?.first() {
+        if Instant::now() >= deadline {
+            let (vm, target) = (&vm.id, format_optional(vm.host.as_ref()));
+            bail!(PendingError(format!(
+                "VM {vm} has left {source}, but its gate is not open on {target}; repair or evacuate {target}"
+            )));
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

@@ -140,6 +140,11 @@ pub async fn resume_migration(
     let describe_migration = || describe_undecided_migration(vm, target, epoch);
     // A staged epoch is the revision of its preparation.
     client.get_change(epoch, &WriteOptions::default()).await.with_context(describe_migration)?;
+    // That also succeeds for a staging that was complete before its abort, or before a recovery of its source.
+    let record = client.get_vm(vm).await.with_context(describe_migration)?;
+    let is_staged = record.migration.is_some_and(|migration| migration.epoch == epoch);
+    let is_cut_over = record.epoch == epoch;
+    ensure!(is_staged || is_cut_over, "epoch {epoch} of VM {vm} is no longer staged; repeat this command");
     match run_hook(hook, vm, target, epoch).await {
         Ok(()) => cut_over_migration(client, vm, target, epoch).await,
         Err(HookError::Failed(error) | HookError::Interrupted(error)) => Err(error.context(describe_migration())),

@@ -255,7 +255,7 @@ impl VmCommand {
             Self::Get { vm } => context.print(&client.get_vm(&vm).await?, format_vm),
             Self::List { tenant, host, policy, migrating, page } => {
                 let filter =
-                    VmFilter { tenant, host, policy, migrating: migrating.then_some(true), migration_source: None };
+                    VmFilter { tenant, host, policy, migrating: migrating.then_some(true), departing_from: None };
                 let page = page.fetch(async |query| client.list_vms(&filter, query).await).await?;
                 context.print_page(&page, ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"], |vm| {
                     [

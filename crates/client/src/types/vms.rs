@@ -272,8 +272,8 @@ pub struct VmFilter {
     pub policy: Option<Id>,
     /// Only the VMs with (true) or without (false) an undecided migration.
     pub migrating: Option<bool>,
-    /// Only the VMs whose `current_migration` has this source.
-    pub migration_source: Option<Id>,
+    /// Only the VMs that were moved from this host, and whose new gate has not yet been seen open.
+    pub departing_from: Option<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

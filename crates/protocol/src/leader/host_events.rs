@@ -121,6 +121,7 @@ impl Leader {
         }
         if self.reports.record_report(host, report) {
             self.watches.check_host(state, &self.reports, host);
+            self.placements.check_host(state, &self.reports, host);
             self.retire_grants(state, host, now);
         }
     }

@@ -12,6 +12,7 @@ mod host_events;
 mod large_states;
 mod liveness;
 mod overload;
+mod placements;
 mod preparations;
 mod proposals;
 mod recovery;
@@ -34,6 +35,7 @@ use self::fencing::{Fencing, Progress};
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
 use self::overload::BacklogLimit;
+use self::placements::Placements;
 use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
@@ -81,6 +83,7 @@ pub struct Leader {
     acknowledgements: Acknowledgements,
     preparations: Preparations,
     watches: Watches,
+    placements: Placements,
     recoveries: Recoveries,
     directory: DirectoryPublisher,
     fencing: Fencing,
@@ -113,6 +116,7 @@ impl Leader {
             acknowledgements: Acknowledgements::default(),
             preparations: Preparations::default(),
             watches: Watches::default(),
+            placements: Placements::new(state),
             recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
             fencing: Fencing::new(config.fencer, now),
@@ -131,6 +135,9 @@ impl Leader {
         leader.deliveries.are_states_held = leader.verification.is_era_unknown_to_witnesses(state);
         for (&revision, change) in &state.unacknowledged {
             leader.acknowledgements.track_change(state, revision, change, now);
+        }
+        for &revision in state.placement_outcomes.pending.keys() {
+            leader.placements.watch_write(state, &leader.reports, revision);
         }
         leader
     }
@@ -316,8 +323,10 @@ impl Leader {
         if let Some(entry) = replica.effects.find_entry(state.revision).filter(|_| changed.preparation.is_some()) {
             self.preparations.track_preparation(entry.revision, entry.list_hosts().collect(), now);
         }
+        self.placements.watch_write(state, &self.reports, state.revision);
         for (host, vm) in &changed.vms {
             self.watches.check_vm(state, &self.reports, vm);
+            self.placements.check_vm(state, &self.reports, vm);
             self.retire_grants(state, *host, now);
         }
         if state.leases.get_revision() == state.revision {
@@ -378,6 +387,7 @@ impl Leader {
         if self.get_suspension().is_none() {
             let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+            self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
         }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
     }

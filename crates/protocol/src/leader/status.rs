@@ -7,7 +7,7 @@ use epochwall_policy::Id;
 use super::{Condition, Leader, Liveness};
 use crate::lease::WitnessHealth;
 use crate::messages::{DropTimes, Report};
-use crate::state::{GrantState, State};
+use crate::state::{GrantState, PlacementOutcome, State};
 use crate::store::Replica;
 use crate::timing::RELAY_DISCONNECT_TIMEOUT;
 use crate::{HostIndex, Revision, Time};
@@ -94,6 +94,11 @@ impl Leader {
     /// Returns whether a condition on a VM is met, or `None` while it is undecided.
     pub fn evaluate_vm_condition(&self, state: &State, condition: &Condition) -> Option<bool> {
         super::watches::evaluate_vm_condition(state, &self.reports, condition)
+    }
+
+    /// Like [`find_outcome`](crate::state::PlacementOutcomes::find_outcome), with the outcomes that are not yet logged.
+    pub fn find_placement_outcome(&self, state: &State, revision: Revision) -> Option<PlacementOutcome> {
+        self.placements.find_outcome(state, revision)
     }
 
     /// Returns the target of the migration at `epoch` if its source may be forwarding, and the target has not reported

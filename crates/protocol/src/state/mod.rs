@@ -15,6 +15,7 @@ mod indexes;
 mod key_map;
 mod owner_index;
 mod placement;
+mod placement_outcomes;
 mod policies;
 mod preparations;
 mod records;
@@ -46,6 +47,7 @@ pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
 pub use self::placement::PlacementWrite;
+pub use self::placement_outcomes::{PlacementOutcome, PlacementOutcomes, PlacementRecord};
 pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
@@ -105,6 +107,8 @@ pub struct Tables {
     pub restore_sources: Vector<RestoreSource>,
     #[serde(skip)]
     pub(crate) answers: answers::Answers,
+    #[serde(skip)]
+    pub placement_outcomes: PlacementOutcomes,
     /// Large writes that have not taken effect.
     #[serde(skip)]
     pub uploads: OrdMap<UploadId, Arc<Upload>>,
@@ -157,6 +161,7 @@ impl Tables {
             restore: None,
             restore_sources: Vector::new(),
             answers: Default::default(),
+            placement_outcomes: Default::default(),
             uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
@@ -305,6 +310,7 @@ impl State {
             }
         }
         let subjects = self.list_subjects(&request.command);
+        let placed_vm = request.command.find_placed_vm();
         let outcome = match request.command {
             Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
             Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
@@ -356,6 +362,7 @@ impl State {
             Command::EndSession { host, session } => return self.end_sessions(&[(host, session)]),
             Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
             Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
+            Command::RecordPlacements(outcomes) => return self.record_placements(&outcomes),
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),
@@ -374,6 +381,7 @@ impl State {
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
         self.record_answers(subjects);
+        placed_vm.into_iter().for_each(|placed_vm| self.track_placement(placed_vm, outcome));
         self.update_groups();
         self.record_change();
         Ok(outcome)

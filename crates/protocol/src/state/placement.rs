@@ -1,6 +1,7 @@
 //! Grants: placement, migration and fencing.
 
 use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
 
 use super::GrantState::{Active, Pending, Revoked, Staged};
 use super::{Decision, Grant, Migration, State, Vm};
@@ -54,7 +55,7 @@ impl Migration {
 }
 
 /// A write that granted `epoch` of `vm`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacementWrite {
     pub vm: Id,
     pub epoch: Epoch,
@@ -63,8 +64,12 @@ pub struct PlacementWrite {
 }
 
 impl State {
-    /// Returns the placement or migration write at `revision`, until later ones have replaced it in the VM's record.
+    /// Returns the placement or migration write at `revision`. One that has succeeded is found only until later ones have
+    /// replaced it in the VM's record.
     pub fn find_placement_write(&self, revision: Revision) -> Option<PlacementWrite> {
+        if let Some(record) = self.placement_outcomes.find_record(revision) {
+            return Some(record.write.clone());
+        }
         let id = self.find_vm_placed_at(revision).filter(|_| revision != self.history)?;
         let vm = &self.vms[id];
         let migration = vm.migration.as_deref();

@@ -160,6 +160,7 @@ impl State {
         self.tables.unacknowledged.clear();
         self.tables.lineage = Lineage::new(Continuity::Restored);
         self.tables.uploads.clear();
+        self.tables.placement_outcomes = Default::default();
         self.tables.audit.start_history(history);
         self.tables.leases = self.leases.start_history(history);
         self.tables.released_witness_sets.clear();

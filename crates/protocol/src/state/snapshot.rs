@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::evicted_keys::EvictedKey;
 use super::groups::{Group, GroupKey};
+use super::placement_outcomes::{PlacementRecord, TrackedRevisions};
 use super::refusals::RefusedRequest;
 use super::request_clock::RequestClock;
 use super::requests::AcceptedRequest;
@@ -54,6 +55,8 @@ pub(crate) enum Record {
     DependencyAnswer(DependencyId, Revision),
     FleetAnswer(Revision),
     HadDedicatedSet,
+    Placement(Revision, Arc<PlacementRecord>),
+    TrackedPlacements(TrackedRevisions),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +78,7 @@ impl Tables {
         let mut writer = io::BufWriter::with_capacity(256 << 10, writer);
         writer.write_all(MAGIC)?;
         writer.write_all(&FORMAT_VERSION.to_le_bytes())?;
+        let placements = self.placement_outcomes.pending.iter().chain(&self.placement_outcomes.failed);
         let records = std::iter::once(Record::Header(Box::new(self.clone())))
             .chain(self.policies.iter().map(|(id, policy)| Record::Policy(id.clone(), policy.clone())))
             .chain(self.vms.iter().map(|(id, vm)| Record::Vm(id.clone(), vm.clone())))
@@ -94,6 +98,8 @@ impl Tables {
             .chain(self.answers.dependencies.iter().map(|(id, &last)| Record::DependencyAnswer(id.clone(), last)))
             .chain(self.answers.fleet.map(Record::FleetAnswer))
             .chain(self.had_dedicated_set.then_some(Record::HadDedicatedSet))
+            .chain(placements.map(|(&revision, record)| Record::Placement(revision, record.clone())))
+            .chain(self.placement_outcomes.tracked.map(Record::TrackedPlacements))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -169,6 +175,8 @@ impl Tables {
                 Record::VmAnswers(id, answers) => _ = self.answers.vms.insert(id, answers),
                 Record::DependencyAnswer(id, revision) => _ = self.answers.dependencies.insert(id, revision),
                 Record::FleetAnswer(revision) => self.answers.fleet = Some(revision),
+                Record::Placement(revision, record) => self.placement_outcomes.insert_record(revision, record),
+                Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),
                 Record::Header(_) | Record::End => {}
             }
         }

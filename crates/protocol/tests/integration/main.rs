@@ -13,6 +13,7 @@ mod lineage;
 mod liveness;
 mod peer_values;
 mod placement;
+mod placement_outcomes;
 mod properties;
 mod reconciliation;
 mod relay;

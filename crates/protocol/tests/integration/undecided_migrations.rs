@@ -3,7 +3,7 @@
 use epochwall_protocol::Epoch;
 use epochwall_protocol::command::{Command, LEVEL_2, Refusal};
 use epochwall_protocol::state::Decision::{Abort, Cutover};
-use epochwall_protocol::state::{PlacementWrite, Tables};
+use epochwall_protocol::state::{PlacementOutcome, PlacementWrite, Tables};
 
 use crate::fixture::*;
 
@@ -103,6 +103,8 @@ fn placement_writes_are_found_by_their_revisions() {
         actual,
         [describe_write(first_epoch, false), describe_write(epoch, true), describe_write(epoch, false), None]
     );
+    fixture.accept(Command::RecordPlacements(vec![(cutover, PlacementOutcome::Ready)]));
+    assert_eq!(fixture.state.find_placement_write(cutover), describe_write(epoch, false));
     fixture.accept(delete_vm("vm"));
     assert_eq!(fixture.state.find_placement_write(cutover), None);
 }
@@ -116,9 +118,7 @@ fn current_migration_keeps_its_staged_epoch_after_a_recovery_and_a_cutover() {
     assert_eq!(fixture.state.vms["vm"].get_current_migration().map(|migration| migration.epoch), Some(epoch));
 }
 
-/// A known issue: `/v1/changes` reports such a revision as enforced, although its gate may never have opened.
 #[test]
-#[should_panic(expected = "the placement is forgotten")]
 fn superseded_placement_is_found_after_its_grant_is_removed() {
     let mut fixture = Fixture::new();
     let epoch = fixture.accept(place_vm("vm", 1, fixture.first_epoch)).epoch.unwrap();

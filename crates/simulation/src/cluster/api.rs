@@ -7,6 +7,7 @@ use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Reques
 use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
 use epochwall_protocol::lease::{LeaseCommand, SetStatus};
 use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::state::PlacementOutcome;
 use epochwall_protocol::{Revision, Term};
 
 use super::staging::StagedWrites;
@@ -30,6 +31,8 @@ pub(super) struct Api {
     /// The result of each request that had an idempotency key.
     results: BTreeMap<u128, Result<Outcome, Refusal>>,
     next_key: u128,
+    /// What each placement write waits for, and whether a caller was told that it holds.
+    placements: BTreeMap<Revision, (Condition, bool)>,
     pub staged_writes: StagedWrites,
 }
 
@@ -49,6 +52,7 @@ impl Api {
     /// Ends the calls that wait for entries which the log no longer has.
     pub fn cancel_watches(&mut self) {
         self.watches.clear();
+        self.placements.clear();
         self.staged_writes = StagedWrites::default();
     }
 }
@@ -145,6 +149,9 @@ impl Cluster {
             Err(refusal) => return self.oracle.ledger.record_refusal(request, refusal),
         };
         self.oracle.record_accepted(revision, request, outcome, self.now);
+        if let Some(record) = self.get_state().placement_outcomes.pending.get(&revision) {
+            self.api.placements.insert(revision, (record.write.clone().into(), false));
+        }
         let acknowledged = Condition::Acknowledged(outcome.revision);
         let conditions = match (request.command.clone(), outcome.epoch) {
             (Command::PrepareMigration { id, .. }, Some(epoch)) => vec![Condition::Staged { vm: id, epoch }],
@@ -173,6 +180,7 @@ impl Cluster {
             (Command::PrepareUpload { .. } | Command::PrepareAttachment { .. }, _) => {
                 vec![Condition::Prepared(outcome.revision)]
             }
+            (Command::RecordPlacements(outcomes), _) => return self.check_placement_outcomes(&outcomes),
             (Command::ExpireSessions { .. }, _) => return self.count("expiries"),
             (Command::OpenSession { .. }, _) => return self.count("sessions"),
             (Command::StopHistory { .. }, _) => return self.count("stopped histories"),
@@ -183,6 +191,21 @@ impl Cluster {
             _ => return,
         };
         conditions.into_iter().for_each(|condition| self.api.add_watch(revision, condition));
+    }
+
+    fn check_placement_outcomes(&mut self, outcomes: &[(Revision, PlacementOutcome)]) {
+        for (revision, outcome) in outcomes {
+            let is_wrong = match (outcome, self.api.placements.remove(revision)) {
+                (PlacementOutcome::Ready, Some((Condition::Open { vm, epoch }, _))) => {
+                    !self.oracle.has_forwarded(&vm, epoch)
+                }
+                (PlacementOutcome::Superseded, Some((_, is_confirmed))) => is_confirmed,
+                _ => false,
+            };
+            if is_wrong {
+                self.oracle.record_result(Err(format!("P1: placement {revision} is wrongly recorded as {outcome:?}")));
+            }
+        }
     }
 
     /// Passes the leader each watch whose request it has applied.
@@ -201,6 +224,9 @@ impl Cluster {
     pub(super) fn resolve_watch(&mut self, node: NodeId, id: WatchId, is_met: bool) {
         let Some(Watch { revision, condition, .. }) = self.api.watches.remove(&id) else { return };
         self.trace(node, format_args!("RESOLVED {condition:?} of request {revision}: {is_met}"));
+        if let Some((_, is_confirmed)) = self.api.placements.get_mut(&revision).filter(|(own, _)| *own == condition) {
+            *is_confirmed |= is_met;
+        }
         match (condition, is_met) {
             (Condition::Acknowledged(_), true) => {
                 self.count("acknowledgements");

@@ -15,6 +15,7 @@ pub mod fixture;
 mod large_policies;
 mod operations;
 mod pipelining;
+mod placements;
 mod reconciliation;
 mod released_clients;
 mod released_data;

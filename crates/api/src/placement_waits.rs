@@ -1,0 +1,59 @@
+//! Waits for the host of a placement, preparation, cutover or abort, or answers from its recorded outcome.
+
+use axum::http::StatusCode;
+use epochwall_protocol::Revision;
+use epochwall_protocol::state::{GrantState, PlacementOutcome, PlacementWrite, State};
+
+use crate::call::Call;
+use crate::error::{ApiError, Result};
+
+impl Call {
+    pub fn find_placement_outcome(&self, revision: Revision) -> Result<Option<PlacementOutcome>> {
+        Ok(self.api.store.read_leader(|leader, state, _| leader.find_placement_outcome(state, revision))?)
+    }
+
+    /// Returns whether `write` needs no wait. A migration that is still staged is examined again, because its target can
+    /// lose the connection table, and the caller is about to rely on that.
+    pub fn is_placement_confirmed(&self, revision: Revision, write: &PlacementWrite) -> Result<bool> {
+        let is_still_staged = |state: &State| {
+            let grant = state.vms.get(&write.vm).and_then(|vm| vm.find_grant(GrantState::Staged));
+            Ok(write.is_staging && grant.is_some_and(|grant| grant.epoch == write.epoch))
+        };
+        let is_ready = self.find_placement_outcome(revision)? == Some(PlacementOutcome::Ready);
+        Ok(is_ready && !self.read_local_state(is_still_staged)?)
+    }
+
+    /// Returns true once the host of `write` is or was ready, and false at the deadline.
+    pub async fn wait_for_placement(&self, revision: Revision, write: &PlacementWrite) -> Result<bool> {
+        if self.is_placement_confirmed(revision, write)? {
+            return Ok(true);
+        }
+        match self.wait_for(write.clone().into()).await? {
+            Some(false) => self.check_revoked_placement(revision, write).map(|()| true),
+            result => Ok(result.is_some()),
+        }
+    }
+
+    /// Fails unless the host of `write`, whose epoch is revoked, was ready before that.
+    pub fn check_revoked_placement(&self, revision: Revision, write: &PlacementWrite) -> Result<()> {
+        let cause = format!("a later change revoked epoch {}", write.epoch);
+        match self.find_placement_outcome(revision)? {
+            Some(PlacementOutcome::Ready) => Ok(()),
+            Some(PlacementOutcome::Superseded) => {
+                Err(describe_superseded_epoch(format!("{cause} before its host had reported that it was ready")))
+            }
+            Some(PlacementOutcome::Unknown) => Err(describe_unknown_outcome(format!(
+                "{cause}, and the store has no record of whether its host was ready"
+            ))),
+            None => Err(describe_superseded_epoch(cause)),
+        }
+    }
+}
+
+pub fn describe_superseded_epoch(detail: String) -> ApiError {
+    ApiError::new(StatusCode::CONFLICT, "superseded", detail)
+}
+
+pub fn describe_unknown_outcome(detail: String) -> ApiError {
+    ApiError::new(StatusCode::CONFLICT, "outcome-unknown", detail)
+}
