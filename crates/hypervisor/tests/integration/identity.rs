@@ -13,7 +13,8 @@ fn check_migration(expected_error: Option<&str>, configure_world: impl FnOnce(&m
         let testbed = Testbed::start(&[]);
         configure_world(&mut testbed.world.lock());
         let result = testbed.run_driver().await.unwrap().map_err(|error| format!("{error:#}"));
-        let Some(expected_error) = expected_error else { return drop(result.unwrap()) };
+        assert_eq!(result.is_ok(), expected_error.is_none(), "{result:?}");
+        let Some(expected_error) = expected_error else { return };
         let (error, world) = (result.unwrap_err(), testbed.world.lock());
         assert!(error.starts_with("nothing was changed") && error.contains(expected_error), "{error}");
         assert_eq!(world.placement, Placement::OnSource);
