@@ -341,6 +341,11 @@ pub enum Command {
     },
     /// Decides the pending placement writes at these revisions.
     RecordPlacements(Vec<(Revision, crate::state::PlacementOutcome)>),
+    /// Notes that the source of the open migration at `epoch` has released the VM, which may so run on its target.
+    RecordRelease {
+        id: Id,
+        epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -363,6 +363,7 @@ impl State {
             Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
             Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
             Command::RecordPlacements(outcomes) => return self.record_placements(&outcomes),
+            Command::RecordRelease { id, epoch } => return self.record_release(id, epoch),
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),

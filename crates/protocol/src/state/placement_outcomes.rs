@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::sort_distinct;
 use super::{PlacementWrite, State, Tables};
 use crate::command::{Command, LEVEL_3, Outcome, Refusal};
-use crate::{HostIndex, Revision};
+use crate::{Epoch, HostIndex, Revision};
 
 /// The number of rows of writes that have ended without success.
 const FAILED_PLACEMENT_LIMIT: usize = 100_000;
@@ -49,6 +49,8 @@ pub struct PlacementOutcomes {
     pub pending: OrdMap<Revision, Arc<PlacementRecord>>,
     pub(super) failed: OrdMap<Revision, Arc<PlacementRecord>>,
     pub(super) tracked: Option<TrackedRevisions>,
+    /// The staged epoch of each migration whose source is known to have released the VM before it lost its session.
+    pub releases: OrdMap<Id, Epoch>,
 }
 
 impl PlacementOutcomes {
@@ -130,6 +132,7 @@ impl State {
             origins.extend(earlier.flat_map(|record| &record.origins));
             sort_distinct(&mut origins);
         }
+        outcomes.releases.remove(&vm);
         outcomes.tracked.get_or_insert(TrackedRevisions { first: revision, evicted_through: 0 });
         let write = PlacementWrite { vm, epoch, is_staging };
         outcomes.insert_record(revision, Arc::new(PlacementRecord { write, origins, outcome: None }));
@@ -137,6 +140,16 @@ impl State {
 
     pub(super) fn record_placements(&mut self, outcomes: &[(Revision, PlacementOutcome)]) -> Result<Outcome, Refusal> {
         outcomes.iter().for_each(|&(revision, outcome)| self.tables.placement_outcomes.decide_write(revision, outcome));
+        self.accept()
+    }
+
+    pub(super) fn record_release(&mut self, id: Id, epoch: Epoch) -> Result<Outcome, Refusal> {
+        let migration = self.get_vm(id.as_str()).and_then(|vm| vm.get_open_migration());
+        migration.filter(|migration| migration.epoch == epoch).ok_or(Refusal::Void)?;
+        // A deletion leaves its row.
+        let releases = self.placement_outcomes.releases.clone().into_iter();
+        let releases = releases.filter(|(other, _)| self.indexes.migrating_vms.contains(other));
+        self.tables.placement_outcomes.releases = releases.chain([(id, epoch)]).collect();
         self.accept()
     }
 }

@@ -57,6 +57,7 @@ pub(crate) enum Record {
     HadDedicatedSet,
     Placement(Revision, Arc<PlacementRecord>),
     TrackedPlacements(TrackedRevisions),
+    Release(Id, crate::Epoch),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -100,6 +101,7 @@ impl Tables {
             .chain(self.had_dedicated_set.then_some(Record::HadDedicatedSet))
             .chain(placements.map(|(&revision, record)| Record::Placement(revision, record.clone())))
             .chain(self.placement_outcomes.tracked.map(Record::TrackedPlacements))
+            .chain(self.placement_outcomes.releases.iter().map(|(id, &epoch)| Record::Release(id.clone(), epoch)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -177,6 +179,7 @@ impl Tables {
                 Record::FleetAnswer(revision) => self.answers.fleet = Some(revision),
                 Record::Placement(revision, record) => self.placement_outcomes.insert_record(revision, record),
                 Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),
+                Record::Release(id, epoch) => _ = self.placement_outcomes.releases.insert(id, epoch),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -216,9 +216,7 @@ fn target_that_is_down_at_an_abort_hands_its_connections_back() {
     });
 }
 
-/// A known issue: without the target's report, the leader cannot tell which host runs the VM, and chooses the source.
 #[test]
-#[should_panic(expected = "the running target is revoked")]
 fn recovery_of_a_source_spares_a_running_target_that_reaches_no_relay() {
     run_scenario(Config::default(), |scenario| {
         let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());

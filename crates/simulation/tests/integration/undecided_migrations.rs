@@ -1,7 +1,8 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
+use epochwall_protocol::Epoch;
 use epochwall_protocol::state::Decision::Cutover;
-use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
 
 use crate::scenario::*;
@@ -28,6 +29,52 @@ fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
         scenario.repair(Fault::Paused(target));
         scenario.wait(LEASE);
         assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+    });
+}
+
+/// Releases the VM while `isolated_hosts` reach no relay, and restarts its source. Returns the staged epoch.
+fn release_and_restart_source(scenario: &mut Scenario, isolated_hosts: &[NodeId]) -> Epoch {
+    let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+    let epoch = scenario.stage(target);
+    for &host in isolated_hosts {
+        scenario.block_senders(relays.clone(), host);
+        scenario.block_receivers(host, relays.clone());
+    }
+    scenario.release(source, epoch);
+    scenario.wait_for_gate(LEASE, target);
+    scenario.wait(millis(100));
+    scenario.inject(Fault::Stopped(source, Exit::Crash));
+    for relay in relays.filter(|_| isolated_hosts.contains(&source)) {
+        scenario.repair(Fault::Blocked(relay, source));
+        scenario.repair(Fault::Blocked(source, relay));
+    }
+    scenario.repair(Fault::Stopped(source, Exit::Crash));
+    epoch
+}
+
+#[test]
+fn reported_release_spares_an_isolated_target_across_an_election_until_it_dies() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = release_and_restart_source(scenario, &[target]);
+        scenario.wait(LEASE);
+        let leader = scenario.get_leader().unwrap();
+        scenario.inject(Fault::Stopped(leader, Exit::Crash));
+        scenario.wait(LEASE * 4);
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+        scenario.inject(Fault::Stopped(target, Exit::Crash));
+        scenario.wait_for_gate(LEASE * 4, source);
+    });
+}
+
+/// A known issue: no report tells the leader which host runs the VM, and it chooses the source.
+#[test]
+#[should_panic(expected = "the running target is revoked")]
+fn recovery_spares_an_isolated_target_after_an_unreported_release() {
+    run_scenario(Config::default(), |scenario| {
+        let epoch = release_and_restart_source(scenario, &[scenario.source, scenario.target]);
+        scenario.wait(LEASE * 4);
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch), "the running target is revoked");
     });
 }
 
