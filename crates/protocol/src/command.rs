@@ -346,6 +346,12 @@ pub enum Command {
         id: Id,
         epoch: Epoch,
     },
+    /// Like the cutover of `FinishMigration`, and refused unless the VM's rules still have `version`.
+    CutOverAtVersion {
+        id: Id,
+        epoch: Epoch,
+        version: Revision,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -464,6 +470,8 @@ pub enum Refusal {
     MigrationInProgress { vm: Id, epoch: Epoch },
     #[error("the previous host of VM {0} is not yet fenced; retry shortly")]
     Settling(Id),
+    #[error("the rules of VM {0} have changed since its target confirmed them")]
+    RulesChanged(Id),
     #[error("epoch {epoch} of VM {vm} is not staged")]
     NotStaged { vm: Id, epoch: Epoch },
     #[error("the migration of VM {vm} at epoch {epoch} already ended with {decision}")]

@@ -42,6 +42,7 @@ impl Refusal {
             Referenced { .. } => (409, "referenced"),
             VmBeingDeleted(_) | Settling(_) => (409, "fence-pending"),
             EpochMismatch { .. } => (409, "epoch-mismatch"),
+            RulesChanged(_) => (409, "rules-changed"),
             NotPlaced(_) => (409, "not-placed"),
             AlreadyPlaced { .. } => (409, "already-placed"),
             MigrationInProgress { .. } => (409, "migration-in-progress"),
@@ -62,6 +63,9 @@ impl Refusal {
     /// Returns whether the API or its caller repeats the request under the same idempotency key, and may then succeed.
     pub(crate) fn is_transient(&self) -> bool {
         use Refusal::*;
-        matches!(self, Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing)
+        matches!(
+            self,
+            Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing | RulesChanged(_)
+        )
     }
 }

@@ -25,7 +25,7 @@ use crate::write::{Completion, describe_timeout, describe_unmet_condition};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The most versions that a cutover waits for, one after another, so that continuous edits cannot block it.
-const TARGET_VERSION_LIMIT: usize = 4;
+const TARGET_VERSION_LIMIT: usize = 8;
 
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
 /// Refused while the VM has an undecided migration.
@@ -89,22 +89,31 @@ fn explain_staging_timeout(call: &Call, id: &Id, target: &Id, mut error: ApiErro
 pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let StagedEpoch { epoch } = call.parse_body().await?;
-    wait_for_target_rules(&call, &id, epoch).await?;
-    finish_migration(&call, id, epoch, Decision::Cutover).await
+    finish_migration(&call, &id, commit_cutover(&call, &id, epoch)).await
 }
 
 /// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
 /// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
-async fn wait_for_target_rules(call: &Call, id: &Id, epoch: Epoch) -> Result<()> {
+async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
     let mut confirmed_version = None;
     for _ in 0..TARGET_VERSION_LIMIT {
         let version =
             call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))))?;
-        let Some(version) = version.filter(|_| version != confirmed_version) else { break };
-        wait_for_target_version(call, id, epoch, version).await?;
-        confirmed_version = Some(version);
+        let Some(version) = version else { break };
+        if confirmed_version != Some(version) {
+            wait_for_target_version(call, id, epoch, version).await?;
+            confirmed_version = Some(version);
+        } else if !call.is_level_3() {
+            break;
+        }
+        if call.is_level_3() {
+            match call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await {
+                Err(error) if error.0.get_code() == "rules-changed" => {}
+                result => return result,
+            }
+        }
     }
-    Ok(())
+    call.commit(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Cutover }).await
 }
 
 async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Revision) -> Result<()> {
@@ -134,7 +143,8 @@ pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId)
     if unless_released {
         check_source_forwards(&call, &id, epoch).await?;
     }
-    finish_migration(&call, id, epoch, Decision::Abort).await
+    let command = Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort };
+    finish_migration(&call, &id, call.commit(command)).await
 }
 
 /// Asks the source itself, because its last report may be older than its release.
@@ -161,16 +171,17 @@ async fn check_source_forwards(call: &Call, id: &Id, epoch: Epoch) -> Result<()>
     Err(ApiError::new(StatusCode::CONFLICT, "source-released", detail))
 }
 
-async fn finish_migration(call: &Call, id: Id, epoch: Epoch, decision: Decision) -> Result<Response> {
+/// `commit` commits the decision.
+async fn finish_migration(call: &Call, id: &Id, commit: impl Future<Output = Result<Outcome>>) -> Result<Response> {
     let idempotency = call.compute_idempotency().await?;
     let (known_revision, is_repeat) = call.read_local_state(|state| {
         Ok((state.revision, idempotency.and_then(|key| state.find_repeated_result(key)).is_some()))
     })?;
-    let outcome = call.commit(Command::FinishMigration { id: id.clone(), epoch, decision }).await?;
+    let outcome = commit.await?;
     if outcome.revision <= known_revision && !is_repeat && call.parameters.should_wait {
-        wait_for_present_gate(call, &id, outcome).await?;
+        wait_for_present_gate(call, id, outcome).await?;
     }
-    call.await_completion(outcome, Completion::Open(id)).await
+    call.await_completion(outcome, Completion::Open(id.clone())).await
 }
 
 /// A new request for a decision that was already made is confirmed only if its gate is open now.

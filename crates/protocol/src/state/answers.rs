@@ -90,6 +90,7 @@ impl State {
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
             | Command::FinishMigration { id, .. }
+            | Command::CutOverAtVersion { id, .. }
             | Command::ReconcileVm { id, write: LostWrite::Place { .. } } => vec![Subject::Placement(id.clone())],
             Command::EditBulk(bulk) => {
                 let sets = bulk.address_sets.iter().map(|(id, _)| DependencyId::Set(id.clone()));

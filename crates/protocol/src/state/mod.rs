@@ -330,6 +330,7 @@ impl State {
                 self.prepare_migration_at_epoch(id, &target, expected_epoch)
             }
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
+            Command::CutOverAtVersion { id, epoch, version } => self.cut_over_at_version(id, epoch, version),
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
             Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
@@ -401,6 +402,7 @@ impl State {
             | Command::PlaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
+            | Command::CutOverAtVersion { id, .. }
             | Command::FinishMigration { id, .. } => {
                 Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
             }

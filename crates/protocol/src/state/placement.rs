@@ -166,6 +166,14 @@ impl State {
         }
     }
 
+    pub(super) fn cut_over_at_version(&mut self, id: Id, epoch: Epoch, version: Revision) -> Result<Outcome, Refusal> {
+        let vm = self.get_vm(id.as_str()).filter(|vm| vm.get_open_migration().is_some());
+        match vm.is_some_and(|vm| self.get_vm_version(vm) != version) {
+            true => Err(Refusal::RulesChanged(id)),
+            false => self.finish_migration(id, epoch, Decision::Cutover),
+        }
+    }
+
     /// Below level 3, a host of an undecided migration could be removed, and a placement on a third host was its abort.
     fn check_decision(&self, id: &Id, vm: &Vm, migration: &Migration, decision: Decision) -> Result<(), Refusal> {
         let host = migration.get_host(decision);

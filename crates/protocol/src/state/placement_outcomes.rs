@@ -95,9 +95,10 @@ impl Command {
     pub(super) fn find_placed_vm(&self) -> Option<(Id, bool)> {
         match self {
             Self::PrepareMigration { id, .. } | Self::PrepareMigrationAtEpoch { id, .. } => Some((id.clone(), true)),
-            Self::PlaceVm { id, .. } | Self::FinishMigration { id, .. } | Self::ReconcileVm { id, .. } => {
-                Some((id.clone(), false))
-            }
+            Self::PlaceVm { id, .. }
+            | Self::FinishMigration { id, .. }
+            | Self::CutOverAtVersion { id, .. }
+            | Self::ReconcileVm { id, .. } => Some((id.clone(), false)),
             _ => None,
         }
     }

@@ -7,7 +7,7 @@ use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Reques
 use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
 use epochwall_protocol::lease::{LeaseCommand, SetStatus};
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::state::PlacementOutcome;
+use epochwall_protocol::state::{Decision, PlacementOutcome};
 use epochwall_protocol::{Revision, Term};
 
 use super::staging::StagedWrites;
@@ -147,6 +147,14 @@ impl Cluster {
             Ok(outcome) => *outcome,
             Err(Refusal::Recorded(_)) => return self.count("late attempts at refused requests"),
             Err(refusal) => return self.oracle.ledger.record_refusal(request, refusal),
+        };
+        // The oracle derives versions by itself, so both forms of a cutover are the same to it.
+        let request = &match request.command.clone() {
+            Command::CutOverAtVersion { id, epoch, .. } => Request {
+                command: Command::FinishMigration { id, epoch, decision: Decision::Cutover },
+                ..request.clone()
+            },
+            _ => request.clone(),
         };
         self.oracle.record_accepted(revision, request, outcome, self.now);
         if let Some(record) = self.get_state().placement_outcomes.pending.get(&revision) {

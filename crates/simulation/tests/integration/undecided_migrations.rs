@@ -1,9 +1,10 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
 use epochwall_protocol::Epoch;
+use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::state::Decision::Cutover;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
-use epochwall_simulation::workload::Edit;
+use epochwall_simulation::workload::{Edit, parse_id};
 
 use crate::scenario::*;
 
@@ -78,7 +79,28 @@ fn recovery_spares_an_isolated_target_after_an_unreported_release() {
     });
 }
 
-/// A known issue. The API waits for the target's version before it proposes a cutover, and the log does not compare it.
+#[test]
+fn cutover_at_an_outdated_version_leaves_the_gate_on_the_source() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        let build_cutover = |version| Command::CutOverAtVersion { id: parse_id("vm"), epoch, version };
+        let (_, confirmed_version) = scenario.get_gate("vm").unwrap();
+        scenario.block_senders(relays.clone(), target);
+        let version = scenario.change_policy("web", Edit::Patch);
+        let result = scenario.execute(build_cutover(confirmed_version), TIMEOUT).unwrap();
+        scenario.wait(millis(50));
+        scenario.stop_nodes(relays, Exit::Crash);
+        scenario.wait(LEASE);
+        assert_eq!(find_host(scenario, "vm"), Some(source));
+        assert_eq!(result, Err(Refusal::RulesChanged(parse_id("vm"))));
+        scenario.repair_all();
+        scenario.accept(build_cutover(version));
+        scenario.wait_for_gate(TIMEOUT, target);
+    });
+}
+
+/// A known issue. So that continuous edits cannot block a cutover, the API's last attempt compares no version.
 #[test]
 #[should_panic(expected = "no host forwards")]
 fn host_forwards_in_an_outage_after_a_change_that_commits_just_before_the_cutover() {

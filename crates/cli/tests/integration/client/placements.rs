@@ -66,3 +66,19 @@ fn host_that_dies_after_its_gate_opened_fails_no_evacuation_of_the_source() {
     cluster.stop_node("host-1").unwrap();
     operator.run("host evacuate host-0 --timeout-ms 5000").expect(0, "");
 }
+
+#[test]
+fn cutover_succeeds_while_the_rules_change_continuously() {
+    let cluster = start_cluster();
+    let operator = cluster.get_operator();
+    std::thread::scope(|scope| {
+        let migrations = scope.spawn(|| {
+            for target in ["host-1", "host-2", "host-0"] {
+                operator.run(&format!("vm migrate acme-vm --to {target}")).expect(0, "open on");
+            }
+        });
+        for port in (1..u16::MAX).cycle().take_while(|_| !migrations.is_finished()) {
+            operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": [create_rule(port)]}));
+        }
+    });
+}
