@@ -141,9 +141,19 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
     call.caller.require_operator()?;
     let Fence { session } = call.parse_body().await?;
     let store = &call.api.store;
-    let host = call.read_state(|state| find_host(state, &id)).await?;
+    let idempotency = call.compute_idempotency().await?;
+    let find_result = |state: &State| idempotency.and_then(|idempotency| state.find_repeated_result(idempotency));
+    let (host, result) = call.read_state(|state| Ok((find_host(state, &id), find_result(state)))).await?;
+    let is_repeat = matches!(result, Some(Ok(_)));
+    let timeout_detail = &format!("the lease of host {id} has not yet expired");
+    let host = match host {
+        // A removed host has no session.
+        Err(_) if is_repeat => return wait_for_fence(&call, |_| true, timeout_detail).await,
+        host => host?,
+    };
     let (current_session, host_state) = wait_for_known_state(&call, host).await?;
     match current_session {
+        Some(other) if other != session && is_repeat => {}
         Some(other) if other != session => {
             let detail = format!("host {id} has session {other}, not {session}");
             return Err(ApiError::new(StatusCode::CONFLICT, "session-mismatch", detail));
@@ -157,10 +167,10 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
         Some(_) => call.record_request().await.and_then(|()| Ok(store.force_expiry(host, session)?))?,
-        None => {}
+        None => call.record_request().await?,
     }
     let has_ended = |state: &State| state.get_session_id(host) != Some(session);
-    wait_for_fence(&call, has_ended, &format!("the lease of host {id} has not yet expired")).await
+    wait_for_fence(&call, has_ended, timeout_detail).await
 }
 
 /// Answers once `has_ended` holds on the leader, or with `timeout_detail`.

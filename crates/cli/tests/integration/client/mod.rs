@@ -12,6 +12,7 @@ mod evacuations;
 mod failover;
 mod faults;
 pub mod fixture;
+mod host_states;
 mod large_policies;
 mod operations;
 mod pipelining;
