@@ -8,4 +8,4 @@
 - **Cases.** `cold_evacuation_moves_live_host_after_election`, `host_remove_succeeds_after_election`, `host_fence_ends_live_session_after_election`, `running_released_host_counts_as_dead`.
 - **Cost.** A crashed host is silent only after a lease. The API has a new value of `state`.
 
-**Still open.** The case `previous_client_fails_on_unknown_host` shows what remains, as an expected failure.
+That value [broke the programs of release 0.2](bug-previous-client-fails-on-unknown-host.md).

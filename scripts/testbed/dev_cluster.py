@@ -42,6 +42,7 @@ class ApiConnection:
     def __init__(self, cluster: DevCluster, url: str, token: str) -> None:
         self.connection = http.client.HTTPSConnection(urlsplit(url).netloc, context=cluster.create_tls_context())
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self.headers["Epochwall-Unknown-State"] = "true"
         # Of the last response.
         self.server_timing = ""
 

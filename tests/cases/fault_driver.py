@@ -308,6 +308,7 @@ class Cluster:
         headers = {
             "Authorization": f"Bearer {token or self.token}",
             "Content-Type": "application/json",
+            "Epochwall-Unknown-State": "true",
             **(headers or {}),
         }
         try:

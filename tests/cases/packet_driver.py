@@ -90,6 +90,7 @@ class Cluster:
     def send_request(self, method, path, body=None, timeout=40, api_index=0, idempotency_key=None):
         """Returns (status, body). Status 0 means that the outcome is unknown."""
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        headers["Epochwall-Unknown-State"] = "true"
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
         data = None if body is None else json.dumps(body).encode()

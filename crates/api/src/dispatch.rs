@@ -137,6 +137,9 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
     if let Some(key) = &call.parameters.idempotency_key {
         builder = builder.header(IDEMPOTENCY_KEY_HEADER, &key.0);
     }
+    if call.parameters.accepts_unknown_state {
+        builder = builder.header(epochwall_client::UNKNOWN_STATE_HEADER, "true");
+    }
     if call.parameters.is_replacement {
         builder = builder.header(REPLACEMENT_HEADER, "true");
     }

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, HeaderValue};
 use epochwall_client::types::{Page, PageQuery};
 use epochwall_client::{
     DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS, PREDECESSOR_HEADER, REPLACEMENT_HEADER,
+    UNKNOWN_STATE_HEADER,
 };
 use epochwall_policy::Id;
 use serde::Deserialize;
@@ -81,6 +82,8 @@ pub struct CommonParameters {
     pub expected_version: Option<ExpectedVersion>,
     /// See [`REPLACEMENT_HEADER`].
     pub is_replacement: bool,
+    /// See [`UNKNOWN_STATE_HEADER`].
+    pub accepts_unknown_state: bool,
     /// Set for every write. It is generated if the caller sent none, so that a leader change can be retried.
     pub idempotency_key: Option<IdempotencyKey>,
     pub predecessor_key: Option<PredecessorKey>,
@@ -129,6 +132,7 @@ impl CommonParameters {
             takes_body: operation.takes_body,
             is_replacement: expected_version.is_some()
                 && request.headers.get(REPLACEMENT_HEADER).is_some_and(|value| value == "true"),
+            accepts_unknown_state: request.headers.get(UNKNOWN_STATE_HEADER).is_some_and(|value| value == "true"),
             expected_version,
             idempotency_key,
             predecessor_key,

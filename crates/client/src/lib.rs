@@ -31,6 +31,8 @@ pub const REPLACEMENT_HEADER: &str = "epochwall-replacement";
 /// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
 /// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
 pub const FAILOVER_HEADER: &str = "epochwall-failover";
+/// The request header by which a client says that it reads a host's state `unknown`, and a null `applied_revision`.
+pub const UNKNOWN_STATE_HEADER: &str = "epochwall-unknown-state";
 /// The response header that says where an acknowledged write waited.
 pub const SERVER_TIMING_HEADER: &str = "server-timing";
 /// How long a write waits for its acknowledgement unless `timeout_ms` is given.

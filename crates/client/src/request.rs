@@ -358,6 +358,7 @@ impl Client {
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
+        request.headers_mut().insert(crate::UNKNOWN_STATE_HEADER, HeaderValue::from_static("true"));
         let sent_at = Instant::now();
         let response = Node::send_request(&self.nodes.http, request, permit)
             .await

@@ -33,7 +33,32 @@ const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub async fn get_host(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let host = call.read_state(|state| find_host(state, &id)).await?;
-    Ok(encode_json(&call.api.store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?))
+    wait_for_witnesses(&call).await?;
+    let mut host = call.api.store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?;
+    if !call.parameters.accepts_unknown_state {
+        replace_unknown_values(&mut host);
+    }
+    Ok(encode_json(&host))
+}
+
+/// Release 0.2 has neither value. Its programs take the VMs from a silent host, and treat a live one as running them.
+fn replace_unknown_values(host: &mut Host) {
+    host.applied_revision.get_or_insert(0);
+    if host.state == HostState::Unknown {
+        host.state = HostState::Live;
+    }
+}
+
+/// Keeps [`replace_unknown_values`] from showing a dead host as live just after an election.
+async fn wait_for_witnesses(call: &Call) -> Result<()> {
+    let deadline = Instant::now() + call.deadline.saturating_duration_since(Instant::now()) / 2;
+    while !call.parameters.accepts_unknown_state
+        && Instant::now() < deadline
+        && call.api.store.read_leader(|leader, _, now| leader.awaits_first_ages(now))?
+    {
+        tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Removes a host that is silent or down, and holds no VM. It exists again once its agent connects.
@@ -90,6 +115,8 @@ pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
     let filter: HostFilter = parse_query(call.get_query())?;
     let paging = Paging::parse(call.get_query())?;
     call.read_state(|_| Ok(())).await?;
+    wait_for_witnesses(&call).await?;
+    let accepts_unknown_state = call.parameters.accepts_unknown_state || filter.state == Some(HostState::Unknown);
     let store = call.api.store.clone();
     call.run_blocking(move || {
         let mut indexes = Vec::new();
@@ -110,6 +137,7 @@ pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
         }
         let mut page = paging.collect_page(hosts.into_iter(), |host| host.id.to_string());
         page.items.retain(|host| filter.state.is_none_or(|expected| expected == host.state));
+        page.items.iter_mut().filter(|_| !accepts_unknown_state).for_each(replace_unknown_values);
         Ok(encode_json(&page))
     })
     .await

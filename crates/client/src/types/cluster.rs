@@ -17,7 +17,7 @@ pub enum HostState {
     /// The host has no session, so it forwards nothing.
     Down,
     /// The host has a session, and is known to be neither live nor silent, as just after an election or while it reaches
-    /// no relay. It may be forwarding.
+    /// no relay. It may be forwarding. A request without `Epochwall-Unknown-State: true` gets `live` instead.
     Unknown,
 }
 

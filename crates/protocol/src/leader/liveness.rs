@@ -1,11 +1,15 @@
 //! Whether a host runs. A lack of evidence, as just after an election, makes it neither live nor silent.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Leader;
 use crate::lease::{SetKind, SetStatus, WitnessSet};
 use crate::state::State;
 use crate::{HostIndex, Time};
+
+/// How long a new leader expects its witnesses' first reports of approval ages.
+const FIRST_AGES_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Liveness {
@@ -54,6 +58,12 @@ impl Observations {
 }
 
 impl Leader {
+    /// Returns whether this leader is so new that even a host that died long ago is unknown.
+    pub fn awaits_first_ages(&self, now: Time) -> bool {
+        now < self.observations.started_at + FIRST_AGES_TIMEOUT
+            && self.fencing.fencer.get_complete_ages_time(now).is_none()
+    }
+
     pub fn get_liveness(&self, state: &State, host: HostIndex, now: Time) -> Liveness {
         if state.get_session_id(host).is_none() {
             return Liveness::Down;

@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use epochwall_client::UNKNOWN_STATE_HEADER;
 use epochwall_client::{HttpClient, create_http_client, load_tls_config};
 use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
 use epochwall_harness::probe::{Prober, create_tcp_header};
@@ -144,6 +145,9 @@ impl User<'_> {
         let (method, path) = request.split_once(' ').unwrap();
         let mut builder = http::Request::builder().method(method).uri(format!("{}{path}", self.url));
         builder = builder.header("authorization", format!("Bearer {}", self.token));
+        if self.headers.iter().all(|(name, _)| *name != UNKNOWN_STATE_HEADER) {
+            builder = builder.header(UNKNOWN_STATE_HEADER, "true");
+        }
         builder = self.headers.iter().fold(builder, |builder, (name, value)| builder.header(*name, value));
         RUNTIME.block_on(async {
             let (head, body) =
