@@ -136,6 +136,7 @@ class Cluster:
     def call_api(self, method: str, path: str, body: object = None) -> JsonValue:
         """A write returns once it is enforced."""
         headers = {"Authorization": f"Bearer {self.token_file.read_text().strip()}", "Content-Type": "application/json"}
+        headers["Epochwall-Unknown-State"] = "true"
         with self.connect_api() as stream:
             connection = http.client.HTTPConnection(STORE_IP, API_PORT)
             connection.sock = stream
