@@ -6,7 +6,8 @@
 //! 1. The target confirms `stop` before the source sends anything, so only this driver resumes it.
 //! 2. The target is resumed only after the source was seen to have sent everything, which ends QEMU's own ability to
 //!    resume it, and after the source has confirmed `quit` or the store has recorded the cutover.
-//! 3. A source that has sent everything is resumed only after the store has recorded the abort.
+//! 3. A source that has sent everything is resumed only after the store has recorded the abort, and never while
+//!    the target is seen to have received nothing.
 //! 4. Both are tagged with the VM and the staged epoch before the copy, and each epoch has at most one copy. A QEMU is
 //!    resumed or quit only if its tag names the migration that accounts for the VM's present placement.
 //!
@@ -276,6 +277,9 @@ impl<F: Firewall> Driver<F> {
                 self.firewall.return_to_source(epoch).await?;
             }
             source => {
+                if source == Sent {
+                    self.check_receiver(epoch).await?;
+                }
                 let abort = self.firewall.abort_migration(epoch).await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
                 self.discard_target(epoch).await;
@@ -285,6 +289,17 @@ impl<F: Firewall> Driver<F> {
             }
         }
         Ok(self.source.announce_addresses().await?)
+    }
+
+    /// A source completes only once a QEMU has loaded the VM. Unless that is the target, nothing has kept it paused.
+    async fn check_receiver(&mut self, epoch: u64) -> Result<()> {
+        let (target, tag) = self.target.read_state_and_tag().await.unwrap_or((Unreachable, None));
+        ensure!(
+            !matches!(target, Deferred | Listening) || tag != Some(self.create_tag(epoch, Role::Target)),
+            "the source QEMU stays paused, because --migration-uri led to another QEMU than the target, which may have \
+             run the VM; only if it has not, quit it and the target, and repeat this with --roll-back"
+        );
+        Ok(())
     }
 
     /// Undoes a migration that `source` is not tagged with. Such a QEMU proves nothing, so no gate moves for it.

@@ -177,3 +177,21 @@ fn connected_vhost_user_links_are_raised_only_without_a_handoff() {
         });
     }
 }
+
+#[test]
+fn source_is_not_resumed_if_another_qemu_has_received_its_copy() {
+    run_test(async {
+        let testbed = start_after_copy();
+        {
+            let target = &mut testbed.world.lock().copies[TARGET];
+            (target.run_state, target.migration_status) = ("inmigrate", "setup");
+        }
+        let error = testbed.run_driver().await.unwrap().unwrap_err();
+        testbed.create_driver().abort_migration().await.unwrap_err();
+        assert_eq!(get_run_states(&testbed), ["postmigrate", "inmigrate"]);
+        assert!(error.to_string().contains("led to another QEMU"), "{error}");
+        testbed.world.lock().copies[TARGET].run_state = "exited";
+        testbed.create_driver().abort_migration().await.unwrap();
+        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+    });
+}
