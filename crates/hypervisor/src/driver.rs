@@ -67,8 +67,9 @@ impl<F: Firewall> Driver<F> {
         let preparation = match (source, target, *placement) {
             (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
                 self.firewall.check_hosts().await.context("nothing was changed")?;
-                self.check_processes().await.context("nothing was changed")?;
-                self.copy_vm(uri, &pair, cancellation).await
+                let port_count = self.check_processes().await.context("nothing was changed")?;
+                let copy = self.copy_vm(uri, &pair, cancellation).await;
+                self.check_target_ports(copy, port_count).await
             }
             // An earlier run ended before it tagged the source, and its target is gone.
             (Running, Unreachable, Staged(_)) => Err(anyhow!("{pair}")),
@@ -96,10 +97,8 @@ impl<F: Firewall> Driver<F> {
             }
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
-                match self.firewall.find_dead_target_port().await.filter(|_| *placement == Staged(epoch)) {
-                    Some(description) => Err(anyhow!(description)),
-                    None => self.wait_for_copy(cancellation).await.map(|()| epoch),
-                }
+                let copy = self.wait_for_copy(cancellation).await.map(|()| epoch);
+                if *placement == Staged(epoch) { self.check_target_ports(copy, 0).await } else { copy }
             }
             _ => Err(anyhow!("{pair}")),
         };
@@ -151,10 +150,18 @@ impl<F: Firewall> Driver<F> {
         Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged })
     }
 
-    /// Every later step trusts the tags that the copy writes.
-    async fn check_processes(&mut self) -> Result<()> {
+    /// Every later step trusts the tags that the copy writes. Returns the number of the VM's ports on the target.
+    async fn check_processes(&mut self) -> Result<usize> {
         let (source, target) = (self.source.read_devices().await?, self.target.read_devices().await?);
-        check_identity(&self.vm, &self.firewall.read_network().await?, &source, &target)
+        let network = self.firewall.read_network().await?;
+        check_identity(&self.vm, &network, &source, &target)?;
+        Ok(network.target_ports.iter().filter(|(owner, _)| *owner == self.vm).count())
+    }
+
+    /// Passes the epoch of a finished `copy` on, unless the target has lost a port meanwhile.
+    async fn check_target_ports(&self, copy: Result<u64>, port_count: usize) -> Result<u64> {
+        let epoch = copy?;
+        self.firewall.find_dead_target_port(port_count).await.map_or(Ok(epoch), |description| Err(anyhow!(description)))
     }
 
     fn create_tag(&self, epoch: u64, role: Role) -> Tag {

@@ -14,6 +14,8 @@ use crate::identity::{Backend, VmNetwork};
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a possibly paused VM waits for the list of the target's ports.
 const PORT_LIST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Linux can take a second to report the carrier of a new link.
+const CARRIER_DELAY: Duration = Duration::from_millis(1500);
 /// How long the target's gate may take to open after the source's release.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,8 +46,8 @@ pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
     fn read_network(&self) -> impl Future<Output = Result<VmNetwork>>;
-    /// Describes a port of the VM that the target's agent reports as disconnected.
-    fn find_dead_target_port(&self) -> impl Future<Output = Option<String>>;
+    /// Describes a port of the VM that the target's agent reports as disconnected, or one of `port_count` that it lacks.
+    fn find_dead_target_port(&self, port_count: usize) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
     fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
     /// Fails unless the target's agent is known to run.
@@ -123,6 +125,9 @@ impl Firewall for ClusterFirewall {
         );
         let host = self.target_agent.get_status().await?.host;
         ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
+        if self.find_dead_target_port(0).await.is_some() {
+            tokio::time::sleep(CARRIER_DELAY).await;
+        }
         let target_ports = self.target_agent.list_ports().await?;
         for port in self.source_agent.list_ports().await?.iter().filter(|port| port.vm == *vm) {
             let option = port.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default();
@@ -157,9 +162,11 @@ impl Firewall for ClusterFirewall {
         })
     }
 
-    async fn find_dead_target_port(&self) -> Option<String> {
-        let ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.list_ports()).await.ok()?.ok()?;
-        let reason = ports.into_iter().filter(|port| port.vm == self.vm).flat_map(|port| port.disconnections).next()?;
+    async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {
+        let mut ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.list_ports()).await.ok()?.ok()?;
+        ports.retain(|port| port.vm == self.vm);
+        let detachment = (ports.len() < port_count).then(|| "it was detached".to_owned());
+        let reason = ports.into_iter().flat_map(|port| port.disconnections).chain(detachment).next()?;
         Some(format!("the port of VM {} on {} is disconnected ({reason})", self.vm, self.target))
     }
 

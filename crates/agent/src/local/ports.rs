@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use epochwall_client::local::{Port, PortSpec};
 use epochwall_datapath::{
-    Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
+    Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
 };
 use epochwall_policy::Id;
 use epochwall_protocol::agent::Agent;
@@ -53,6 +53,14 @@ impl PortRecord {
         let sides = [&self.spec.tap, &self.spec.uplink].into_iter().zip(self.interface_indexes);
         let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_deleted(index));
         lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached")).collect()
+    }
+
+    /// Describes each interface that is down. A guest's TAP has no carrier until its hypervisor opens it.
+    fn list_link_faults(&self) -> impl Iterator<Item = String> {
+        [(&self.spec.tap, false), (&self.spec.uplink, true)].into_iter().filter_map(|(name, needs_carrier)| {
+            let name = name.as_ref()?;
+            Some(format!("{name}: the interface {}", KernelDevice::find_link_fault(name, needs_carrier)?))
+        })
     }
 
     fn format_sides(&self) -> String {
@@ -226,6 +234,7 @@ pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
             let reason = file.failures.get(id).map_or("the agent is attaching it", String::as_str);
             port.disconnections.push(format!("not attached: {reason}"));
         }
+        port.disconnections.extend(record.list_link_faults());
         port
     };
     Json(file.ports.iter().map(describe_record).collect())

@@ -73,7 +73,7 @@ pub struct Port {
     pub nic: Option<Id>,
     #[serde(flatten)]
     pub spec: PortSpec,
-    /// The path of each vhost-user socket without a front end, and the name of each deleted interface, with the reason.
+    /// The path of each vhost-user socket without a front end, and the name of each interface that is deleted or down, with the reason.
     #[serde(default)]
     pub disconnections: Vec<String>,
     /// Frames in both directions, counted by this agent process.

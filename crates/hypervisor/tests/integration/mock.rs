@@ -349,7 +349,7 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
-    async fn find_dead_target_port(&self) -> Option<String> {
+    async fn find_dead_target_port(&self, _port_count: usize) -> Option<String> {
         self.world.lock().is_target_port_dead.then(|| "the port is disconnected".to_owned())
     }
 

@@ -195,3 +195,13 @@ fn source_is_not_resumed_if_another_qemu_has_received_its_copy() {
         assert_eq!(get_run_states(&testbed), ["running", "exited"]);
     });
 }
+
+#[test]
+fn first_run_rolls_back_if_the_port_of_the_target_is_dead_after_the_copy() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        testbed.world.lock().is_target_port_dead = true;
+        testbed.run_driver().await.unwrap().unwrap_err();
+        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+    });
+}
