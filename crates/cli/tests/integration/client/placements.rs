@@ -78,7 +78,7 @@ fn cutover_succeeds_while_the_rules_change_continuously() {
             }
         });
         for port in (1..u16::MAX).cycle().take_while(|_| !migrations.is_finished()) {
-            operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": [create_rule(port)]}));
+            let _ = operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": [create_rule(port)]}));
         }
     });
 }
