@@ -3,7 +3,7 @@
 use epochwall_protocol::Epoch;
 use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::state::Decision::Cutover;
-use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
+use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id};
 
 use crate::scenario::*;
@@ -33,23 +33,19 @@ fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
     });
 }
 
-/// Releases the VM while `isolated_hosts` reach no relay, and restarts its source. Returns the staged epoch.
-fn release_and_restart_source(scenario: &mut Scenario, isolated_hosts: &[NodeId]) -> Epoch {
+/// Releases the VM while its target reaches no relay, and restarts its source. Returns the staged epoch.
+fn release_and_restart_source(scenario: &mut Scenario, has_store_outage: bool) -> Epoch {
     let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
     let epoch = scenario.stage(target);
-    for &host in isolated_hosts {
-        scenario.block_senders(relays.clone(), host);
-        scenario.block_receivers(host, relays.clone());
-    }
+    scenario.block_senders(relays.clone(), target);
+    scenario.block_receivers(target, relays.clone());
+    let stopped_nodes = relays.filter(|_| has_store_outage);
+    scenario.stop_nodes(stopped_nodes.clone(), Exit::Crash);
     scenario.release(source, epoch);
     scenario.wait_for_gate(LEASE, target);
     scenario.wait(millis(100));
-    scenario.inject(Fault::Stopped(source, Exit::Crash));
-    for relay in relays.filter(|_| isolated_hosts.contains(&source)) {
-        scenario.repair(Fault::Blocked(relay, source));
-        scenario.repair(Fault::Blocked(source, relay));
-    }
-    scenario.repair(Fault::Stopped(source, Exit::Crash));
+    scenario.restart_node(source, Exit::Crash);
+    stopped_nodes.for_each(|node| scenario.repair(Fault::Stopped(node, Exit::Crash)));
     epoch
 }
 
@@ -57,7 +53,7 @@ fn release_and_restart_source(scenario: &mut Scenario, isolated_hosts: &[NodeId]
 fn reported_release_spares_an_isolated_target_across_an_election_until_it_dies() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);
-        let epoch = release_and_restart_source(scenario, &[target]);
+        let epoch = release_and_restart_source(scenario, false);
         scenario.wait(LEASE);
         let leader = scenario.get_leader().unwrap();
         scenario.inject(Fault::Stopped(leader, Exit::Crash));
@@ -73,7 +69,7 @@ fn reported_release_spares_an_isolated_target_across_an_election_until_it_dies()
 #[should_panic(expected = "the running target is revoked")]
 fn recovery_spares_an_isolated_target_after_an_unreported_release() {
     run_scenario(Config::default(), |scenario| {
-        let epoch = release_and_restart_source(scenario, &[scenario.source, scenario.target]);
+        let epoch = release_and_restart_source(scenario, true);
         scenario.wait(LEASE * 4);
         assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch), "the running target is revoked");
     });
