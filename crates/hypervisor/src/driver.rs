@@ -24,8 +24,8 @@ use epochwall_policy::Id;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::firewall::Firewall;
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
+use crate::firewall::{Firewall, convert_aborted_error};
 use crate::identity::check_identity;
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
@@ -246,7 +246,7 @@ impl<F: Firewall> Driver<F> {
 
     async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
         match self.roll_back_migration().await {
-            Ok(()) => error.context("the VM runs on its source"),
+            Ok(()) => convert_aborted_error(error).context("the VM runs on its source"),
             Err(failure) => {
                 error.context(format!("the rollback is incomplete until this command is repeated ({failure:#})"))
             }

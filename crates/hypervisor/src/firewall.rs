@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use epochwall_client::local::{AgentClient, GateStatus, GrantState, Port};
-use epochwall_client::types::{self, Change, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm};
+use epochwall_client::types::{
+    self, Change, ChangeState, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm,
+};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 
@@ -273,6 +275,13 @@ pub fn convert_late_error(error: ClientError) -> anyhow::Error {
         true => anyhow::anyhow!("{error}"),
         false => error.into(),
     }
+}
+
+/// Keeps only the message of a write's timeout once its migration is aborted. As a [`ClientError`] it would say that the
+/// migration may still complete.
+pub fn convert_aborted_error(error: anyhow::Error) -> anyhow::Error {
+    let state = error.downcast_ref().and_then(ClientError::get_problem).and_then(|problem| problem.state);
+    if state == Some(ChangeState::Committed) { anyhow::anyhow!("{error:#}") } else { error }
 }
 
 fn is_unavailable(error: &ClientError) -> bool {

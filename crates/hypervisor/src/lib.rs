@@ -10,5 +10,5 @@ mod qmp;
 mod tag;
 
 pub use self::driver::{Driver, MigrationReport};
-pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_late_error};
+pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_aborted_error, convert_late_error};
 pub use self::identity::{Backend, VmNetwork};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow, ensure};
 use epochwall_client::types::{Change, HostState, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
-use epochwall_hypervisor::convert_late_error;
+use epochwall_hypervisor::{convert_aborted_error, convert_late_error};
 use epochwall_policy::Id;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
@@ -119,7 +119,7 @@ pub async fn migrate_vm(client: &Client, vm: &Id, body: &MigrationTarget, hook: 
         },
     };
     Err(match abort {
-        Ok(_) => error.context(format!("the migration of {vm} to {target} was aborted")),
+        Ok(_) => convert_aborted_error(error).context(format!("the migration of {vm} to {target} was aborted")),
         Err(refusal) => error.context(format!(
             "the migration of {vm} to {target} at epoch {epoch} was not aborted ({refusal}); repeat this command, or \
              decide it with `epochwall vm migrate {vm}` and --cutover or --abort"

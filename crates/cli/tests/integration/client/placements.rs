@@ -82,3 +82,10 @@ fn cutover_succeeds_while_the_rules_change_continuously() {
         }
     });
 }
+
+#[test]
+fn migration_that_is_aborted_after_a_timeout_has_failed() {
+    let cluster = start_cluster();
+    cluster.stop_node("host-1").unwrap();
+    cluster.get_operator().run("vm migrate acme-vm --to host-1 --timeout-ms 3000").expect(1, "was aborted");
+}
