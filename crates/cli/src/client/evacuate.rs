@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::Context;
 use super::exit_code::PendingError;
 use super::feature_level::require_level_3;
-use super::host::{HostSelection, format_host_state, set_cordons};
+use super::host::{HostSelection, format_host_state, is_reachable, set_cordons};
 use super::migrate_hook::{
     DEFAULT_HOOK_TIMEOUT, Hook, describe_undecided_migration, migrate_vm, resume_migration, watch_interruption,
 };
@@ -143,35 +143,39 @@ impl EvacuateArgs {
             ensure!(!host.is_cordoned, "--to names host {id}, which is cordoned");
         }
         let is_target = |host: &&Host| {
-            host.state == HostState::Live
+            is_reachable(host)
                 && !host.is_cordoned
                 && (self.to.is_empty() || self.to.contains(&host.id))
                 && sources.binary_search_by_key(&&host.id, |source| &source.id).is_err()
         };
-        let mut targets: BinaryHeap<_> =
-            hosts.iter().filter(is_target).map(|host| Reverse((host.vm_count, &host.id))).collect();
+        // No host is live while the leader does not reach the witnesses.
+        let (live, unknown): (Vec<_>, _) =
+            hosts.iter().filter(is_target).partition(|host| host.state == HostState::Live);
+        let targets = if live.is_empty() { unknown } else { live };
+        let mut targets: BinaryHeap<_> = targets.into_iter().map(|host| Reverse((host.vm_count, &host.id))).collect();
 
         let mut ranked_moves = Vec::new();
         for source in sources {
             let vms = client.list_all_vms(&VmFilter { host: Some(source.id.clone()), ..VmFilter::default() }).await?;
             ensure!(
-                source.state != HostState::Unknown || (self.cold && self.firewall_only) || vms.is_empty(),
+                !self.needs_known_state(source) || vms.is_empty(),
                 "nothing was changed: host {} is neither live nor silent, so its VMs may be running; repair its link to \
                  the relays or stop it, or use --cold with --firewall-only if none of them runs",
                 source.id
             );
             ensure!(
-                self.cold || source.state == HostState::Live || vms.is_empty(),
+                self.cold || is_reachable(source) || vms.is_empty(),
                 "host {} is {}, so it cannot hand its VMs off; use --cold to recover them",
                 source.id,
                 format_host_state(source.state)
             );
-            let may_have_running_vms = source.state == HostState::Live && !vms.is_empty();
+            let may_have_running_vms = is_reachable(source) && !vms.is_empty();
             ensure!(
                 !may_have_running_vms || self.hook.is_some() || self.firewall_only || self.dry_run,
-                "nothing was changed: host {} is live, and its VMs would lose their network if only their firewall \
+                "nothing was changed: host {} is {}, and its VMs would lose their network if only their firewall \
                  moved; give the program that migrates a VM with --hook, or use --firewall-only if none of them runs",
-                source.id
+                source.id,
+                format_host_state(source.state)
             );
             for (rank, vm) in vms.into_iter().enumerate() {
                 let (target, step, error) = match vm.get_undecided_migration() {
@@ -226,13 +230,19 @@ impl EvacuateArgs {
         }
     }
 
+    /// Returns whether the state of `source` is unknown, and its VMs must not move before that has changed.
+    fn needs_known_state(&self, source: &Host) -> bool {
+        let may_be_running = self.firewall_only || self.hook.is_some();
+        source.state == HostState::Unknown && !(may_be_running && (self.cold || is_reachable(source)))
+    }
+
     /// Waits while a source's state is unknown, as it is just after an election.
     async fn fetch_sources(&self, context: &Context) -> Result<Vec<Host>> {
         let deadline = Instant::now() + context.timeout;
         loop {
             let sources = self.sources.fetch_hosts(&context.client).await?;
-            let is_unknown = |host: &Host| host.state == HostState::Unknown && host.vm_count > 0;
-            if !sources.iter().any(is_unknown) || Instant::now() >= deadline || (self.cold && self.firewall_only) {
+            let is_unknown = |host: &Host| self.needs_known_state(host) && host.vm_count > 0;
+            if !sources.iter().any(is_unknown) || Instant::now() >= deadline {
                 return Ok(sources);
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -103,6 +103,11 @@ fn parse_host_state(text: &str) -> Result<HostState, &'static str> {
         .ok_or("use live, silent, down or unknown")
 }
 
+/// Returns whether a migration from or to `host` is worth starting. Its staging succeeds only if the host runs.
+pub fn is_reachable(host: &Host) -> bool {
+    host.state == HostState::Live || host.state == HostState::Unknown && host.relay.is_some()
+}
+
 pub fn format_host_state(state: HostState) -> String {
     format_optional(HOST_STATES.iter().find(|(_, other)| *other == state).map(|(name, _)| name))
 }

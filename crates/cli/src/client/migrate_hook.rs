@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use epochwall_client::types::{Change, HostState, MigrationDecision, MigrationTarget};
+use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_hypervisor::{convert_aborted_error, convert_late_error};
 use epochwall_policy::Id;
@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::host::format_host_state;
+use super::host::{format_host_state, is_reachable};
 use super::output::print_diagnostic;
 
 pub const DEFAULT_HOOK_TIMEOUT: &str = "2h";
@@ -160,7 +160,7 @@ async fn restage_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) ->
         let host = client.get_host(id).await.with_context(|| describe_undecided_migration(vm, target, epoch))?;
         let is_cordoned = host.is_cordoned && id == target;
         ensure!(
-            host.state == HostState::Live && !is_cordoned,
+            is_reachable(&host) && !is_cordoned,
             "host {id} is {}, and {}",
             if is_cordoned { "cordoned".to_owned() } else { format_host_state(host.state) },
             describe_undecided_migration(vm, target, epoch)

@@ -2,6 +2,7 @@
 
 use epochwall_client::UNKNOWN_STATE_HEADER;
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_harness::workload::PartitionDirection;
 use serde_json::json;
 
 use super::fixture::*;
@@ -43,4 +44,17 @@ fn unknown_host_is_live_only_for_a_client_that_cannot_read_that_state() {
     for state in ["live", "silent"] {
         assert_eq!(previous.get(&format!("/v1/hosts?state={state}"))["items"], json!([]));
     }
+}
+
+#[test]
+fn hosts_whose_witnesses_the_leader_does_not_reach_are_evacuated_but_not_cold() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(2000).with_proxies());
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let witnesses = ["witness-0", "witness-1", "witness-2"];
+    let _partition = cluster.partition_links(&witnesses, &["store-0"], PartitionDirection::Both).unwrap();
+    wait_until("both hosts are unknown", || operator.get("/v1/cluster")["unknown_host_count"] == 2);
+    operator.run("host evacuate host-0 --cold --timeout-ms 2000").expect(1, "nothing was changed");
+    operator.run("host evacuate host-0 --hook true --timeout-ms 10000").expect(0, "host-1");
+    assert!(cluster.is_forwarded("host-1", "acme-vm", 80));
 }
