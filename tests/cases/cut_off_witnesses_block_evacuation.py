@@ -23,7 +23,9 @@ def list_violations():
         states = [host["state"] for host in cluster.call_api("GET", "/v1/hosts")["items"]]
         result = cluster.run_cli("host", "evacuate", "host-0", "--hook", "/bin/true", "--timeout-ms", "5000")
         print(result.stderr.strip())
-        return [f"the hosts are {states}, and `host evacuate` exits with {result.returncode}"] * (result.returncode != 0)
+        return [f"the hosts are {states}, and `host evacuate` exits with {result.returncode}"] * (
+            result.returncode != 0
+        )
 
 
 run_check(list_violations)

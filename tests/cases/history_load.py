@@ -1207,7 +1207,11 @@ class Judge:
                     self.report(
                         f"unexpected {status}", attempt["sent"], f"{attempt['reply']} {self.describe_write(write)}"
                     )
-                if status not in (403, 404, 409, 412, 422, 424) or code in ("fence-pending", "superseded", "outcome-unknown"):
+                if status not in (403, 404, 409, 412, 422, 424) or code in (
+                    "fence-pending",
+                    "superseded",
+                    "outcome-unknown",
+                ):
                     continue
                 if attempt["sent"] > committed_time:
                     self.report("H3 refused after it was committed", attempt["sent"], self.describe_write(write))

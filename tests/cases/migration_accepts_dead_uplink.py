@@ -29,7 +29,10 @@ def run_case(testbed, arguments):
     exit_code, _ = testbed.finish_client(client)
     driver.require_condition(exit_code == 0 or not arguments.control, "the migration without a fault failed")
     is_reachable = driver.is_guest_reachable(5)
-    return not is_reachable, f"{'OK' if is_reachable else 'BUG'}: exit code {exit_code}; the guest answers: {is_reachable}"
+    return (
+        not is_reachable,
+        f"{'OK' if is_reachable else 'BUG'}: exit code {exit_code}; the guest answers: {is_reachable}",
+    )
 
 
 driver.run_script(
