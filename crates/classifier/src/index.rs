@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochwall_address_set::Lineage;
 use epochwall_policy::{
-    Action, Direction, PacketHeader, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet,
+    Action, Direction, PacketHeader, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet, protocol,
 };
 use fearless_simd::{Level, dispatch};
 
@@ -27,6 +27,7 @@ pub struct PolicyIndex {
     pub(crate) ipv6: PartPair<8>,
     pub(crate) set_rules: SetRules,
     pass_count: usize,
+    extension_rule_count: usize,
     lineage: Lineage<RuleDelta>,
 }
 
@@ -37,6 +38,7 @@ struct SplitRules {
     ipv6: [Vec<Entry<8>>; 2],
     set_rules: [Vec<RuleFields>; 2],
     pass_count: usize,
+    extension_rule_count: usize,
 }
 
 impl SplitRules {
@@ -45,6 +47,11 @@ impl SplitRules {
         // The selected instruction set has single instructions for variable shifts and bit counts.
         dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
             split.pass_count += usize::from(rule.action == Action::Pass);
+            if rule.protocol.is_some_and(protocol::is_ipv6_extension) {
+                std::hint::cold_path();
+                let is_restricting = matches!(rule.action, Action::Deny | Action::Pass);
+                split.extension_rule_count += usize::from(is_restricting && rule.is_ipv6 != Some(false));
+            }
             if rule.has_reference() {
                 std::hint::cold_path();
                 return split.set_rules[rule.direction as usize].push(*rule);
@@ -68,6 +75,7 @@ impl PolicyIndex {
             ipv6: split.ipv6.map(|entries| build_part(entries).map(Arc::new)),
             set_rules: SetRules::build(rules.get_references().clone(), split.set_rules),
             pass_count: split.pass_count,
+            extension_rule_count: split.extension_rule_count,
             lineage: Lineage::start(),
         }
     }
@@ -88,6 +96,8 @@ impl PolicyIndex {
             ipv6: patch_parts(&self.ipv6, &removed.ipv6, &added.ipv6)?,
             set_rules: self.set_rules.apply_delta(delta)?,
             pass_count: (self.pass_count + added.pass_count).checked_sub(removed.pass_count)?,
+            extension_rule_count: (self.extension_rule_count + added.extension_rule_count)
+                .checked_sub(removed.extension_rule_count)?,
             lineage: self.lineage.append(delta, delta.removed.len() + delta.added.len()),
         })
     }
@@ -116,6 +126,11 @@ impl PolicyIndex {
     /// Whether a rule has the action `pass`.
     pub fn has_pass(&self) -> bool {
         self.pass_count > 0
+    }
+
+    /// Whether a `deny` or `pass` rule names an IPv6 extension header, and is not limited to IPv4.
+    pub fn has_extension_rule(&self) -> bool {
+        self.extension_rule_count > 0
     }
 
     /// Whether a full build would be notably faster or smaller. The index is correct either way.

@@ -155,6 +155,7 @@ impl Sample<'_> {
             is_ipv6: source.is_ipv6(),
             addresses: [source, destination].map(to_bits),
             protocol,
+            extensions: Default::default(),
             hop_limit: if self.is_discovery() { u8::MAX } else { 1 },
             fragment: None,
             payload_offset: 0,

@@ -6,7 +6,7 @@ use epochwall_policy::Direction;
 
 use crate::DropReason;
 use crate::flow::{Flow, FlowKey};
-use crate::frame::{Datagram, Fragment};
+use crate::frame::{Datagram, ExtensionSet, Fragment};
 use crate::verdict::Verdict;
 
 /// Per VM, for permitted and for denied datagrams each. A new datagram replaces the oldest of its kind.
@@ -42,6 +42,7 @@ impl DatagramKey {
 #[derive(Clone, Copy)]
 pub(super) struct Subject {
     pub flow: Flow,
+    pub extensions: ExtensionSet,
     /// The connection that an ICMP error reports on.
     pub quoted_key: Option<FlowKey>,
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod control;
 mod explain;
+mod extensions;
 mod first_packets;
 mod fragments;
 mod link_history;
@@ -88,6 +89,8 @@ struct Context<'a> {
     addresses: &'a AddressCheck<'a>,
     /// In milliseconds of the clock.
     now: u64,
+    /// Whether a packet with IPv6 extension headers needs [`VmState::find_extension_denial`].
+    has_extension_rule: bool,
 }
 
 /// Everything that packets change. Tenants reuse addresses, so none of it is shared between VMs.
@@ -128,10 +131,11 @@ impl VmState {
             return;
         };
         let (nic_tag, addresses) = (compute_nic_tag(nic), &AddressCheck::new(identity));
-        let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now };
         let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
+        let has_extension_rule = self.policies.has_extension_rule;
+        let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now, has_extension_rule };
         *frame_limit = batch_limit;
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
@@ -225,6 +229,7 @@ impl VmState {
         }
         let subject = flow.map(|flow| Subject {
             flow: flow.with_nic_tag(context.nic_tag),
+            extensions: datagram.extensions,
             quoted_key: parse_quoted_key(&datagram, direction).map(|key| key.with_nic_tag(context.nic_tag)),
         });
         match (datagram.fragment, subject) {
@@ -268,9 +273,16 @@ impl VmState {
         }
     }
 
-    fn decide_subject(&mut self, context: &Context<'_>, Subject { flow, quoted_key }: Subject) -> Verdict {
+    fn decide_subject(&mut self, context: &Context<'_>, subject: Subject) -> Verdict {
+        let Subject { flow, extensions, quoted_key } = subject;
         if quoted_key.is_some_and(|key| self.is_connection_permitted(context, &key)) {
             return Verdict::Forward;
+        }
+        if let Some(denial) =
+            self.find_extension_denial(context.gate, &flow, extensions, context.direction, context.now)
+        {
+            self.policies.count_hits(context.gate, &[denial], &[]);
+            return Verdict::Drop(denial.get_action().map_or(DropReason::NoMatchingRule, |_| DropReason::DeniedByRule));
         }
         let mut verdicts = [Verdict::Drop(DropReason::NoMatchingRule)];
         let packet = Packet { flow, hash: self.connections.hash_key(&flow.key), frame_index: 0 };
@@ -286,7 +298,7 @@ impl VmState {
         if self.drop_log.has_budget(now) {
             for (frame_index, reason) in result.iter_drops() {
                 if self.drop_log.has_budget(now) {
-                    self.log_drop(gate, batch, batch.frames[frame_index], reason);
+                    self.log_drop(gate, batch, batch.frames[frame_index], reason, now);
                 }
             }
         }
@@ -294,17 +306,20 @@ impl VmState {
 
     /// Parses and classifies the frame again, so that batches need not keep these details for every frame.
     #[cold]
-    fn log_drop(&mut self, gate: &Gate, batch: &Batch<'_>, frame: &[u8], reason: DropReason) {
+    fn log_drop(&mut self, gate: &Gate, batch: &Batch<'_>, frame: &[u8], reason: DropReason, now: u64) {
         let direction = batch.direction;
         let frame = frame.get(batch.port_kind.get_prefix_length()..);
-        let key = match parse_frame(frame.unwrap_or_default(), direction, None).map(|frame| frame.content) {
-            Ok(Content::Ip(datagram)) if !datagram.is_later_fragment() => {
-                parse_flow(&datagram, direction).ok().map(|flow| flow.key)
-            }
+        let packet = match parse_frame(frame.unwrap_or_default(), direction, None).map(|frame| frame.content) {
+            Ok(Content::Ip(datagram)) if !datagram.is_later_fragment() => parse_flow(&datagram, direction)
+                .ok()
+                .map(|flow| (flow.with_nic_tag(compute_nic_tag(batch.nic)), datagram.extensions)),
             _ => None,
         };
-        let rule = key.as_ref().filter(|_| reason == DropReason::DeniedByRule).and_then(|key| {
-            let mut queries = [Query::new(key, direction)];
+        let rule = packet.as_ref().filter(|_| reason == DropReason::DeniedByRule).and_then(|(flow, extensions)| {
+            if let Some(denial) = self.find_extension_denial(gate, flow, *extensions, direction, now) {
+                return denial.get_rule(gate);
+            }
+            let mut queries = [Query::new(&flow.key, direction)];
             self.policies.classify(gate, &mut queries);
             queries[0].get_rule(gate)
         });
@@ -314,7 +329,7 @@ impl VmState {
             version: gate.version,
             direction,
             reason,
-            header: key.map(|key| key.to_header(direction)),
+            header: packet.map(|(flow, _)| flow.key.to_header(direction)),
             policy: rule.map(|(policy, _)| policy.clone()),
             rule_fingerprint: rule.map(|(_, fingerprint)| fingerprint),
         });
@@ -333,8 +348,8 @@ impl VmState {
     }
 }
 
-/// Appends a packet without its hash. Returns false for those that are decided one at a time: fragments and control
-/// messages.
+/// Appends a packet without its hash. Returns false for those that are decided one at a time: fragments, control
+/// messages, and those whose extension headers a rule may name.
 #[inline(always)]
 fn add_packet(
     context: &Context<'_>,
@@ -365,7 +380,8 @@ fn add_datagram(
     frame_index: u8,
     packets: &mut ArrayVec<Packet, BATCH_SIZE>,
 ) -> Result<bool, DropReason> {
-    if datagram.fragment.is_some() || may_be_control_message(&datagram) {
+    let needs_extension_search = !datagram.extensions.is_empty() && context.has_extension_rule;
+    if datagram.fragment.is_some() || needs_extension_search || may_be_control_message(&datagram) {
         return Ok(false);
     }
     let flow = parse_flow(&datagram, context.direction)?.with_nic_tag(context.nic_tag);

@@ -21,6 +21,7 @@ use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPlan}
 use epochwall_policy::{Action, Direction, Id, Rule, Tier};
 
 use super::BATCH_SIZE;
+use super::extensions::MAX_SEARCH_COUNT;
 use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
 use super::set_indexing::SetIndexer;
 use super::set_versions::{ChangedSet, SetVersions};
@@ -114,6 +115,8 @@ pub(crate) struct PolicyTracker {
     set_search_count: Cell<usize>,
     /// Whether the gate has a set for every reference.
     has_all_sets: bool,
+    /// Whether a policy [has an extension rule](PolicyIndex::has_extension_rule).
+    pub(super) has_extension_rule: bool,
     /// Has a row for every judged entry.
     first_packets: FirstPackets,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
@@ -197,6 +200,7 @@ impl PolicyTracker {
             state.hits.adopt_index(index);
         }
         self.tiers = gate.tiers;
+        self.has_extension_rule = gate.policies.iter().any(|(_, index)| index.has_extension_rule());
         self.plan_searches(gate);
     }
 
@@ -220,6 +224,7 @@ impl PolicyTracker {
             .flat_map(|direction| [(direction, false), (direction, true)])
             .map(get_cost)
             .fold(1, u32::max);
+        let cost = if self.has_extension_rule { cost.saturating_mul(MAX_SEARCH_COUNT) } else { cost };
         self.search_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, MAX_SEARCH_LIMIT);
     }
 
@@ -336,6 +341,13 @@ impl PolicyTracker {
             }
         }
         iter_bits(unresolved | passed).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
+    }
+
+    /// Returns the best rule of the policy at `position` for `key`.
+    pub(super) fn search_policy(&self, gate: &Gate, position: usize, direction: Direction, key: Ipv6Key) -> Outcome {
+        let (sets, mut outcomes) = (self.policies[position].set_plan.bind_sets(&gate.sets), [Outcome::default()]);
+        gate.policies[position].1.classify_keys_with_sets(direction, sets, &[key], &mut outcomes);
+        outcomes[0]
     }
 
     #[inline(always)]

@@ -7,7 +7,7 @@ mod transport;
 pub(crate) mod virtio;
 
 use epochwall_policy::Direction;
-pub(crate) use network::{Datagram, Fragment};
+pub(crate) use network::{Datagram, ExtensionSet, Fragment};
 pub(crate) use transport::{is_icmp_error, parse_flow, parse_quoted_key};
 
 use crate::DropReason;

@@ -15,6 +15,23 @@ const FRAGMENT: u8 = 44;
 const AUTHENTICATION: u8 = 51;
 const DESTINATION_OPTIONS: u8 = 60;
 
+const EXTENSIONS: [u8; 5] = [HOP_BY_HOP, ROUTING, FRAGMENT, AUTHENTICATION, DESTINATION_OPTIONS];
+
+/// The kinds of IPv6 extension header in a packet, with one bit for each protocol number.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ExtensionSet(u64);
+
+impl ExtensionSet {
+    #[inline(always)]
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter_protocols(self) -> impl Iterator<Item = u8> {
+        EXTENSIONS.into_iter().filter(move |number| self.0 >> number & 1 == 1)
+    }
+}
+
 /// An IP packet.
 #[derive(Clone, Copy)]
 pub(crate) struct Datagram<'a> {
@@ -22,6 +39,7 @@ pub(crate) struct Datagram<'a> {
     /// The source and the destination.
     pub addresses: [u128; 2],
     pub protocol: u8,
+    pub extensions: ExtensionSet,
     pub hop_limit: u8,
     pub fragment: Option<Fragment>,
     /// The offset of `payload` from the start of the IP header.
@@ -70,6 +88,7 @@ pub(super) fn parse_ipv4(bytes: &[u8], is_quoted: bool) -> Result<Datagram<'_>, 
         is_ipv6: false,
         addresses: [read_u32(header, 12).into(), read_u32(header, 16).into()],
         protocol: header[9],
+        extensions: ExtensionSet::default(),
         hop_limit: header[8],
         fragment: locate_fragment(read_u16(header, 4).into(), start, is_last, payload.len(), is_quoted)?,
         payload_offset: header_length,
@@ -103,12 +122,15 @@ pub(super) fn parse_ipv6(bytes: &[u8], is_quoted: bool) -> Result<Datagram<'_>, 
     }
     let payload_length = if is_quoted { rest.len() } else { read_u16(header, 4).into() };
     let payload = rest.get(..payload_length).ok_or(DropReason::InconsistentLength)?;
-    let (protocol, chain_length, fragment) =
-        if is_extension(header[6]) { walk_extensions(header[6], payload, is_quoted)? } else { (header[6], 0, None) };
+    let (protocol, extensions, chain_length, fragment) = match is_extension(header[6]) {
+        true => walk_extensions(header[6], payload, is_quoted)?,
+        false => (header[6], ExtensionSet::default(), 0, None),
+    };
     Ok(Datagram {
         is_ipv6: true,
         addresses: [u128::from_be_bytes(read_array(header, 8)), u128::from_be_bytes(read_array(header, 24))],
         protocol,
+        extensions,
         hop_limit: header[7],
         fragment,
         payload_offset: IPV6_HEADER_LENGTH + chain_length,
@@ -121,13 +143,14 @@ fn is_extension(next_header: u8) -> bool {
     matches!(next_header, HOP_BY_HOP | ROUTING | FRAGMENT | AUTHENTICATION | DESTINATION_OPTIONS)
 }
 
-/// Returns the protocol after the extension headers, their total length, and the fragment that one of them describes.
+/// Returns the protocol after the extension headers, their kinds and total length, and the fragment that one of them describes.
 #[cold]
 fn walk_extensions(
     mut next_header: u8,
     payload: &[u8],
     is_quoted: bool,
-) -> Result<(u8, usize, Option<Fragment>), DropReason> {
+) -> Result<(u8, ExtensionSet, usize, Option<Fragment>), DropReason> {
+    let mut extensions = ExtensionSet::default();
     let (mut rest, mut fragment, mut has_fragment_header) = (payload, None::<Fragment>, false);
     for position in 0..MAX_EXTENSION_HEADERS {
         let truncation = if fragment.is_some() { DropReason::InvalidFragment } else { DropReason::Truncated };
@@ -146,9 +169,10 @@ fn walk_extensions(
             AUTHENTICATION => (usize::from(header[1]) + 2) * 4,
             _ => (usize::from(header[1]) + 1) * 8,
         };
+        extensions.0 |= 1 << next_header;
         (next_header, rest) = (header[0], rest.get(length..).ok_or(truncation)?);
         if !is_extension(next_header) || fragment.is_some_and(|fragment| fragment.start > 0) {
-            return Ok((next_header, payload.len() - rest.len(), fragment));
+            return Ok((next_header, extensions, payload.len() - rest.len(), fragment));
         }
     }
     Err(DropReason::ExtensionChainTooLong)

@@ -7,6 +7,7 @@ mod crash;
 mod deltas;
 mod eviction;
 mod explain;
+mod extensions;
 pub(crate) mod fixture;
 mod fragments;
 pub(crate) mod frames;
