@@ -10,7 +10,12 @@
   is back.
 - **Tests.** `repeated_rollback_does_not_restore_the_mistake`. Case: `repeated_rollback_restores_mistake`, also with
   `--address-set`.
-- **Cost.** One more read of a version. Undoing a manual revert needs `--to`. If someone else writes between the two runs, the
-  repeat undoes that write: only `--to` is exact.
+- **Cost.** One more read of a version. Undoing a manual revert needs `--to`.
 
-**Still open.** The case `repeated_rollback_undoes_other_write` shows what remains, as an expected failure.
+**With a write in between.** If another token wrote between the two runs, the repeat undid that write. The same check now also
+applies to the last version of the caller's token, and the command refuses if the history has dropped versions and has none of that
+token. Test: `repeated_rollback_does_not_undo_the_write_of_another_token`. Case: `repeated_rollback_undoes_other_write`. Cost: one more
+request, and `--to` in those situations.
+
+Two sequences cannot be told from a first run that is meant, because the store has the same history for both: the write in between
+is made with the same token, or the first run never committed. The command shows the difference; only `--to` is exact.

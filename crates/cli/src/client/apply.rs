@@ -155,27 +155,53 @@ impl ApplyArgs {
     }
 }
 
-/// Returns the version before `current`, unless `current` may be a rollback of that version. A command that is repeated
-/// after an unconfirmed result would then restore what it was meant to undo.
+/// Returns the version before `current`, unless the command may be the repeat of a rollback whose result was not confirmed.
+/// That would restore what it was meant to undo, or undo what another token has written since.
 async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: &Snapshot<C>) -> Result<u64> {
-    let rows = retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
-    let mut rows = rows.into_iter().filter(|row| row.version < current.version);
-    let previous = rows.next().with_context(|| format!("{} {id} has no earlier version", C::NAME))?;
-    let relation = match rows.next() {
-        Some(row) => {
-            let plan = fetch_version::<C>(context, id, Some(row.version)).await?.content.plan_change(id, current);
-            (C::format_diff(&plan, 0).1 == 0).then_some("already undoes")
-        }
-        // A version without a time is not the first: the history has dropped the one before it.
-        None => previous.unix_time_ms.is_none().then_some("may already undo"),
+    let mut rows = retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
+    rows.retain(|row| row.version <= current.version);
+    let (name, previous) = (C::NAME, rows.get(1).with_context(|| format!("{} {id} has no earlier version", C::NAME))?);
+    let (current, previous) = (current.version, previous.version);
+    if let Some(relation) = describe_undo::<C>(context, id, &rows).await? {
+        return Err(UsageError(format!(
+            "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits \
+             until it is enforced, and `--to {previous}` restores version {previous} all the same"
+        ))
+        .into());
+    }
+    let token = retry_while_limited(context, async || context.client.get_identity().await).await?.id;
+    let reason = match rows.iter().position(|row| row.author.as_ref() == Some(&token)) {
+        Some(0) => None,
+        Some(index) => describe_undo::<C>(context, id, &rows[index..]).await?.map(|relation| {
+            let (own, undone) = (rows[index].version, rows[index + 1].version);
+            format!("the last write of token {token}, version {own}, {relation} version {undone}")
+        }),
+        None => is_truncated(&rows).then(|| format!("the history no longer has the last write of token {token}")),
     };
-    let Some(relation) = relation else { return Ok(previous.version) };
-    let (name, current, previous) = (C::NAME, current.version, previous.version);
+    let Some(reason) = reason else { return Ok(previous) };
     Err(UsageError(format!(
-        "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits until \
-         it is enforced, and `--to {previous}` restores version {previous} all the same"
+        "another token wrote version {current} of {name} {id}, and this command may be a repeat: {reason}; \
+         `--to {previous}` undoes version {current} all the same"
     ))
     .into())
+}
+
+/// Returns how the first of `rows` relates to the second, if it may have restored the version before that.
+async fn describe_undo<C: Content>(context: &Context, id: &Id, rows: &[VersionRow]) -> Result<Option<&'static str>> {
+    let [newest, _, oldest, ..] = rows else {
+        return Ok((rows.len() == 2 && is_truncated(rows)).then_some("may already undo"));
+    };
+    if newest.counts[0] != oldest.counts[0] {
+        return Ok(None);
+    }
+    let newest = fetch_version::<C>(context, id, Some(newest.version)).await?;
+    let plan = fetch_version::<C>(context, id, Some(oldest.version)).await?.content.plan_change(id, &newest);
+    Ok((C::format_diff(&plan, 0).1 == 0).then_some("already undoes"))
+}
+
+/// A version without a time is not the first: the history has dropped the one before it.
+fn is_truncated(rows: &[VersionRow]) -> bool {
+    rows.last().is_some_and(|row| row.unix_time_ms.is_none())
 }
 
 async fn fetch_version<C: Content>(

@@ -55,6 +55,33 @@ fn repeated_rollback_does_not_restore_the_mistake() {
 }
 
 #[test]
+fn repeated_rollback_does_not_undo_the_write_of_another_token() {
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("twice"));
+    let create_rules = |count: u16| json!({"rules": Vec::from_iter((1..=count).map(create_rule))});
+    let create_addresses =
+        |count| json!({"addresses": Vec::from_iter((1..=count).map(|host| format!("10.0.0.{host}")))});
+    let kinds: [(_, _, fn(u16) -> _); 2] =
+        [("policy", "policies", create_rules), ("address-set", "address-sets", create_addresses)];
+    for (command, collection, create_body) in kinds {
+        let (path, rollback) = (format!("/v1/{collection}/twice.a"), format!("{command} rollback twice.a"));
+        let put =
+            |user: &User, count| user.send(&format!("PUT {path}"), create_body(count)).expect(200)["revision"].clone();
+        put(&tenant, 2);
+        put(&operator, 3);
+        tenant.run(&rollback).expect(0, "1 removed");
+        put(&operator, 1);
+        tenant.run(&rollback).expect(2, "may be a repeat");
+        // The rollback is forgotten once the history has dropped it.
+        let last_version = Vec::from_iter((4..40).map(|count| put(&operator, count))).pop().unwrap();
+        tenant.run(&rollback).expect(2, "no longer has the last write");
+        assert_eq!(tenant.get(&path)["version"], last_version);
+        put(&tenant, 1);
+        put(&operator, 2);
+        tenant.run(&rollback).expect(0, "1 removed");
+    }
+}
+
+#[test]
 fn rollback_waits_out_the_read_limit() {
     let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
     cluster.create_vm("acme", "host-0");
