@@ -63,7 +63,8 @@ impl AgentNode {
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
             AgentAction::CreateTable(vm) => {
                 core.create_table(&self.datapath, &vm);
-                core.traffic.start_history(vm);
+                core.traffic.start_history(vm.clone());
+                core.follow_tenant(&vm);
             }
             AgentAction::DropTable(vm) => {
                 core.traffic.remove_history(&vm);
@@ -71,6 +72,7 @@ impl AgentNode {
             }
             AgentAction::LabelTable { vm, label } => core.label_table(vm, label),
             AgentAction::SetGates { lease_deadline, gates } => {
+                gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwall_client::types::VmTraffic;
 use epochwall_clock::read_lease_clock;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_transport::{Link, encode};
@@ -36,11 +37,14 @@ impl AgentNode {
 
     /// Returns the job that encodes the answer.
     fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Bytes + Send> {
-        let core = self.core.lock();
+        let mut core = self.core.lock();
         match query {
-            HostQuery::Traffic { vm, epoch } => {
+            HostQuery::TenantTraffic { vm, tenant, .. } if core.agent.get_vm_tenant(&vm) != Some(&tenant) => {
+                Box::new(|| encode(&None::<VmTraffic>))
+            }
+            HostQuery::Traffic { vm, epoch } | HostQuery::TenantTraffic { vm, epoch, .. } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
-                let sample = status.and_then(|status| self.sample_traffic(&core, &vm, status.is_open));
+                let sample = status.and_then(|status| self.sample_traffic(&mut core, &vm, status.is_open));
                 Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
             }
             HostQuery::Inventory { history, backup_revision } => {

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use az::SaturatingAs;
 use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
-use epochwall_datapath::{DropRecord, VmCounters};
+use epochwall_datapath::{DropRecord, PacketCounters, VmCounters};
 use epochwall_policy::{Id, RuleSet};
 
 use crate::local::{convert_counters, describe_drops};
@@ -29,6 +29,48 @@ struct TrafficHistory {
     inherited: Option<Arc<VmTraffic>>,
     /// After an abort the VM returns with figures that include this table's.
     is_handed_off: bool,
+    /// The tenant whose figures these are.
+    tenant: Option<Id>,
+    /// Set once the VM has changed its tenant. Another host's figures may then be the previous tenant's.
+    baseline: Option<Baseline>,
+}
+
+/// The statistics of a connection table when its VM changed its tenant.
+struct Baseline {
+    counters: VmCounters,
+    drop_sequence: u64,
+}
+
+impl Baseline {
+    fn subtract_from(&self, sample: &mut TrafficSample) {
+        let subtract_counts = |total: &mut PacketCounters, earlier: &PacketCounters| {
+            total.forwarded = total.forwarded.saturating_sub(earlier.forwarded);
+            total.dropped.retain(|&reason, count| {
+                *count = count.saturating_sub(earlier.get_drop_count(reason));
+                *count > 0
+            });
+        };
+        let counters = &mut sample.counters;
+        subtract_counts(&mut counters.ingress, &self.counters.ingress);
+        subtract_counts(&mut counters.egress, &self.counters.egress);
+        let created_count = counters.created_connections.saturating_sub(self.counters.created_connections);
+        counters.connections = counters.connections.min(created_count);
+        sample.drops.retain(|drop| drop.sequence > self.drop_sequence);
+        sample.drops.iter_mut().for_each(|drop| drop.sequence -= self.drop_sequence);
+    }
+}
+
+impl AgentCore {
+    /// Restarts the figures of `vm` if it has another tenant than at the last call.
+    pub(crate) fn follow_tenant(&mut self, vm: &Id) {
+        let Some((tenant, table)) = self.agent.get_vm_tenant(vm).zip(self.tables.get(vm)) else { return };
+        let history = self.traffic.vms.entry(vm.clone()).or_default();
+        if history.tenant.replace(tenant.clone()).is_some_and(|previous| previous != *tenant) {
+            let drop_sequence = table.get_drop_log().last().map_or(0, |drop| drop.sequence);
+            history.baseline = Some(Baseline { counters: table.get_counters(), drop_sequence });
+            (history.created_unix_time_ms, history.inherited) = (Some(read_unix_time_ms()), None);
+        }
+    }
 }
 
 impl Default for TrafficHistories {
@@ -52,7 +94,7 @@ impl TrafficHistories {
 
     pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic) {
         let history = self.vms.entry(vm).or_default();
-        if !history.is_handed_off {
+        if !history.is_handed_off && history.baseline.is_none() {
             history.inherited = Some(Arc::new(traffic));
         }
     }
@@ -75,13 +117,15 @@ pub(crate) struct TrafficSample {
 }
 
 impl AgentNode {
-    pub(crate) fn sample_traffic(&self, core: &AgentCore, vm: &Id, is_forwarding: bool) -> Option<TrafficSample> {
+    pub(crate) fn sample_traffic(&self, core: &mut AgentCore, vm: &Id, is_forwarding: bool) -> Option<TrafficSample> {
+        // A gate that is closed, or that awaits rules, has not followed the view.
+        core.follow_tenant(vm);
         let (table, history) = (core.tables.get(vm)?, core.traffic.vms.get(vm));
         let drops = table.get_drop_log();
         let policy_ids: BTreeSet<_> = drops.iter().flat_map(|drop| &drop.policy).collect();
         let policies = policy_ids.into_iter().filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?)));
         let created_unix_time_ms = history.and_then(|history| history.created_unix_time_ms);
-        Some(TrafficSample {
+        let mut sample = TrafficSample {
             host: self.endpoint.get_identity().id,
             is_forwarding,
             since_unix_time_ms: created_unix_time_ms.unwrap_or(core.traffic.start_unix_time_ms),
@@ -89,7 +133,11 @@ impl AgentNode {
             policies: policies.collect(),
             drops,
             inherited: history.and_then(|history| history.inherited.clone()),
-        })
+        };
+        if let Some(baseline) = history.and_then(|history| history.baseline.as_ref()) {
+            baseline.subtract_from(&mut sample);
+        }
+        Some(sample)
     }
 }
 

@@ -31,14 +31,17 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
         let vm = call.caller.find_vm(state, &id)?;
         let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
         let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
-        // The host keeps its log when the VM gets another tenant.
+        // A host that has not applied a change of tenant has the previous tenant's figures.
         let first_version = call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(0);
         Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version))
     };
     let mut retry_delays = RETRY_DELAYS.into_iter();
     loop {
         let (host, epoch, first_version) = call.read_state(find_host).await?;
-        let query = HostQuery::Traffic { vm: id.clone(), epoch };
+        let query = match call.caller.get_tenant().filter(|_| first_version > 0) {
+            Some(tenant) => HostQuery::TenantTraffic { vm: id.clone(), epoch, tenant: tenant.clone() },
+            None => HostQuery::Traffic { vm: id.clone(), epoch },
+        };
         let result = timeout_at(call.deadline, queries.query_host::<VmTraffic>(&host, &query)).await;
         let cause = match result.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer within timeout_ms"))) {
             Ok(Some(mut traffic)) => {
@@ -59,6 +62,7 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
                     sleep(delay).await;
                     continue;
                 }
+                None if first_version > 0 => format!("has not received epoch {epoch}, or the VM's change of tenant"),
                 None => format!("has not received epoch {epoch}, and forwards nothing under it"),
             },
             // A tenant must not learn the host's address.

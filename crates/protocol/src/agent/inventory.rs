@@ -57,6 +57,10 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
+    pub fn get_vm_tenant(&self, vm: &Id) -> Option<&Id> {
+        Some(&self.vms.get(vm)?.view.tenant)
+    }
+
     /// Returns the view at the end of the last session of each of `histories`, oldest first. Returns none while a session
     /// of one of them continues, because its final view will replace the recorded one.
     pub fn list_final_views(&self, histories: Range<HistoryId>) -> Vec<Arc<FinalView>> {

@@ -19,6 +19,8 @@ pub enum HostQuery {
     Connection { vm: Id, epoch: Epoch, origin: Direction, header: PacketHeader, is_revoked: bool },
     /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`. Release 0.2 closes the link instead.
     Inventories { first: HistoryId, history: HistoryId },
+    /// Like `Traffic`, if the host also knows that the VM is `tenant`'s. Release 0.2 closes the link instead.
+    TenantTraffic { vm: Id, epoch: Epoch, tenant: Id },
 }
 
 /// What a host held when its last session of a history ended. It is the host's claim, and proves nothing.

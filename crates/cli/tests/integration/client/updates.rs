@@ -153,6 +153,37 @@ fn new_tenant_of_a_vm_reads_only_its_own_drops() {
 }
 
 #[test]
+fn new_tenant_of_a_vm_reads_only_its_own_counters() {
+    SHARED.create_vm("seller", "host-0");
+    let (operator, buyer) = (SHARED.get_operator(), SHARED.create_tenant("buyer"));
+    let read_figures = |user: &User| {
+        let traffic = user.get("/v1/vms/seller-vm/drops");
+        json!([traffic["ingress"], traffic["connections"], traffic["drops"].as_array().unwrap().len()])
+    };
+    assert!(SHARED.is_forwarded("host-0", "seller-vm", 80) && !SHARED.is_forwarded("host-0", "seller-vm", 22));
+    // The second host inherits these figures, and adds its own.
+    operator.run("vm migrate seller-vm --to host-1").expect(0, "");
+    assert!(SHARED.is_forwarded("host-1", "seller-vm", 80));
+    wait_until("both hosts' packets are counted", || read_figures(&operator)[0]["forwarded"] == 2);
+    operator.send("PATCH /v1/vms/seller-vm", json!({"tenant": "buyer", "policies": []})).expect(200);
+    assert!(!SHARED.is_forwarded("host-1", "seller-vm", 23));
+    assert_eq!(read_figures(&buyer), json!([{"forwarded": 0, "dropped": {"no_matching_rule": 1}}, 0, 1]));
+}
+
+#[test]
+fn host_that_lacks_a_change_of_tenant_reports_no_counters_to_the_new_one() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 1, 1).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let (operator, buyer) = (cluster.get_operator(), cluster.create_tenant("buyer"));
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+    cluster.pause_node("relay-0").unwrap();
+    operator.send("PATCH /v1/vms/acme-vm?wait=false", json!({"tenant": "buyer", "policies": []})).expect(202);
+    // The host may get the change from the store node meanwhile.
+    let reply = buyer.send("GET /v1/vms/acme-vm/drops", Null);
+    assert!(reply.status == 502 || reply.expect(200)["ingress"]["forwarded"] == 0, "{}", reply.text);
+}
+
+#[test]
 fn write_that_takes_no_body_refuses_one() {
     SHARED.create_vm("bodiless", "host-0");
     let operator = SHARED.get_operator();
