@@ -22,6 +22,7 @@ impl AgentNode {
         if let Some(position) = core.agent.get_position() {
             self.position_file.set_position(position);
         }
+        self.final_view_file.follow_history(&mut core.agent);
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }

@@ -4,6 +4,7 @@
 
 mod actions;
 mod descriptor_store;
+mod final_view_file;
 mod indexing;
 mod lease_socket;
 mod local;
@@ -110,6 +111,7 @@ pub struct AgentNode {
     lease_socket: LeaseSocket,
     record_file: RecordFile,
     position_file: position_file::PositionFile,
+    final_view_file: final_view_file::FinalViewFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
     is_stopping: AtomicBool,
@@ -182,6 +184,7 @@ impl AgentNode {
         Ok(Arc::new(Self {
             record_file,
             position_file,
+            final_view_file: final_view_file::FinalViewFile::open(&config.data_directory),
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
             endpoint,
@@ -212,6 +215,7 @@ impl AgentNode {
         tokio::spawn(self.clone().run_timer());
         tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.position_file.write_positions());
+        tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
     }

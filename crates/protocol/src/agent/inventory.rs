@@ -52,8 +52,15 @@ impl<I: RuleIndex> Agent<I> {
         };
         let views = &mut self.final_views.0;
         views.insert(position.history, Arc::new(view));
-        if views.len() > HISTORY_LIMIT {
+        while views.len() > HISTORY_LIMIT {
             views.pop_first();
+        }
+    }
+
+    /// Takes the views of an earlier process, of the histories before the session's.
+    pub fn inherit_final_views(&mut self, views: Vec<Arc<FinalView>>) {
+        for view in views {
+            self.final_views.0.entry(view.position.history).or_insert(view);
         }
     }
 

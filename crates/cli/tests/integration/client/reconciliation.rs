@@ -8,14 +8,19 @@ use serde_json::{Value, json};
 
 use super::fixture::{TestCluster, User, assert_contains, create_rule, list_fields, wait_until};
 
-/// Restores the file `backup`, and waits until `live_host_count` hosts have new sessions.
-fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
+/// Starts the store from the file `backup`.
+fn replace_store(cluster: &TestCluster) {
     cluster.kill_node("store-0").unwrap();
     let backup = cluster.get_directory().join("backup");
     cluster
         .restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str(), OsStr::new("--confirm-stopped")])
         .unwrap();
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+}
+
+/// Restores the file `backup`, and waits until `live_host_count` hosts have new sessions.
+fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
+    replace_store(cluster);
     crate::history::wait_for_restore(cluster);
     wait_until("the hosts have new sessions", || {
         let run = cluster.get_operator().run("host list --state live --json");
@@ -183,4 +188,33 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
     operator.run("cluster reconcile --plan plan.json").expect(0, "reconciled 2 VMs");
     assert!(cluster.is_forwarded("host-0", "c", 80));
     assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
+}
+
+#[test]
+fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_end_of_a_history() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("web", "host-0")], "acme.web");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    operator.run("vm update web --serves-dhcp true").expect(0, "");
+    restore_backup(&cluster, 1);
+    let file = cluster.get_directory().join("host-0").join("final-views");
+    wait_until("the agent has written its view", || file.exists());
+    let restart_agent = || {
+        cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+        wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
+    };
+    cluster.kill_node("host-0").unwrap();
+    restart_agent();
+    assert_eq!(list_differences(&operator, ""), ["web changed host-0 [serves_dhcp]"]);
+    assert_eq!(operator.get("/v1/reconciliation")["unreported_hosts"], json!([]));
+
+    // No file shows this answer, so the lost write must not be proposed as if nothing had replaced it.
+    operator.run("vm update web --serves-dhcp false").expect(0, "");
+    cluster.kill_node("host-0").unwrap();
+    replace_store(&cluster);
+    restart_agent();
+    crate::history::wait_for_restore(&cluster);
+    assert_eq!(list_differences(&operator, ""), [""; 0]);
+    assert_eq!(list_fields(&operator.get("/v1/reconciliation")["unreported_hosts"], "host"), ["host-0"]);
 }
