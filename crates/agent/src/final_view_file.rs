@@ -20,12 +20,12 @@ const FILE_NAME: &str = "final-views";
 const FILE_MODE: u32 = 0o600;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The history of the host's session, and the views before it.
+/// The host's current history, and the views before it.
 type Record = (HistoryId, Vec<Arc<FinalView>>);
 
 pub struct FinalViewFile {
     path: PathBuf,
-    /// What an earlier process wrote, until the first session.
+    /// What an earlier process wrote, until the agent knows its history.
     inherited: Mutex<Option<Record>>,
     record: watch::Sender<Option<Record>>,
 }
@@ -39,11 +39,16 @@ impl FinalViewFile {
 
     /// Call this after each event. It does not wait for the disk: a host that fails first is reported as one without views.
     pub fn follow_history(&self, agent: &mut Agent<Index>) {
-        let Some(history) = agent.get_session_key().map(|key| key.history) else { return };
+        let Some(history) = agent.get_current_history() else { return };
         if self.record.borrow().as_ref().is_some_and(|(recorded, _)| *recorded == history) {
             return;
         }
-        if let Some((_, views)) = self.inherited.lock().take().filter(|(recorded, _)| *recorded == history) {
+        let mut inherited = self.inherited.lock();
+        // A relay that has not heard of the restore offers no session.
+        if !agent.has_session() && inherited.as_ref().is_some_and(|(recorded, _)| history < *recorded) {
+            return;
+        }
+        if let Some((_, views)) = inherited.take().filter(|(recorded, _)| *recorded == history) {
             agent.inherit_final_views(views);
         }
         self.record.send_replace(Some((history, agent.list_final_views(0..history))));
@@ -56,9 +61,7 @@ impl FinalViewFile {
         async move {
             while records.changed().await.is_ok() {
                 let record = records.borrow_and_update().clone();
-                let (path, Some(record)) = (path.clone(), record.filter(|(_, views)| !views.is_empty())) else {
-                    continue;
-                };
+                let (path, Some(record)) = (path.clone(), record) else { continue };
                 if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_record(&path, &record)).await {
                     tracing::warn!("cannot record what this host held before the restore: {error:#}");
                     tokio::time::sleep(RETRY_INTERVAL).await;
@@ -70,6 +73,9 @@ impl FinalViewFile {
 }
 
 fn write_record(path: &Path, record: &Record) -> anyhow::Result<()> {
+    if record.1.is_empty() && !path.exists() {
+        return Ok(());
+    }
     let bytes = postcard::to_stdvec(record)?;
     Ok(write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)?)
 }

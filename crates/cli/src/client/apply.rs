@@ -7,6 +7,7 @@ use clap::Args;
 use epochwall_client::types::Change;
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
+use epochwall_protocol::state::HISTORY_LIMIT;
 use serde::Serialize;
 
 use super::Context;
@@ -162,7 +163,9 @@ async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: 
     rows.retain(|row| row.version <= current.version);
     let (name, previous) = (C::NAME, rows.get(1).with_context(|| format!("{} {id} has no earlier version", C::NAME))?);
     let (current, previous) = (current.version, previous.version);
-    if let Some(relation) = describe_undo::<C>(context, id, &rows).await? {
+    // A version without a time is not the first: the history has dropped the one before it.
+    let is_truncated = rows.len() >= HISTORY_LIMIT || rows.last().is_some_and(|row| row.unix_time_ms.is_none());
+    if let Some(relation) = describe_undo::<C>(context, id, &rows, is_truncated).await? {
         return Err(UsageError(format!(
             "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits \
              until it is enforced, and `--to {previous}` restores version {previous} all the same"
@@ -172,11 +175,13 @@ async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: 
     let token = retry_while_limited(context, async || context.client.get_identity().await).await?.id;
     let reason = match rows.iter().position(|row| row.author.as_ref() == Some(&token)) {
         Some(0) => None,
-        Some(index) => describe_undo::<C>(context, id, &rows[index..]).await?.map(|relation| {
+        Some(index) if index + 1 < rows.len() => {
             let (own, undone) = (rows[index].version, rows[index + 1].version);
-            format!("the last write of token {token}, version {own}, {relation} version {undone}")
-        }),
-        None => is_truncated(&rows).then(|| format!("the history no longer has the last write of token {token}")),
+            let relation = describe_undo::<C>(context, id, &rows[index..], is_truncated).await?;
+            relation
+                .map(|relation| format!("the last write of token {token}, version {own}, {relation} version {undone}"))
+        }
+        _ => is_truncated.then(|| format!("the history no longer has the last write of token {token}")),
     };
     let Some(reason) = reason else { return Ok(previous) };
     Err(UsageError(format!(
@@ -187,9 +192,14 @@ async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: 
 }
 
 /// Returns how the first of `rows` relates to the second, if it may have restored the version before that.
-async fn describe_undo<C: Content>(context: &Context, id: &Id, rows: &[VersionRow]) -> Result<Option<&'static str>> {
+async fn describe_undo<C: Content>(
+    context: &Context,
+    id: &Id,
+    rows: &[VersionRow],
+    is_truncated: bool,
+) -> Result<Option<&'static str>> {
     let [newest, _, oldest, ..] = rows else {
-        return Ok((rows.len() == 2 && is_truncated(rows)).then_some("may already undo"));
+        return Ok(is_truncated.then_some("may already undo"));
     };
     if newest.counts[0] != oldest.counts[0] {
         return Ok(None);
@@ -197,11 +207,6 @@ async fn describe_undo<C: Content>(context: &Context, id: &Id, rows: &[VersionRo
     let newest = fetch_version::<C>(context, id, Some(newest.version)).await?;
     let plan = fetch_version::<C>(context, id, Some(oldest.version)).await?.content.plan_change(id, &newest);
     Ok((C::format_diff(&plan, 0).1 == 0).then_some("already undoes"))
-}
-
-/// A version without a time is not the first: the history has dropped the one before it.
-fn is_truncated(rows: &[VersionRow]) -> bool {
-    rows.last().is_some_and(|row| row.unix_time_ms.is_none())
 }
 
 async fn fetch_version<C: Content>(

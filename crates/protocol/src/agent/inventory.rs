@@ -28,7 +28,12 @@ pub struct FinalView {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct FinalViews(BTreeMap<HistoryId, Arc<FinalView>>);
+pub(super) struct FinalViews {
+    views: BTreeMap<HistoryId, Arc<FinalView>>,
+    /// The latest history of which the agent has had a state, with or without a session.
+    #[serde(skip)]
+    pub offered_history: Option<HistoryId>,
+}
 
 /// The views decide nothing, so they must not distinguish the states of a model check, which hashes this output.
 impl fmt::Debug for FinalViews {
@@ -50,17 +55,22 @@ impl<I: RuleIndex> Agent<I> {
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
         };
-        let views = &mut self.final_views.0;
+        let views = &mut self.final_views.views;
         views.insert(position.history, Arc::new(view));
         while views.len() > HISTORY_LIMIT {
             views.pop_first();
         }
     }
 
-    /// Takes the views of an earlier process, of the histories before the session's.
+    /// Returns the session's history, or else the one in which the agent awaits a session.
+    pub fn get_current_history(&self) -> Option<HistoryId> {
+        self.get_session_key().map(|key| key.history).or(self.final_views.offered_history)
+    }
+
+    /// Takes the views of an earlier process, of the histories before the current one.
     pub fn inherit_final_views(&mut self, views: Vec<Arc<FinalView>>) {
         for view in views {
-            self.final_views.0.entry(view.position.history).or_insert(view);
+            self.final_views.views.entry(view.position.history).or_insert(view);
         }
     }
 
@@ -74,7 +84,7 @@ impl<I: RuleIndex> Agent<I> {
         if self.get_session_key().is_some_and(|key| key.history < histories.end) {
             return Vec::new();
         }
-        let views = self.final_views.0.iter().filter(|(history, _)| histories.contains(history));
+        let views = self.final_views.views.iter().filter(|(history, _)| histories.contains(history));
         views.map(|(_, view)| view.clone()).collect()
     }
 }

@@ -197,11 +197,12 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
     load_vms(&operator, &[("web", "host-0")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
     operator.run("vm update web --serves-dhcp true").expect(0, "");
-    restore_backup(&cluster, 1);
-    let file = cluster.get_directory().join("host-0").join("final-views");
+    replace_store(&cluster);
+    let file = cluster.get_directory().join("data/host-0/final-views");
     wait_until("the agent has written its view", || file.exists());
     let restart_agent = || {
         cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+        crate::history::wait_for_restore(&cluster);
         wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
     };
     cluster.kill_node("host-0").unwrap();
@@ -214,7 +215,6 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
     cluster.kill_node("host-0").unwrap();
     replace_store(&cluster);
     restart_agent();
-    crate::history::wait_for_restore(&cluster);
     assert_eq!(list_differences(&operator, ""), [""; 0]);
     assert_eq!(list_fields(&operator.get("/v1/reconciliation")["unreported_hosts"], "host"), ["host-0"]);
 }
