@@ -81,6 +81,11 @@ impl Client {
         self.write(Method::PATCH, &format_path("vms", id)?, Some(patch), options).await
     }
 
+    /// Changes or removes single additional NICs. A store below feature level 3 answers 404, or 409 `feature-level`.
+    pub async fn patch_nics(&self, id: impl Display, patch: &NicPatch, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::PATCH, &(format_path("vms", id)? + "/nics"), Some(patch), options).await
+    }
+
     pub async fn delete_vm(&self, id: impl Display, options: &WriteOptions) -> Result<Change> {
         self.write(Method::DELETE, &format_path("vms", id)?, NO_BODY, options).await
     }

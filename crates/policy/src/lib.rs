@@ -56,3 +56,5 @@ pub const MAX_VMS_PER_GROUP: usize = 50_000;
 pub const MAX_PATCHED_RULES: usize = 1_024;
 /// The largest number of policies attached to one VM.
 pub const MAX_POLICIES_PER_VM: usize = 16;
+/// The largest number of NICs of one VM, besides its primary one.
+pub const MAX_ADDITIONAL_NICS_PER_VM: usize = 15;

@@ -3,15 +3,17 @@
 use bytes::Bytes;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, Reference, RuleError, RulePatch, RuleSet};
+use epochwall_policy::{
+    Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_ADDRESSES_PER_SET, Reference, RuleError, RulePatch, RuleSet,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
 pub use crate::refusal_code::RefusalCode;
 use crate::state::{
-    AuditNote, BulkEdit, Decision, DependencyId, Dependent, NodeCertificate, Quota, QuotaEdit, Token, UploadChunk,
-    UploadId, VmEdit, VmSpec,
+    AuditNote, BulkEdit, Decision, DependencyId, Dependent, NicEdit, NodeCertificate, Quota, QuotaEdit, Token,
+    UploadChunk, UploadId, VmEdit, VmSpec,
 };
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
@@ -352,6 +354,10 @@ pub enum Command {
         epoch: Epoch,
         version: Revision,
     },
+    EditNics {
+        id: Id,
+        edit: Box<NicEdit>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -434,6 +440,10 @@ pub enum Refusal {
     RepeatedPolicy { vm: Id, policy: Id },
     #[error("VM {vm} has {count} policies in one list; the limit is {limit}")]
     TooManyPolicies { vm: Id, count: usize, limit: usize },
+    #[error("VM {vm} has no such additional NIC: {nic}")]
+    UnknownNic { vm: Id, nic: Id },
+    #[error("VM {0} would have more than {MAX_ADDITIONAL_NICS_PER_VM} additional NICs")]
+    TooManyNics(Id),
     #[error("tenant {tenant} cannot attach policy {policy}, which is not named {tenant}.*")]
     ForeignPolicy { tenant: Id, policy: Id },
     #[error("policy {0} is a fleet policy or in a VM's operator_policies, so only an operator token can change it")]

@@ -9,7 +9,7 @@ use epochwall_policy::{Id, NicIdentity};
 use smallvec::SmallVec;
 
 use crate::messages::{HistoryInventory, InventoryVm};
-use crate::state::{DependencyId, Restore, RestoreSource, Tables, Vm, VmSpec};
+use crate::state::{DependencyId, NicAnswers, Restore, RestoreSource, Tables, Vm, VmSpec};
 use crate::{HistoryId, HostIndex, Revision};
 
 /// How a VM differed from the backup when the old history ended.
@@ -269,8 +269,9 @@ impl<'a> Comparison<'a> {
         if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
             && (answers.replacement..*first_edit).contains(&end)
         {
+            let (current, lost) = (&vm.spec.identity.additional_nics, &lost_spec.identity.additional_nics);
             spec.identity.additional_nics =
-                merge_nics(unedited_nics, &vm.spec.identity.additional_nics, &lost_spec.identity.additional_nics);
+                merge_nics(unedited_nics, current, lost, end, |nic| self.tables.get_nic_answers(id, nic));
         }
         // A lost tenant or address may not suit the fields that were written without knowledge of it.
         let obstacle = answered_fields.contains(&true).then_some(Obstacle::ChangedSinceRestore);
@@ -317,21 +318,33 @@ impl Difference {
     }
 }
 
-/// Returns `current`, with the value of `lost` for each NIC and each field of a NIC that is still as in `unedited`.
+/// Returns `current`, with the value of `lost` for each NIC and each field of a NIC that is still as in `unedited`,
+/// and that no request has named since revision `end`.
 fn merge_nics(
     unedited: &[(Id, NicIdentity)],
     current: &[(Id, NicIdentity)],
     lost: &[(Id, NicIdentity)],
+    end: Revision,
+    get_answers: impl Fn(&Id) -> NicAnswers,
 ) -> Vec<(Id, NicIdentity)> {
     let find_nic =
         |nics: &[(Id, NicIdentity)], id: &Id| nics.iter().find(|(other, _)| other == id).map(|(_, nic)| nic.clone());
     let merge_nic = |(id, _): &(Id, NicIdentity)| {
-        let nic = match [unedited, current, lost].map(|nics| find_nic(nics, id)) {
+        let answers = get_answers(id);
+        let [unedited, current, lost] = [unedited, current, lost].map(|nics| find_nic(nics, id));
+        // An edit that added the NIC has decided only the fields that it gave.
+        let is_edited = answers.edit > end && current.is_some();
+        let nic = match [unedited.or(is_edited.then(NicIdentity::default)), current, lost] {
+            [_, current, _] if answers.removal > end => current?,
+            [_, Some(current), None] if is_edited => current,
             [Some(unedited), Some(current), Some(lost)] => {
                 macro_rules! merge_fields {
-                    ($($field:ident),+) => {
-                        NicIdentity { $($field: if current.$field == unedited.$field { lost.$field } else { current.$field }),+ }
-                    };
+                    ($($field:ident),+) => {{
+                        let [$($field),+] = answers.fields.map(|last| last > end);
+                        NicIdentity {
+                            $($field: if $field || current.$field != unedited.$field { current.$field } else { lost.$field }),+
+                        }
+                    }};
                 }
                 merge_fields!(
                     mac,

@@ -26,10 +26,11 @@ impl Refusal {
             }
             UnknownVersion { .. } => (404, "unknown-version"),
             ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => (403, "forbidden"),
-            RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => (400, "invalid-request"),
+            RepeatedPolicy { .. } | TooManyPolicies { .. } | TooManyNics(_) | RepeatedId(_) => (400, "invalid-request"),
             TooLarge { .. } => (413, "body-too-large"),
             VersionMismatch { .. } | ItemVersionMismatch { .. } => (412, "version-mismatch"),
             UnknownHost(_) => (422, "unknown-host"),
+            UnknownNic { .. } => (422, "unknown-nic"),
             UnknownPolicy { .. } => (422, "unknown-policy"),
             UnknownReference { .. } => (422, "unknown-reference"),
             TooManyAddresses { .. } | GroupTooLarge { .. } => (422, "set-too-large"),

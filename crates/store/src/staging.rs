@@ -7,7 +7,7 @@ use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleSet};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::{
-    DependencyId, Dependent, Difference, State, Upload, UploadId, get_policy_owner, may_reference,
+    DependencyId, Dependent, Difference, State, Upload, UploadId, VmEdit, get_policy_owner, may_reference,
 };
 
 use crate::{Store, StoreError};
@@ -44,21 +44,25 @@ impl Store {
                 let added = policies.iter().take(MAX_POLICIES_PER_VM).filter(|id| !state.fleet.policies.contains(id));
                 plan_preparation(state, Dependent::Fleet, added.flat_map(|id| list_dependencies(state, id, None)))
             })?,
-            Command::EditVm { id, edit, tenant } => self.read_state(|state| {
-                // A `tenant` can stage only its own policies, for its own VM.
-                let tenant = tenant.as_ref().map(Id::as_str);
-                let vm =
-                    state.get_vm(id.as_str()).filter(|vm| tenant.is_none_or(|id| vm.spec.tenant.as_str() == id))?;
-                let attached = edit.operator_policies.iter().chain(&edit.policies).flatten();
-                let added = attached.take(2 * MAX_POLICIES_PER_VM).filter(|id| {
-                    tenant.is_none_or(|tenant| get_policy_owner(id) == Some(tenant))
-                        && vm.grants.iter().any(|grant| !state.is_policy_on_host(id, grant.host))
-                });
-                let dependencies = added.flat_map(|id| list_dependencies(state, id, Some(&vm.spec.tenant)));
-                plan_preparation(state, Dependent::Vm(id.clone()), dependencies)
-            })?,
+            Command::EditVm { id, edit, tenant } => self.plan_vm_staging(id, edit, tenant.as_ref()),
+            Command::EditNics { id, edit } => self.plan_vm_staging(id, &edit.fields, None),
             _ => None,
         }
+    }
+
+    fn plan_vm_staging(&self, id: &Id, edit: &VmEdit, tenant: Option<&Id>) -> Option<Command> {
+        self.read_state(|state| {
+            // A `tenant` can stage only its own policies, for its own VM.
+            let tenant = tenant.map(Id::as_str);
+            let vm = state.get_vm(id.as_str()).filter(|vm| tenant.is_none_or(|id| vm.spec.tenant.as_str() == id))?;
+            let attached = edit.operator_policies.iter().chain(&edit.policies).flatten();
+            let added = attached.take(2 * MAX_POLICIES_PER_VM).filter(|id| {
+                tenant.is_none_or(|tenant| get_policy_owner(id) == Some(tenant))
+                    && vm.grants.iter().any(|grant| !state.is_policy_on_host(id, grant.host))
+            });
+            let dependencies = added.flat_map(|id| list_dependencies(state, id, Some(&vm.spec.tenant)));
+            plan_preparation(state, Dependent::Vm(id.clone()), dependencies)
+        })?
     }
 
     /// Stages what `rules` name and `policy` does not name yet.

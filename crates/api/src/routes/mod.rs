@@ -49,6 +49,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(address_sets::roll_back_address_set))
         .routes(routes!(vms::list_vms))
         .routes(routes!(vms::get_vm, vms::put_vm, vms::patch_vm, vms::delete_vm))
+        .routes(routes!(vms::patch_nics))
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
         .routes(routes!(traffic::get_vm_drops))

@@ -1,15 +1,17 @@
 //! VM specifications, and bulk loads.
 
 use axum::Extension;
+use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::MAX_BULK_VM_COUNT;
 use epochwall_client::types::{
-    BulkLoad, Cutover, ItemVersion, Migration, MigrationDecision, MigrationRecord, MigrationState, Nic, Page,
+    BulkLoad, Cutover, ItemVersion, Migration, MigrationDecision, MigrationRecord, MigrationState, Nic, NicPatch, Page,
     PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
 use epochwall_policy::{Id, NicIdentity};
-use epochwall_protocol::command::{Command, Refusal};
-use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, Tables, VmEdit};
+use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, NicEdit, Tables, VmEdit};
 use imbl::OrdSet;
 
 use crate::access::check_tenant_id;
@@ -74,6 +76,38 @@ async fn check_omitted_fields(call: &Call, id: &Id, edit: &VmEdit) -> Result<()>
     request_body = VmPatch, responses(ChangeResponses))]
 pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
+}
+
+/// Removes, adds or changes single additional NICs of an existing VM, together with other fields of the VM.
+#[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+    request_body = NicPatch, responses(ChangeResponses))]
+pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    let NicPatch { remove, nic, patch } = call.parse_body().await?;
+    let fields = convert_patch(patch)?;
+    if fields.additional_nics.is_some() {
+        return Err(ApiError::invalid("patch cannot have additional_nics; use nic and remove, or patch the VM"));
+    }
+    check_operator_policies(&call, &fields)?;
+    // A new leader may not have applied the entry that raised the level.
+    if !call.is_level_3() && call.read_state(|state| Ok(state.feature_level)).await? < LEVEL_3 {
+        let detail = format!("this operation needs feature level {LEVEL_3}; patch the VM's additional_nics instead");
+        return Err(ApiError::new(StatusCode::CONFLICT, "feature-level", detail));
+    }
+    let command = Command::EditNics { id: id.clone(), edit: Box::new(NicEdit { removed: remove, nic, fields }) };
+    match call.commit(command).await {
+        // An earlier request may have removed the NIC, which is gone only once its host has that version.
+        Err(error) if error.0.get_code() == "unknown-nic" => {
+            let version = call.read_local_state(|state| Ok(state.vms.get(&id).map_or(0, |vm| vm.spec_version)))?;
+            if version == 0 || call.wait_for(Condition::Acknowledged(version)).await?.is_some() {
+                return Err(error);
+            }
+            let detail =
+                format!("{}; its host has not confirmed version {version}, which may have removed it", error.0.detail);
+            Err(ApiError::new(StatusCode::CONFLICT, "change-pending", detail))
+        }
+        result => call.await_completion(result?, Completion::Acknowledged).await,
+    }
 }
 
 /// Only the log may refuse the edit for the VM's state, because only the log knows whether it is a repeat.

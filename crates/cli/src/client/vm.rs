@@ -6,13 +6,14 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use epochwall_client::types::{
-    Change, Explanation, MatchedMember, MigrationState, Nic, PacketQuery, Placement, Problem, Verdict, Vm, VmFilter,
-    VmPatch, VmSpec,
+    Change, Explanation, MatchedMember, MigrationState, Nic, NicPatch, PacketQuery, Placement, Problem, Verdict, Vm,
+    VmFilter, VmPatch, VmSpec,
 };
 use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
+use super::exit_code::UnconfirmedChange;
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
 use super::progress::{
@@ -140,6 +141,11 @@ impl SpecArgs {
             None => nics.push(self.apply_to_additional_nic((id, NicIdentity::default()).into())),
         }
         Ok(VmPatch { additional_nics: Some(nics), ..patch })
+    }
+
+    fn build_nic_patch(mut self) -> Result<NicPatch> {
+        let (remove, nic) = (std::mem::take(&mut self.remove_nics), self.nic.take());
+        Ok(NicPatch { remove, nic, patch: self.build_patch(None)? })
     }
 
     fn build_spec(self, tenant: Id) -> Result<VmSpec> {
@@ -305,18 +311,38 @@ async fn check_host(context: &Context, host: &Id) -> Result<(), ClientError> {
     Err(ClientError::Problem(Box::new(Problem { status: 409, detail, ..Problem::default() })))
 }
 
-/// Sends only the given fields, which needs no condition. Only the list of additional NICs has to be read first.
+/// Sends only the given fields, which needs no condition.
 async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
+    let client = &context.client;
+    if fields.nic.is_none() && fields.remove_nics.is_empty() {
+        let patch = fields.build_patch(None)?;
+        return wait.submit(context, None, async |options| client.patch_vm(vm, &patch, options).await).await;
+    }
+    let patch = fields.clone().build_nic_patch()?;
+    let result = wait.submit(context, None, async |options| client.patch_nics(vm, &patch, options).await).await;
+    let error = result.as_ref().err().filter(|error| !error.is::<UnconfirmedChange>());
+    let problem = error.and_then(|error| error.downcast_ref::<ClientError>()?.get_problem());
+    match problem.map(|problem| (problem.get_code(), problem)) {
+        // A store below level 3 has no such operation, so no attempt can have taken effect.
+        Some(("feature-level", _)) => replace_nics(context, vm, fields, wait).await,
+        Some(("not-found", problem)) if problem.state.is_none() => replace_nics(context, vm, fields, wait).await,
+        Some(("unknown-nic" | "change-pending", problem)) if problem.state.is_none() => {
+            anyhow::bail!("--remove-nics: {}; this command wrote nothing", problem.detail)
+        }
+        _ => result,
+    }
+}
+
+/// Reads the list of additional NICs, and writes it back under a condition.
+async fn replace_nics(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
     let (client, deadline) = (&context.client, Instant::now() + context.timeout);
     loop {
-        let current = match fields.nic.is_some() || !fields.remove_nics.is_empty() {
-            true => Some(retry_while_limited(context, async || client.get_vm(vm).await).await?),
-            false => None,
-        };
-        let patch = fields.clone().build_patch(current.as_ref().map(|vm| vm.additional_nics.clone()));
+        let Vm { version, additional_nics, .. } =
+            retry_while_limited(context, async || client.get_vm(vm).await).await?;
+        let patch = fields.clone().build_patch(Some(additional_nics));
         // An earlier run may have removed the NIC, which is gone only once its host has that version.
-        if let (Err(error), Some(Vm { version, .. })) = (&patch, &current)
-            && let Err(cause) = wait_until_enforced(context, *version).await
+        if let Err(error) = &patch
+            && let Err(cause) = wait_until_enforced(context, version).await
         {
             anyhow::bail!(
                 "{error} at version {version}, but its host has not confirmed that version ({cause}); this command wrote \
@@ -325,7 +351,7 @@ async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs
         }
         let patch = patch?;
         let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;
-        match wait.submit(context, current.map(|vm| vm.version), write).await {
+        match wait.submit(context, Some(version), write).await {
             // A change to an attached policy also advances the version.
             Err(error) if is_version_mismatch(&error) && Instant::now() < deadline => {}
             Err(error) if is_version_mismatch(&error) => {

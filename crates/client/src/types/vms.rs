@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-pub use self::nics::Nic;
+pub use self::nics::{Nic, NicPatch};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 use super::{MatchedMember, PassedTier};
 

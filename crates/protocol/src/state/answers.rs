@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::vm_edits::SPEC_FIELD_COUNT;
-use super::{DependencyId, State, Tables};
+use super::{DependencyId, NicAnswers, State, Tables};
 use crate::Revision;
 use crate::command::{Command, LostWrite};
 
@@ -22,7 +22,7 @@ pub struct VmAnswers {
     pub deletion: Revision,
     /// Of a write of the whole specification, which decides every additional NIC.
     pub replacement: Revision,
-    /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client sends the whole
+    /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client may send the whole
     /// list to change one NIC, so an edit answers only what differs from this.
     pub unedited_nics: Option<(Revision, Vec<(Id, NicIdentity)>)>,
 }
@@ -30,6 +30,8 @@ pub struct VmAnswers {
 #[derive(Clone, Debug, Default)]
 pub struct Answers {
     pub vms: OrdMap<Id, VmAnswers>,
+    /// The additional NICs of each of `vms` that a request has named, with the latest answer last.
+    pub nics: OrdMap<Id, Vec<(Id, NicAnswers)>>,
     /// The revision of each last replacement or deletion. A patch says nothing about the other rules.
     pub dependencies: OrdMap<DependencyId, Revision>,
     /// The revision of the last replacement of the list of fleet policies.
@@ -43,6 +45,7 @@ impl Answers {
             answers.fields.iter().chain([&answers.placement, &answers.deletion]).any(|&other| other > revision)
         };
         self.vms = std::mem::take(&mut self.vms).into_iter().filter(|(_, answers)| is_later(answers)).collect();
+        self.nics = std::mem::take(&mut self.nics).into_iter().filter(|(id, _)| self.vms.contains_key(id)).collect();
         self.dependencies =
             std::mem::take(&mut self.dependencies).into_iter().filter(|&(_, other)| other > revision).collect();
     }
@@ -70,7 +73,7 @@ impl Tables {
 }
 
 impl State {
-    /// The API proposes no other command that writes a VM's specification.
+    /// The API proposes no other command that writes a VM's specification, but `EditNics`, which records its own answers.
     pub(super) fn list_subjects(&self, command: &Command) -> Vec<Subject> {
         if self.restore_sources.is_empty() {
             return Vec::new();
@@ -109,7 +112,7 @@ impl State {
         }
     }
 
-    fn list_edit_subjects(&self, id: &Id, edit: &super::VmEdit) -> impl Iterator<Item = Subject> {
+    pub(super) fn list_edit_subjects(&self, id: &Id, edit: &super::VmEdit) -> impl Iterator<Item = Subject> {
         let vm = self.get_vm(id.as_str()).filter(|_| edit.additional_nics.is_some());
         let nics = vm.map(|vm| Subject::UneditedNics(id.clone(), vm.spec.identity.additional_nics.clone()));
         nics.into_iter().chain([Subject::Fields(id.clone(), edit.list_given_fields())])

@@ -13,6 +13,7 @@ mod groups;
 mod history;
 mod indexes;
 mod key_map;
+mod nic_edits;
 mod owner_index;
 mod placement;
 mod placement_outcomes;
@@ -46,6 +47,7 @@ pub use self::access::{NodeCertificate, QuotaEdit};
 pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
+pub use self::nic_edits::{NicAnswers, NicEdit};
 pub use self::placement::PlacementWrite;
 pub use self::placement_outcomes::{PlacementOutcome, PlacementOutcomes, PlacementRecord};
 pub use self::preparations::{Dependent, Preparation};
@@ -334,6 +336,7 @@ impl State {
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
             Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
+            Command::EditNics { id, edit } => self.edit_nics(id, *edit),
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             Command::Lease(command) => self.apply_lease_command(&command),
@@ -398,6 +401,7 @@ impl State {
             }
             Command::PutVm { id, .. }
             | Command::EditVm { id, .. }
+            | Command::EditNics { id, .. }
             | Command::DeleteVm { id }
             | Command::PlaceVm { id, .. }
             | Command::PrepareMigration { id, .. }

@@ -138,6 +138,7 @@ impl State {
     /// "Not found" also tells the caller that the VM is gone. Release 0.2 did not record that.
     pub(super) fn record_deletion(&mut self, vm: &Id) {
         if !self.restore_sources.is_empty() {
+            self.tables.answers.nics.remove(vm);
             self.tables.answers.vms.insert(vm.clone(), VmAnswers { deletion: self.revision, ..VmAnswers::default() });
         } else if self.feature_level < LEVEL_3 && self.get_vm(vm.as_str()).is_none() {
             return;

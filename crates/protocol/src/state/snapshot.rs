@@ -58,6 +58,7 @@ pub(crate) enum Record {
     Placement(Revision, Arc<PlacementRecord>),
     TrackedPlacements(TrackedRevisions),
     Release(Id, crate::Epoch),
+    NicAnswers(Id, Vec<(Id, super::NicAnswers)>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +98,7 @@ impl Tables {
             .chain(self.restore_sources.iter().map(|source| Record::RestoreSource(Box::new(source.clone()))))
             .chain(self.answers.vms.iter().map(|(id, answers)| Record::VmAnswers(id.clone(), answers.clone())))
             .chain(self.answers.dependencies.iter().map(|(id, &last)| Record::DependencyAnswer(id.clone(), last)))
+            .chain(self.answers.nics.iter().map(|(id, nics)| Record::NicAnswers(id.clone(), nics.clone())))
             .chain(self.answers.fleet.map(Record::FleetAnswer))
             .chain(self.had_dedicated_set.then_some(Record::HadDedicatedSet))
             .chain(placements.map(|(&revision, record)| Record::Placement(revision, record.clone())))
@@ -176,6 +178,7 @@ impl Tables {
                 Record::RestoreSource(source) => self.restore_sources.push_back(*source),
                 Record::VmAnswers(id, answers) => _ = self.answers.vms.insert(id, answers),
                 Record::DependencyAnswer(id, revision) => _ = self.answers.dependencies.insert(id, revision),
+                Record::NicAnswers(id, nics) => _ = self.answers.nics.insert(id, nics),
                 Record::FleetAnswer(revision) => self.answers.fleet = Some(revision),
                 Record::Placement(revision, record) => self.placement_outcomes.insert_record(revision, record),
                 Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),

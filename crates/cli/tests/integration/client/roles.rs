@@ -56,6 +56,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/migration", "post", ORCHESTRATOR),
     ("/vms/{id}/migration/abort", "post", ORCHESTRATOR),
     ("/vms/{id}/migration/cutover", "post", ORCHESTRATOR),
+    ("/vms/{id}/nics", "patch", ORCHESTRATOR),
     ("/vms/{id}/place", "post", ORCHESTRATOR),
 ];
 
@@ -141,5 +142,9 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
         vm[name] = value.clone();
         check_bulk(json!({"vms": [vm]}), is_permitted);
         check_bulk(json!({"vm_patches": [{"id": "loader-vm", "patch": {name: value}}]}), is_permitted);
+        if name != "additional_nics" {
+            let reply = orchestrator.send("PATCH /v1/vms/loader-vm/nics", json!({"nic": "a", "patch": {name: value}}));
+            reply.expect(if is_permitted { 200 } else { 403 });
+        }
     }
 }

@@ -39,6 +39,16 @@ fn vm_update_sends_only_the_given_fields() {
     let operator = SHARED.get_operator();
     operator.run("vm update partial-vm --serves-dhcp true").expect(0, "enforced");
     assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"serves_dhcp":true}"#);
+    operator.run("vm update partial-vm --nic a --source-check false").expect(0, "enforced");
+    assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"nic":"a","patch":{"source_check":false}}"#);
+    operator.run("vm update partial-vm --remove-nics a --nic b --policies").expect(0, "enforced");
+    let vm = operator.get("/v1/vms/partial-vm");
+    assert_eq!(list_fields(&vm["additional_nics"], "id"), ["b"]);
+    assert_eq!(json!([vm["policies"], vm["source_check"]]), json!([[], true]));
+    let add_nic = |index| operator.send("PATCH /v1/vms/partial-vm/nics", json!({"nic": format!("n{index}")}));
+    (1..15).for_each(|index| drop(add_nic(index).expect(200)));
+    add_nic(15).expect_problem(400, "more than 15");
+    operator.run("vm update partial-absent --nic a").expect(3, "does not exist");
 }
 
 #[test]

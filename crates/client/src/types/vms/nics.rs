@@ -2,16 +2,14 @@
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Id, MacAddress, NicIdentity};
+use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, MacAddress, NicIdentity};
 use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use super::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM, deserialize_addresses};
+use super::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM, VmPatch, deserialize_addresses};
 use crate::types::bounded::{deserialize_list, deserialize_optional_list};
-
-const MAX_ADDITIONAL_NICS_PER_VM: usize = 15;
 
 /// A NIC with a port of its own. Each field means what the VM's field of the same name means for the primary NIC.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -36,6 +34,23 @@ pub struct Nic {
     pub serves_dhcp: bool,
     #[serde(default)]
     pub advertises_routers: bool,
+}
+
+/// An edit of single additional NICs, and of other fields of their VM.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NicPatch {
+    /// The additional NICs to remove first. Each must exist.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_ADDITIONAL_NICS_PER_VM>")]
+    #[schema(max_items = 15)]
+    pub remove: Vec<Id>,
+    /// The additional NIC that `patch` changes instead of the primary one. It is added if it is missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nic: Option<Id>,
+    /// Without `additional_nics`.
+    #[serde(default)]
+    pub patch: VmPatch,
 }
 
 impl Nic {

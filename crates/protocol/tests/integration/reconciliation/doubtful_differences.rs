@@ -5,7 +5,7 @@ use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm};
 use epochwall_protocol::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
 use epochwall_protocol::reconciliation::{Comparison, DifferenceKind, Obstacle};
-use epochwall_protocol::state::{BulkEdit, DependencyId, State, Tables, VmEdit};
+use epochwall_protocol::state::{BulkEdit, DependencyId, NicEdit, State, Tables, VmEdit};
 use epochwall_protocol::{HistoryId, HostIndex, Term};
 
 use super::{HISTORY, assert_refused, build_placement, reconcile_vm};
@@ -234,6 +234,47 @@ fn edit_of_one_nic_hides_no_lost_change_of_another_nic_or_field() {
             set_nics(merged_nics)
         });
         assert_eq!(fleet.list_differences(&fixture), []);
+    }
+}
+
+fn edit_nics(removed: &[&str], nic: Option<&str>, fields: VmEdit) -> Command {
+    let edit = NicEdit { removed: removed.iter().map(|id| parse_id(id)).collect(), nic: nic.map(parse_id), fields };
+    Command::EditNics { id: parse_id("vm"), edit: Box::new(edit) }
+}
+
+#[test]
+fn edit_of_a_nic_answers_exactly_the_fields_that_it_gives() {
+    let set_flags = |source_check, serves_dhcp| {
+        edit_nics(&[], Some("a"), VmEdit { source_check, serves_dhcp, ..VmEdit::default() })
+    };
+    let lost_commands = || [set_flags(None, None), set_flags(Some(false), Some(true))];
+    // The backup has the NIC with its default values, or lacks it.
+    for backup_length in [1, 0] {
+        let fleet = Fleet::default().record_history(&apply_commands(TERM, lost_commands()));
+        let mut fixture =
+            restore_state(&apply_commands(TERM, lost_commands().into_iter().take(backup_length)), HISTORY);
+        fixture.accept(set_flags(Some(true), None));
+        fixture.state = reload_snapshot(&fixture.state);
+        let [(_, nic)] =
+            &fleet.compare(&fixture).list_differences().remove(0).spec.unwrap().identity.additional_nics[..]
+        else {
+            panic!("the VM has one additional NIC");
+        };
+        assert_eq!([nic.source_check, nic.serves_dhcp], [true, true]);
+        fixture.accept(set_flags(None, Some(false)));
+        assert_eq!(fleet.list_differences(&fixture), []);
+    }
+}
+
+#[test]
+fn refused_removal_of_a_nic_whose_addition_was_lost_is_an_answer() {
+    let (fleet, mut fixture) = lose_commands(["a", "b"].map(|id| edit_nics(&[], Some(id), VmEdit::default())));
+    assert_eq!(fleet.list_differences(&fixture), [(Changed, None)]);
+    for (nic, expected) in [("a", vec![(Changed, Some(Obstacle::ChangedSinceRestore))]), ("b", Vec::new())] {
+        let result = fixture.state.apply(TERM, Some(edit_nics(&[nic], None, VmEdit::default()).into())).0;
+        assert_eq!(result.unwrap_err(), Refusal::UnknownNic { vm: parse_id("vm"), nic: parse_id(nic) });
+        fixture.state = reload_snapshot(&fixture.state);
+        assert_eq!(fleet.list_differences(&fixture), expected);
     }
 }
 
