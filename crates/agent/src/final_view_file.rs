@@ -77,7 +77,7 @@ fn write_record(path: &Path, record: &Record) -> anyhow::Result<()> {
         return Ok(());
     }
     let bytes = postcard::to_stdvec(record)?;
-    Ok(write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)?)
+    write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)
 }
 
 fn read_record(path: &Path) -> Option<Record> {

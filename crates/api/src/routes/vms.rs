@@ -96,14 +96,14 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
     }
     let command = Command::EditNics { id: id.clone(), edit: Box::new(NicEdit { removed: remove, nic, fields }) };
     match call.commit(command).await {
-        // An earlier request may have removed the NIC, which is gone only once its host has that version.
+        // An earlier request may have removed the NIC, which is gone only once that write is enforced.
         Err(error) if error.0.get_code() == "unknown-nic" => {
             let version = call.read_local_state(|state| Ok(state.vms.get(&id).map_or(0, |vm| vm.spec_version)))?;
             if version == 0 || call.wait_for(Condition::Acknowledged(version)).await?.is_some() {
                 return Err(error);
             }
             let detail =
-                format!("{}; its host has not confirmed version {version}, which may have removed it", error.0.detail);
+                format!("{}; a host has not confirmed version {version}, which may have removed it", error.0.detail);
             Err(ApiError::new(StatusCode::CONFLICT, "change-pending", detail))
         }
         result => call.await_completion(result?, Completion::Acknowledged).await,

@@ -340,14 +340,17 @@ async fn replace_nics(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitA
         let Vm { version, additional_nics, .. } =
             retry_while_limited(context, async || client.get_vm(vm).await).await?;
         let patch = fields.clone().build_patch(Some(additional_nics));
-        // An earlier run may have removed the NIC, which is gone only once its host has that version.
-        if let Err(error) = &patch
-            && let Err(cause) = wait_until_enforced(context, version).await
-        {
-            anyhow::bail!(
-                "{error} at version {version}, but its host has not confirmed that version ({cause}); this command wrote \
-                 nothing, so repeat it"
-            );
+        // An earlier run may have removed the NIC, which is gone only once that write is enforced. An empty patch returns it.
+        if let Err(error) = &patch {
+            let (empty, options) = (VmPatch::default(), WriteOptions::without_waiting());
+            let version =
+                retry_while_limited(context, async || client.patch_vm(vm, &empty, &options).await).await?.revision;
+            if let Err(cause) = wait_until_enforced(context, version).await {
+                anyhow::bail!(
+                    "{error} at version {version}, but its host has not confirmed that version ({cause}); this command \
+                     wrote nothing, so repeat it"
+                );
+            }
         }
         let patch = patch?;
         let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;

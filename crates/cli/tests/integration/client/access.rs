@@ -101,6 +101,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "POST /v1/vms/owner-vm/migration 400",
             "POST /v1/vms/owner-vm/migration/abort 400",
             "POST /v1/vms/owner-vm/migration/cutover 400",
+            "PATCH /v1/vms/owner-vm/nics 400",
             "POST /v1/vms/owner-vm/place 400",
         ]
     );

@@ -106,6 +106,7 @@ fn each_documented_write_leaves_a_record() {
     check_write("POST /v1/bulk", "address-sets/acme.office", tenant, bulk);
     check_write("PUT /v1/vms/{id}", "vms/web", tenant, json!({"tenant": "acme", "policies": []}));
     check_write("PATCH /v1/vms/{id}", "vms/web", tenant, json!({"source_check": false}));
+    check_write("PATCH /v1/vms/{id}/nics", "vms/web", tenant, json!({"nic": "storage"}));
     check_write("POST /v1/vms/{id}/place", "vms/web", tenant, json!({"host": "host-0"}));
     check_write("PUT /v1/fleet-policies", "fleet-policies", "", json!({"policies": ["guard"]}));
     for decision in ["abort", "cutover"] {

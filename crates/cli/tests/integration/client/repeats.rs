@@ -130,6 +130,23 @@ fn membership_change_without_a_result_is_not_repeated_after_another() {
 }
 
 #[test]
+fn repeated_removal_of_a_nic_waits_for_the_hosts_of_its_group() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(60_000));
+    let operator = cluster.get_operator();
+    cluster.create_vm("acme", "host-0");
+    let rule =
+        json!({"id": "web", "priority": 1, "direction": "ingress", "action": "allow", "source_group": "acme.web"});
+    let vm = json!({"id": "db", "tenant": "acme", "policies": ["acme.db"], "host": "host-1"});
+    operator.send("POST /v1/bulk", json!({"policies": [{"id": "acme.db", "rules": [rule]}], "vms": [vm]})).expect(200);
+    operator.run("vm update acme-vm --nic eth1 --addresses 10.0.1.5").expect(0, "");
+    cluster.pause_node("host-1").unwrap();
+    operator.run("vm update acme-vm --remove-nics eth1 --no-wait").expect(0, "");
+    operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
+    operator.run("vm update acme-vm --remove-nics eth1 --timeout-ms 500").expect(1, "has not confirmed");
+    cluster.resume_node("host-1").unwrap();
+}
+
+#[test]
 fn repeated_removal_of_a_nic_waits_for_the_host() {
     let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(60_000));
     let operator = cluster.get_operator();
