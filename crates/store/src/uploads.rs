@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
@@ -17,6 +18,7 @@ use crate::{Store, StoreError};
 
 /// The uncommitted chunks of all uploads, and so the most that a small write can wait for.
 const WINDOW_CHUNK_COUNT: usize = 6;
+const FREE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Uploads {
     window: Arc<Semaphore>,
@@ -156,10 +158,15 @@ struct UploadGuard {
 
 impl Drop for UploadGuard {
     fn drop(&mut self) {
-        if self.store.find_upload(self.upload).is_some() {
-            let request = Request::from(Command::FreeUpload { upload: self.upload });
-            self.store.get_consensus().propose_detached(request.encode());
-        }
+        let (store, upload) = (self.store.clone(), self.upload);
+        let Some(runtime) = store.find_upload(upload).and(tokio::runtime::Handle::try_current().ok()) else { return };
+        // A leader refuses proposals while it has not heard from a majority, and may then continue its term.
+        runtime.spawn(async move {
+            while store.find_upload(upload).is_some() && store.get_consensus().watch_status().borrow().is_leader {
+                store.get_consensus().propose_detached(Request::from(Command::FreeUpload { upload }).encode());
+                tokio::time::sleep(FREE_RETRY_INTERVAL).await;
+            }
+        });
     }
 }
 

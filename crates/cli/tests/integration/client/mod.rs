@@ -28,3 +28,4 @@ mod roles;
 mod skipped_writes;
 mod tokens;
 mod updates;
+mod upload_leaks;
