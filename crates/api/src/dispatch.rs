@@ -26,7 +26,7 @@ use crate::routes;
 
 /// Marks a forwarded request, and holds the term of the leader that it is meant for. A node that receives it late, after
 /// the sender has moved on to another leader, must neither run nor forward it.
-const FORWARDED_TERM_HEADER: &str = "epochwall-forwarded-term";
+pub const FORWARDED_TERM_HEADER: &str = "epochwall-forwarded-term";
 pub const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a request waits for a leader before it is refused.
 const ELECTION_ALLOWANCE: Duration = Duration::from_secs(3);
@@ -43,17 +43,24 @@ pub fn find_leader_url(api: &Api) -> Option<String> {
     get_leader_url(&api.store.get_consensus().watch_status().borrow())
 }
 
-fn get_leader_url(status: &Status) -> Option<String> {
+pub fn get_leader_url(status: &Status) -> Option<String> {
     let leader = status.members.iter().find(|member| Some(&member.id) == status.leader.as_ref());
     leader.map(|member| member.api_url.clone()).filter(|url| !url.is_empty())
+}
+
+/// Returns whether this node is the leader that a request is meant for, or `None` if it was not forwarded.
+pub fn check_addressee(api: &Api, headers: &HeaderMap) -> Option<bool> {
+    let term = headers.get(FORWARDED_TERM_HEADER)?.to_str().ok().and_then(|term| term.parse().ok());
+    let statuses = api.store.get_consensus().watch_status();
+    let status = statuses.borrow();
+    Some(term == Some(status.term) && status.is_leader)
 }
 
 pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> Response {
     request.extensions.insert(call.clone());
     let mut statuses = call.api.store.get_consensus().watch_status();
-    if let Some(term) = request.headers.get(FORWARDED_TERM_HEADER) {
-        let is_addressee = term.to_str().ok().and_then(|term| term.parse().ok()) == Some(statuses.borrow().term);
-        return match is_addressee && statuses.borrow().is_leader {
+    if let Some(is_addressee) = check_addressee(&call.api, &request.headers) {
+        return match is_addressee {
             true => run_handler(&call, request, next).await.into_response(),
             false => ApiError::no_leader().into_response(),
         };

@@ -18,6 +18,7 @@ mod gateway;
 mod host_queries;
 mod index_work;
 mod jobs;
+mod leader_check;
 mod limits;
 mod membership_requests;
 mod metrics;
@@ -36,6 +37,7 @@ mod write;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use epochwall_store::Store;
@@ -49,6 +51,7 @@ pub use self::openapi::generate_openapi_json;
 struct Api {
     store: Store,
     peers: peers::Peers,
+    is_leader_unreachable: Arc<AtomicBool>,
     host_queries: host_queries::HostQueries,
     limits: limits::Limits,
     token_budgets: limits::TokenBudgets,
@@ -64,10 +67,18 @@ struct Api {
 }
 
 /// Serves the API until the future is dropped. `ca_file` verifies the leader when a request is forwarded.
-pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_file: &Path) -> anyhow::Result<()> {
+/// `is_leader_unreachable` is set while the URL that the leader advertises does not lead to it.
+pub async fn serve(
+    listener: TcpListener,
+    store: Store,
+    endpoint: &Endpoint,
+    ca_file: &Path,
+    is_leader_unreachable: Arc<AtomicBool>,
+) -> anyhow::Result<()> {
     let metrics = metrics::Metrics::register(&mut store.get_registry().lock());
     let api = Arc::new(Api {
         peers: peers::Peers::new(ca_file)?,
+        is_leader_unreachable,
         host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
         token_budgets: limits::TokenBudgets::default(),
@@ -80,6 +91,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
         metrics,
         store,
     });
+    tokio::spawn(leader_check::check_leaders(api.clone()));
     let connection_gauge = api.metrics.connections.clone();
     server::accept_connections(
         listener,

@@ -1,27 +1,39 @@
 //! Health, readiness, metrics and the OpenAPI document.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use epochwall_client::ISOLATED_HEADER;
 use epochwall_client::types::Problem;
 
 use crate::Api;
+use crate::dispatch::check_addressee;
 use crate::error::{ApiError, Result};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
-pub async fn get_health(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    (api.store.get_consensus().is_isolated_leader().then_some([(ISOLATED_HEADER, "true")]), "ok\n")
+pub async fn get_health(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
+    // A follower asks whether the leader's URL leads to the leader.
+    if check_addressee(&api, &headers) == Some(false) {
+        return Err(ApiError::no_leader());
+    }
+    Ok((api.store.get_consensus().is_isolated_leader().then_some([(ISOLATED_HEADER, "true")]), "ok\n"))
 }
 
-/// Succeeds while this node is an admitted voter, has replayed its log, and knows a leader.
+/// Succeeds while this node is an admitted voter, has replayed its log, and reaches a leader.
 #[utoipa::path(get, path = "/readyz", tag = "node", responses(
     (status = 200, description = "Ready.", body = String),
     (status = 503, description = "Not ready.", body = Problem, content_type = "application/problem+json")))]
 pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> {
+    if api.is_leader_unreachable.load(Ordering::Relaxed) {
+        let mut error = ApiError::no_leader();
+        error.0.detail = "this node cannot forward requests to the leader; check the leader's api-advertise".to_owned();
+        return Err(error);
+    }
     api.store.is_ready().then_some("ok\n").ok_or_else(ApiError::no_leader)
 }
 

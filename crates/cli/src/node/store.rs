@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -141,14 +143,19 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
         write_store_metrics(&measured, writer)
     });
     let render = move || render_metrics(&rendered.get_registry().lock());
-    serve_monitoring(common.metrics_listen, render, move || checked.is_ready()).await?;
+    let is_leader_unreachable = Arc::new(AtomicBool::new(false));
+    let is_unreachable = is_leader_unreachable.clone();
+    let is_ready = move || checked.is_ready() && !is_unreachable.load(Ordering::Relaxed);
+    serve_monitoring(common.metrics_listen, render, is_ready).await?;
     tokio::spawn(async move {
         loop {
             accepting.accept_link(listener.accept().await);
         }
     });
     let (served, ca_file) = (store.clone(), common.transport.ca_file);
-    let api = tokio::spawn(async move { epochwall_api::serve(api_listener, served, &endpoint, &ca_file).await });
+    let api = tokio::spawn(async move {
+        epochwall_api::serve(api_listener, served, &endpoint, &ca_file, is_leader_unreachable).await
+    });
     tokio::select! {
         result = api => result?,
         error = store.wait_for_failure() => Err(error),

@@ -1,0 +1,40 @@
+"""With a well-formed but wrong `api-advertise` on the leader, the followers are ready and refuse every request.
+
+Trigger: each store node advertises the URL of the next one. `--closed-port`: its own address with a port that nobody listens on.
+Expected (J1, J3): a node that cannot serve requests fails `/readyz`, so that a load balancer avoids it.
+Got: each follower answers 503 "a majority of the store's voters must run", and `/readyz` with 200.
+`--control`: the URLs are right.
+"""
+
+import signal
+import sys
+import time
+
+from fault_driver import CLIENT_PORT, get_address
+from operator_driver import OperatorCluster, run_script
+
+IS_PORT_CLOSED = "--closed-port" in sys.argv
+
+
+def check_readiness(is_control):
+    with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
+        stores = list(cluster.stores)
+        cluster.stop_nodes(*stores, signal_number=signal.SIGTERM)
+        for store, next_store in zip(stores, stores[1:] + stores[:1], strict=True):
+            address = get_address(store if is_control or IS_PORT_CLOSED else next_store)
+            port = CLIENT_PORT + 77 * (IS_PORT_CLOSED and not is_control)
+            cluster.start_nodes(store, flags=["--api-advertise", f"https://{address}:{port}"])
+        time.sleep(8)
+        vars(cluster.connections).clear()
+        statuses = {store: cluster.send_request("GET", "/v1/vms?timeout_ms=3000", store=store)[0] for store in stores}
+        if list(statuses.values()).count(200) != (len(stores) if is_control else 1):
+            raise RuntimeError(f"the nodes answer {statuses}")
+        violations = []
+        for store, status in statuses.items():
+            readiness = cluster.fetch_monitoring(store, "/readyz")[0]
+            if (readiness == 200) != (status == 200):
+                violations.append(f"{store} answers {status} while /readyz is {readiness}")
+        return violations
+
+
+run_script(check_readiness)
