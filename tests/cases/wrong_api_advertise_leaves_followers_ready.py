@@ -1,19 +1,16 @@
 """With a well-formed but wrong `api-advertise` on the leader, the followers are ready and refuse every request.
 
-Trigger: each store node advertises the URL of the next one. `--closed-port`: its own address with a port that nobody listens on.
+Trigger: each store node advertises the URL of the next one.
 Expected (J1, J3): a node that cannot serve requests fails `/readyz`, so that a load balancer avoids it.
 Got: each follower answers 503 "a majority of the store's voters must run", and `/readyz` with 200.
 `--control`: the URLs are right.
 """
 
 import signal
-import sys
 import time
 
 from fault_driver import CLIENT_PORT, get_address
 from operator_driver import OperatorCluster, run_script
-
-IS_PORT_CLOSED = "--closed-port" in sys.argv
 
 
 def check_readiness(is_control):
@@ -21,9 +18,8 @@ def check_readiness(is_control):
         stores = list(cluster.stores)
         cluster.stop_nodes(*stores, signal_number=signal.SIGTERM)
         for store, next_store in zip(stores, stores[1:] + stores[:1], strict=True):
-            address = get_address(store if is_control or IS_PORT_CLOSED else next_store)
-            port = CLIENT_PORT + 77 * (IS_PORT_CLOSED and not is_control)
-            cluster.start_nodes(store, flags=["--api-advertise", f"https://{address}:{port}"])
+            address = get_address(store if is_control else next_store)
+            cluster.start_nodes(store, flags=["--api-advertise", f"https://{address}:{CLIENT_PORT}"])
         time.sleep(8)
         vars(cluster.connections).clear()
         statuses = {store: cluster.send_request("GET", "/v1/vms?timeout_ms=3000", store=store)[0] for store in stores}

@@ -17,6 +17,7 @@ mod large_policies;
 mod operations;
 mod pipelining;
 mod placements;
+mod readiness;
 mod reconciliation;
 mod released_clients;
 mod released_data;

@@ -66,14 +66,14 @@ fn repeated_rollback_does_not_restore_the_mistake() {
 
 #[test]
 fn repeated_rollback_does_not_undo_the_write_of_another_token() {
-    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("repeater"));
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("reverter"));
     let create_rules = |count: u16| json!({"rules": Vec::from_iter((1..=count).map(create_rule))});
     let create_addresses =
         |count| json!({"addresses": Vec::from_iter((1..=count).map(|host| format!("10.0.0.{host}")))});
     let kinds: [(_, _, fn(u16) -> _); 2] =
         [("policy", "policies", create_rules), ("address-set", "address-sets", create_addresses)];
     for (command, collection, create_body) in kinds {
-        let (path, rollback) = (format!("/v1/{collection}/repeater.a"), format!("{command} rollback repeater.a"));
+        let (path, rollback) = (format!("/v1/{collection}/reverter.a"), format!("{command} rollback reverter.a"));
         let put =
             |user: &User, count| user.send(&format!("PUT {path}"), create_body(count)).expect(200)["revision"].clone();
         put(&tenant, 2);

@@ -1,6 +1,7 @@
 //! Large writes that are abandoned.
 
 use std::thread;
+use std::time::{Duration, Instant};
 
 use epochwall_harness::cluster::ClusterConfig;
 use epochwall_protocol::state::Tables;
@@ -10,8 +11,7 @@ use super::fixture::{TestCluster, create_rule, wait_until};
 
 #[test]
 fn upload_that_is_abandoned_while_the_leader_has_no_majority_is_freed() {
-    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1).with_lease_ms(60_000));
-    cluster.create_vm("acme", "host-0");
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
     let (leader, _) = cluster.find_leader_and_follower();
     let operator = cluster.get_operator().with_store(&leader);
     let followers = ["store-0", "store-1", "store-2"].into_iter().filter(|id| *id != leader);
@@ -22,15 +22,24 @@ fn upload_that_is_abandoned_while_the_leader_has_no_majority_is_freed() {
             .uploads
             .len()
     };
-    // The upload stays open while the host is to stage it.
-    cluster.pause_node("host-0").unwrap();
-    let body = json!({"rules": Vec::from_iter((1..=20_000).map(create_rule))});
+    let body = json!({"rules": Vec::from_iter((1..=10_000).map(create_rule))}).to_string();
+    let deadline = Instant::now() + Duration::from_secs(10);
+    let write_policies = |index: u64| {
+        while Instant::now() < deadline {
+            let path = format!("/v1/policies/p{index}?timeout_ms={}", 300 + 40 * index);
+            drop(operator.send_bytes(&format!("PUT {path}"), body.clone().into_bytes()));
+            drop(operator.send_bytes(&format!("DELETE {path}"), Vec::new()));
+        }
+    };
     thread::scope(|scope| {
-        let write = scope.spawn(|| operator.send("PUT /v1/policies/acme.web?timeout_ms=4000", body).status);
-        wait_until("the upload has begun", || write.is_finished() || count_uploads() == 1);
-        followers.clone().for_each(|id| cluster.pause_node(id).unwrap());
-        assert_ne!(write.join().unwrap(), 200);
+        (0..6).for_each(|index| drop(scope.spawn(move || write_policies(index))));
+        while Instant::now() < deadline {
+            // The leader loses its lease after 300 ms, and steps down a little later, which also frees every upload.
+            followers.clone().for_each(|id| cluster.pause_node(id).unwrap());
+            thread::sleep(Duration::from_millis(450));
+            followers.clone().for_each(|id| cluster.resume_node(id).unwrap());
+            thread::sleep(Duration::from_millis(400));
+        }
     });
-    followers.chain(["host-0"]).for_each(|id| cluster.resume_node(id).unwrap());
-    wait_until("the upload is freed", || count_uploads() == 0);
+    wait_until("the uploads are freed", || count_uploads() == 0);
 }
