@@ -206,11 +206,13 @@ impl<I: RuleIndex> HostedVms<I> {
         closed_ids
     }
 
-    /// Like [`Self::add_versions`], for the VMs that have few dependencies or a view in `changes`.
+    /// Like [`Self::add_versions`], for the VMs that have few dependencies, or a view in `changes` that is more than an
+    /// edit of an open gate.
     pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
         let changed_ids = BTreeSet::from_iter(changes.vms.iter().map(|(id, _)| id));
-        let is_eager =
-            |id: &Id, vm: &HostedVm<I>| vm.dependencies.ids.len() <= EAGER_DEPENDENCY_LIMIT || changed_ids.contains(id);
+        let is_eager = |id: &Id, vm: &HostedVm<I>| {
+            vm.dependencies.ids.len() <= EAGER_DEPENDENCY_LIMIT || changed_ids.contains(id) && !vm.is_active_and_open()
+        };
         self.add_selected_versions(cache, is_eager);
     }
 

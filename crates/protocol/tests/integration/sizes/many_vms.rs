@@ -79,6 +79,20 @@ fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
 }
 
 #[test]
+fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
+        let vms = fixture.gates.keys().map(|id| (id.clone(), view.clone())).collect();
+        let size_bytes = count_allocated_bytes(|| fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() }));
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
 fn continuous_reference_edits_starve_no_vm_and_block_no_takeover() {
     let mut fixture = load_vms(80);
     let loaded_revision = fixture.revision;
