@@ -34,6 +34,8 @@ impl<I: RuleIndex> Agent<I> {
         let has_lease = self.has_lease(now);
         let mut closed_count = self.vms.list_outdated().filter(|vm| vm.open_epoch.is_none()).count();
         self.vms.visit_unsettled_vms(|id, vm| {
+            // Reports describe the first version, so only the code that also changes the gate may advance it.
+            vm.versions.skip_to_newest_complete();
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;
             if let Some(enforced) = vm.versions.get_lag() {
@@ -52,6 +54,7 @@ impl<I: RuleIndex> Agent<I> {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));
                 if let Some(gate) = &gate {
                     vm.grants.minimum_version = gate.version;
+                    vm.is_inherited = false;
                 }
                 let previous_epoch = std::mem::replace(&mut vm.open_epoch, gate.as_ref().map(|gate| gate.epoch));
                 if previous_epoch.is_some() || gate.is_some() {

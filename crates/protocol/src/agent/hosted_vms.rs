@@ -30,15 +30,16 @@ pub(super) struct HostedVm<I> {
     pub versions: RuleVersions<I>,
     /// The epoch of the gate that the datapath has.
     pub open_epoch: Option<Epoch>,
+    /// The VM is from the predecessor of a takeover, and its gate has not been open in this process.
+    pub is_inherited: bool,
 }
 
 impl<I: RuleIndex> HostedVm<I> {
-    /// Whether the VM may stay outdated between events: its gate is costly to build, no migration depends on it, and it
-    /// is open, or was closed by [`HostedVms::close_outdated_gates`].
+    /// Whether the VM may stay outdated between events: its gate is costly to build, and no migration or takeover waits for it.
     fn is_deferrable(&self) -> bool {
         self.dependencies.ids.len() > EAGER_DEPENDENCY_LIMIT
             && matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active)
-            && (self.is_active_and_open() || self.versions.is_empty())
+            && !self.is_inherited
     }
 }
 
@@ -91,7 +92,14 @@ impl<I> HostedVms<I> {
             }
             vacant => {
                 let (dependencies, grants, versions) = Default::default();
-                vacant.or_insert(Box::new(HostedVm { view, dependencies, grants, versions, open_epoch: None }))
+                vacant.or_insert(Box::new(HostedVm {
+                    view,
+                    dependencies,
+                    grants,
+                    versions,
+                    open_epoch: None,
+                    is_inherited: false,
+                }))
             }
         }
     }
@@ -224,7 +232,6 @@ impl<I: RuleIndex> HostedVms<I> {
             }
             vm.dependencies = self.graph.resolve_dependencies(&vm.view);
             vm.versions.add_version(&vm.view.identity, &vm.dependencies, cache, *previous_revision);
-            vm.versions.skip_to_newest_complete();
             false
         });
     }
@@ -241,10 +248,7 @@ impl<I: RuleIndex> HostedVms<I> {
         self.unsettled_ids.extend(self.list_distinct_users(dependency));
         for id in &self.unsettled_ids {
             let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
-            let has_new_gate = vm.versions.supply_index(dependency, version, index);
-            if !vm.is_deferrable() {
-                vm.versions.skip_to_newest_complete();
-            } else if has_new_gate {
+            if vm.versions.supply_index(dependency, version, index) && vm.is_deferrable() {
                 self.outdated_revisions.entry(id.clone()).or_insert(revision);
             }
         }

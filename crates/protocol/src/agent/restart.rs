@@ -252,6 +252,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             grants.predecessors = predecessors.remove(&id).unwrap_or_default();
             agent.vms.set_view(&id, view, 0).grants = grants;
+            agent.vms.get_mut(&id).expect("the VM was just added").is_inherited = true;
         }
         let (fleet, references) = (Some(saved.graph.fleet.clone()), saved.graph.list_references());
         agent.vms.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, 0);

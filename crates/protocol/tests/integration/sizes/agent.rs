@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 const VMS: [&str; 4] = ["vm-0", "vm-1", "vm-2", "vm-3"];
 
-fn list_references(set_count: usize) -> Vec<(Id, Vec<Reference>)> {
+pub(super) fn list_references(set_count: usize) -> Vec<(Id, Vec<Reference>)> {
     vec![(parse_id(POLICY), (0..set_count).map(|index| reference_set(&format!("acme.s{index:05}"))).collect())]
 }
 
@@ -38,6 +38,9 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
         fixture.receive(link, RelayToAgent::Body(Body { rules: Some((key.revision, content)), key }));
     }
     fixture.finish_build(&[1]);
+    while fixture.agent.get_next_deadline() <= fixture.now {
+        fixture.run_timer();
+    }
     assert_eq!(fixture.gates.len(), vms.len());
     fixture
 }

@@ -6,7 +6,7 @@ use epochwall_address_set::AddressSet;
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{Content, DependencyId};
 
-use super::agent::{append_reference_edit, load_named_vms};
+use super::agent::{append_reference_edit, list_references, load_named_vms};
 use super::count_allocated_bytes;
 use crate::agent_fixture::*;
 use crate::fixture::*;
@@ -90,6 +90,52 @@ fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
         size_bytes
     });
     assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn vm_that_gains_many_sets_in_a_longer_update_is_reported_as_lagging_until_its_turn() {
+    let (mut fixture, policy) = (load_vms(80), "acme.small");
+    fixture.place_vm("vm-040-small", &[policy]);
+    fixture.supply_rules(&[1]);
+    let append_small_edit = |fixture: &mut AgentFixture, priority: u32| {
+        let mut chained = fixture.append_edit(policy, &[], &[priority]);
+        let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut chained.effect).kind else {
+            unreachable!()
+        };
+        let references = (0..100 + priority).map(|index| reference_set(&format!("acme.s{index:05}")));
+        changes.references = vec![(parse_id(policy), references.collect())];
+        chained
+    };
+    let effects = vec![
+        append_small_edit(&mut fixture, 2),
+        append_reference_edit(&mut fixture, 2, SET_COUNT - 1),
+        append_small_edit(&mut fixture, 3),
+    ];
+    let first_revision = effects[0].effect.revision;
+    fixture.receive(0, RelayToAgent::Update(effects));
+    assert!(fixture.get_gate("vm-040-small").unwrap().0 < first_revision);
+    assert!(fixture.get_report().get_enforced_revision() < first_revision);
+}
+
+#[test]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_closed_gates() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = AgentFixture::open_session();
+        let mut changes = fixture.describe_vm("vm", &[POLICY]);
+        let view = changes.vms[0].1.clone();
+        changes.vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index:03}")), view.clone())).collect();
+        changes.references = list_references(SET_COUNT);
+        fixture.send_changes(changes);
+        count_allocated_bytes(|| remove_reference(&mut fixture, 2))
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn successor_opens_every_gate_without_a_timer() {
+    let mut successor = load_vms(80).resume_successor();
+    successor.finish_build(&[1]);
+    assert_eq!(successor.gates.len(), 80);
 }
 
 #[test]
