@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochwall_policy::Id;
+
 use super::Leader;
 use crate::lease::{SetKind, SetStatus, WitnessSet};
 use crate::state::State;
-use crate::{HostIndex, Time};
+use crate::{Epoch, HostIndex, Time};
 
 /// How long a new leader expects its witnesses' first reports of approval ages.
 const FIRST_AGES_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,11 +87,21 @@ impl Leader {
         if self.is_session_active(state, host) { Liveness::Live } else { Liveness::Unknown }
     }
 
+    /// An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
+    fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
+        let is_inherited = |set: &WitnessSet| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped;
+        state.leases.list_sets().iter().any(is_inherited) && self.reports.find_live_report(state, host).is_none()
+    }
+
+    /// Returns the source of the open migration at `epoch`, if it could neither hand off nor be fenced after a cutover.
+    pub fn find_source_awaiting_upgrade(&self, state: &State, id: &Id, epoch: Epoch) -> Option<HostIndex> {
+        let source = state.vms.get(id)?.get_open_migration().filter(|migration| migration.epoch == epoch)?.source;
+        state.get_session_id(source).filter(|_| self.may_await_upgrade(state, source)).map(|_| source)
+    }
+
     /// Returns whether the host has been unreachable for a lease, or has not reported the receipt of a change for as long.
     fn is_unresponsive(&self, state: &State, host: HostIndex, now: Time) -> bool {
-        // An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
-        let is_inherited = |set: &WitnessSet| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped;
-        if state.leases.list_sets().iter().any(is_inherited) && self.reports.find_live_report(state, host).is_none() {
+        if self.may_await_upgrade(state, host) {
             return false;
         }
         let Observations { session_times, route_loss_times, relay_loss_time, .. } = &self.observations;
