@@ -12,11 +12,15 @@ impl Call {
         Ok(self.api.store.read_leader(|leader, state, _| leader.find_placement_outcome(state, revision))?)
     }
 
-    /// Returns whether `write` needs no wait. A migration that is still staged is examined again, because its target can
-    /// lose the connection table, and the caller is about to rely on that.
+    /// Returns whether `write` needs no wait. A staged migration whose source has its grant is examined again, because
+    /// its target can lose the connection table, and the caller is about to rely on that.
     pub fn is_placement_confirmed(&self, revision: Revision, write: &PlacementWrite) -> Result<bool> {
         let is_still_staged = |state: &State| {
-            let grant = state.vms.get(&write.vm).and_then(|vm| vm.find_grant(GrantState::Staged));
+            let grant = state
+                .vms
+                .get(&write.vm)
+                .filter(|vm| vm.get_placement().is_some())
+                .and_then(|vm| vm.find_grant(GrantState::Staged));
             Ok(write.is_staging && grant.is_some_and(|grant| grant.epoch == write.epoch))
         };
         let is_ready = self.find_placement_outcome(revision)? == Some(PlacementOutcome::Ready);

@@ -150,7 +150,7 @@ pub(super) fn evaluate_vm_condition(state: &State, reports: &Reports, condition:
         _ if report.shows_open_gate(id, epoch) => true,
         None => false,
         Some(status) if status.epoch != epoch || matches!(condition, Condition::Open { .. }) => false,
-        Some(status) => status.is_ready && grants.iter().all(|source| has_contacted(state, reports, id, source, epoch)),
+        Some(status) => status.is_ready && find_unconnected_source(state, reports, id, epoch).is_none(),
     };
     is_met.then_some(true)
 }
@@ -160,16 +160,15 @@ pub(super) fn find_unconnected_source(state: &State, reports: &Reports, id: &Id,
     let vm = state.vms.get(id)?;
     let target = vm.find_grant(GrantState::Staged).filter(|target| target.epoch == epoch)?;
     let status = reports.find_live_report(state, target.host)?.find_status(id)?;
-    let source = vm.grants.iter().find(|source| !has_contacted(state, reports, id, source, epoch))?;
-    (status.epoch == epoch && status.is_ready).then_some(source.host)
+    // A source loses its grant with its session, and still has the only table.
+    let is_copied =
+        vm.find_grant(GrantState::Active).is_some_and(|source| has_contacted(state, reports, id, source, epoch));
+    (status.epoch == epoch && status.is_ready && !is_copied).then_some(vm.migration.as_ref()?.source)
 }
 
-/// Returns true unless `source` is an active grant whose host has yet to copy its table to the holder of `epoch`. A host
-/// without a session has not: its stopped agent may have saved the table.
+/// Returns whether the host of `source` has copied its table to the holder of `epoch`. A host without a session has not:
+/// its stopped agent may have saved the table.
 fn has_contacted(state: &State, reports: &Reports, id: &Id, source: &Grant, epoch: Epoch) -> bool {
-    if source.state != GrantState::Active || source.epoch == epoch {
-        return true;
-    }
     let status = reports.find_live_report(state, source.host).and_then(|report| report.find_status(id));
     status.is_some_and(|status| status.contacted_epoch == Some(epoch))
 }

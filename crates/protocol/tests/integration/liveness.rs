@@ -131,3 +131,14 @@ fn target_lags_until_it_has_reported_the_version_of_the_cutover() {
     fixture.confirm(PRIMARY, &[1], version);
     assert_eq!(find_target(&fixture), None);
 }
+
+#[test]
+fn staging_waits_for_a_source_whose_session_ends_meanwhile() {
+    let mut fixture = LeaderFixture::new();
+    let epoch = fixture.commit(prepare_migration("vm", 1));
+    report_staged_target(&mut fixture, epoch, epoch);
+    fixture.watch(1, Condition::Staged { vm: parse_id("vm"), epoch });
+    let session = fixture.get_state().get_session_id(0).unwrap();
+    fixture.commit(Command::EndSession { host: 0, session });
+    assert!(fixture.resolutions.is_empty());
+}
