@@ -88,7 +88,7 @@ impl Leader {
     }
 
     /// An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
-    fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
+    pub fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
         let is_inherited = |set: &WitnessSet| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped;
         state.leases.list_sets().iter().any(is_inherited) && self.reports.find_live_report(state, host).is_none()
     }
