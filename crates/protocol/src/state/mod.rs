@@ -386,7 +386,7 @@ impl State {
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
         self.record_answers(subjects);
-        placed_vm.into_iter().for_each(|placed_vm| self.track_placement(placed_vm, outcome));
+        self.track_placement(placed_vm, outcome);
         self.update_groups();
         self.record_change();
         Ok(outcome)

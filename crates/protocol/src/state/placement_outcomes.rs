@@ -54,7 +54,7 @@ pub struct PlacementOutcomes {
 }
 
 impl PlacementOutcomes {
-    /// Returns `None` for a pending write, and before the first tracked one. Any other `revision` is `Ready` unless it has
+    /// Returns `None` for a pending write, and before the first change at level 3. Any other `revision` is `Ready` unless it has
     /// failed, even if it placed no VM.
     pub fn find_outcome(&self, revision: Revision) -> Option<PlacementOutcome> {
         if let Some(record) = self.find_record(revision) {
@@ -117,14 +117,18 @@ impl Tables {
 }
 
 impl State {
-    /// Adds a pending row, if the current entry has granted the epoch of `outcome`.
-    pub(super) fn track_placement(&mut self, (vm, is_staging): (Id, bool), outcome: Outcome) {
+    /// Call this for each accepted change. Adds a pending row, if the entry has granted `placed_vm` the epoch of `outcome`.
+    pub(super) fn track_placement(&mut self, placed_vm: Option<(Id, bool)>, outcome: Outcome) {
         let revision = self.revision;
-        let Some(epoch) = outcome.epoch.filter(|_| self.feature_level >= LEVEL_3 && outcome.revision == revision)
+        if self.feature_level < LEVEL_3 {
+            return;
+        }
+        let outcomes = &mut self.tables.placement_outcomes;
+        outcomes.tracked.get_or_insert(TrackedRevisions { first: revision, evicted_through: 0 });
+        let Some(((vm, is_staging), epoch)) = placed_vm.zip(outcome.epoch).filter(|_| outcome.revision == revision)
         else {
             return;
         };
-        let outcomes = &mut self.tables.placement_outcomes;
         let mut origins = Vec::new();
         if let Some(old) = self.effects.previous_vms.get(&vm).filter(|_| !is_staging) {
             let migration_source = old.get_undecided_migration().map(|migration| migration.source);
@@ -134,7 +138,6 @@ impl State {
             sort_distinct(&mut origins);
         }
         outcomes.releases.remove(&vm);
-        outcomes.tracked.get_or_insert(TrackedRevisions { first: revision, evicted_through: 0 });
         let write = PlacementWrite { vm, epoch, is_staging };
         outcomes.insert_record(revision, Arc::new(PlacementRecord { write, origins, outcome: None }));
     }

@@ -89,3 +89,15 @@ fn migration_that_is_aborted_after_a_timeout_has_failed() {
     cluster.stop_node("host-1").unwrap();
     cluster.get_operator().run("vm migrate acme-vm --to host-1 --timeout-ms 3000").expect(1, "was aborted");
 }
+
+#[test]
+fn bulk_load_awaits_no_gate_after_an_edit_of_its_vm() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let operator = cluster.get_operator();
+    let vm = json!({"id": "web", "tenant": "acme", "policies": [], "host": "host-0"});
+    let change = operator.send("POST /v1/bulk", json!({"vms": [vm]})).expect(200);
+    operator.send("PATCH /v1/vms/web", json!({"addresses": ["10.0.0.6"]})).expect(200);
+    cluster.stop_node("host-0").unwrap();
+    wait_until("host-0 is down", || operator.get("/v1/hosts/host-0")["state"] == "down");
+    assert_eq!(operator.get(&format!("/v1/changes/{}?wait=false", change["revision"]))["state"], "enforced");
+}
