@@ -17,7 +17,7 @@ const BATCH_LIMIT: usize = 1024;
 #[derive(Clone, Debug)]
 pub(super) struct Placements {
     /// An earlier leader may have confirmed a write up to this revision.
-    inherited_through: Revision,
+    pub inherited_through: Revision,
     /// The id of each watch is the revision of its write.
     watches: Watches,
     unlogged: BTreeMap<Revision, (PlacementOutcome, ProposalTimer)>,

@@ -84,11 +84,14 @@ impl Leader {
     /// Returns the revision before the host's first effect that it does not yet enforce.
     fn get_applied_revision(&self, replica: &Replica, host: HostIndex, report: &Report) -> Option<Revision> {
         let enforced = self.get_progress().get_enforced_revision(&replica.state, host);
-        if !report.lagging.is_empty() {
-            return Some(enforced);
-        }
         let missing_effects = replica.effects.list_effects_after(host, enforced)?;
-        Some(missing_effects.first().map_or(replica.state.revision, |next| next.effect.revision - 1))
+        let revision = match missing_effects.first() {
+            Some(next) => next.effect.revision - 1,
+            None if report.lagging.is_empty() => replica.state.revision,
+            None => return None,
+        };
+        // An earlier leader may have had a newer report.
+        Some(revision).filter(|&revision| revision >= self.placements.inherited_through)
     }
 
     /// Returns whether a condition on a VM is met, or `None` while it is undecided.

@@ -142,3 +142,21 @@ fn staging_waits_for_a_source_whose_session_ends_meanwhile() {
     fixture.commit(Command::EndSession { host: 0, session });
     assert!(fixture.resolutions.is_empty());
 }
+
+#[test]
+fn applied_revision_does_not_decrease_while_a_host_lags_or_after_an_election() {
+    let mut fixture = LeaderFixture::new();
+    let received = fixture.get_state().revision;
+    let unrelated = fixture.commit(put_policy("acme.db", [3]));
+    let revision = fixture.commit(put_policy("acme.web", [3]));
+    let mut report = fixture.create_report(0, revision);
+    report.lagging = vec![received + 1..=revision];
+    fixture.send_event(PRIMARY, 0, HostEvent::Report(report));
+    assert_eq!(get_applied_revision(&fixture, 0), Some(unrelated));
+    fixture.report(PRIMARY, 0, revision);
+    fixture.elect();
+    fixture.report(SECONDARY, 0, received);
+    assert_eq!(get_applied_revision(&fixture, 0), None);
+    fixture.report(PRIMARY, 0, revision);
+    assert_eq!(get_applied_revision(&fixture, 0), Some(fixture.get_state().revision));
+}
