@@ -287,6 +287,7 @@ class Scenario:
         time.sleep(0.3)
         check_condition(not self.has_guest_received(b"sent without an agent"), "a dead agent forwarded")
         self.source.start_agent()
+        wait_until(lambda: self.source.try_local_command("local", "wait", VM).returncode == 0, "the gate has reopened")
 
 
 def format_range(values: list[float]) -> str:
