@@ -5,6 +5,7 @@
   answered `enforced`, while the revoked rule was in force.
 - **Cause.** A recovery that no node can prove incomplete continues the log, and issues its revisions again. The request names no era.
 - **Not fixed.** Refusing those revisions would also refuse the new writes that have them. The plan is an appended command with which the
-  leader, before it serves in a new era, skips more revisions than a log can lose, and 410 for the skipped range. It was not tried. Epochs,
-  the choice of a restore's history and the simulation's oracle all depend on revisions, and each needs a check.
+  leader, before it serves in a new era, skips more revisions than a log can lose, and 410 for the skipped range. It was not built: the
+  simulation's log (`cluster/raft.rs`) and `store/src/logged_access.rs` compute an entry's revision from its index, and must change first. The
+  choice of a restore's history needs a check too.
 - **Test.** The case `lost_revision_is_reported_as_enforced`, as an expected failure.

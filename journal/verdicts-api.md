@@ -20,7 +20,7 @@
 | An inventory over 16 MiB is never delivered | Fixed: its link takes 1,120 MiB | Run: `state_of_a_large_host_passes_every_link_that_carries_it` |
 | Emptied groups are kept for ever | Bounded; not changed | Read: one record for each policy that a rule has named as a group and each tenant that has attached it. Its version must not go back |
 | Memory rose slowly after a 13-minute soak | **No verdict** | Not rerun. Bug 65 removed two leaks, and abandoned uploads were a third, but none was traced to that run |
-| An edit among 4,096 IPv6 set rules takes 3.2 ms of the agent's event thread | **No verdict** | Not measured again. At that cost, the default quota of 200 edits/s would use 64% of the thread |
+| An edit among 4,096 IPv6 set rules takes 3.2 ms of the agent's event thread | No harm reproduced | Run once, on a release build of 10ea70b: `reference_edits_expire_host_lease --control --sets 4095 --rate 195`, changed to IPv6 sets and destinations. It reached 126 edits/s for 20 s, and the neighbor lost no traffic |
 
 ## Regression tests that had not been seen to fail
 
