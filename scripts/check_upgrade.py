@@ -259,8 +259,11 @@ def create_flows(cluster: UpgradingCluster, vm_hosts: dict[str, str]) -> Tracked
     return TrackedFlows(cluster, vm_hosts)
 
 
-def fence_old_relays(cluster: UpgradingCluster) -> None:
-    """Restarts the relays in place with the new binary, and waits until the store serves requests."""
+def fence_old_relays(cluster: UpgradingCluster, are_hosts_absent: bool) -> None:
+    """Restarts the relays in place with the new binary, and waits until the store serves requests.
+
+    The store must ask for an attestation if `are_hosts_absent`, and must serve without one otherwise.
+    """
     for relay in cluster.list_ids("relay"):
         cluster.stop_node(relay)
         cluster.start_node(relay)
@@ -270,15 +273,19 @@ def fence_old_relays(cluster: UpgradingCluster) -> None:
         command = ("cluster", "fence-witnesses", set_id, "--confirm-stopped", "--dir", cluster.dev.directory)
         cluster.namespace.run_command(cluster.binary, *command)
 
-    def is_serving() -> bool:
-        status = cluster.call_api("GET", "cluster")
-        # The old agents cannot report to the new store, so they count as absent. The history's id stands for them.
-        if f"fence-witnesses {status['history_id']}" in (status["suspension"] or ""):
-            fence_set(status["history_id"])
-        return status["suspension"] is None
+    def read_suspension() -> str:
+        return cluster.call_api("GET", "cluster")["suspension"] or ""
 
     fence_set(old_set)
-    wait_until(is_serving, "the store serves requests", 60)
+    if are_hosts_absent:
+        # The old agents cannot report to the new store, so they count as absent. The history's id stands for them.
+        history_id = cluster.call_api("GET", "cluster")["history_id"]
+        command = f"fence-witnesses {history_id}"
+        wait_until(lambda: command in read_suspension(), "the store asks for an attestation", 60)
+        time.sleep(2 * LEASE_S)
+        check_condition(command in read_suspension(), f"the suspension became {read_suspension()!r} without it")
+        fence_set(history_id)
+    wait_until(lambda: not read_suspension(), "the store serves requests", 60)
 
 
 def upgrade_hosts_without_leases(cluster: UpgradingCluster, flows: TrackedFlows) -> None:
@@ -313,7 +320,7 @@ def check_upgrade_with_faults(cluster: UpgradingCluster, binary: Path) -> None:
     cluster.wait_for_witness_sets("relay", "store", "dedicated")
     for host in flows.vm_hosts.values():
         cluster.run_local_command(host, "local", "restart")
-    fence_old_relays(cluster)
+    fence_old_relays(cluster, are_hosts_absent=False)
     for vm in VM_HOSTS:
         cluster.call_api("PATCH", f"policies/{vm}", {"remove": ["revoked"]})
     task.wait_for_progress("no packet is lost")
@@ -329,7 +336,7 @@ def check_upgrade_with_early_reboot(cluster: UpgradingCluster, binary: Path) -> 
     cluster.wait_for_witness_sets("relay", "store")
     check_takeover_is_refused(cluster, "host-0", "the store is recovering")
     flows.check_replies()
-    fence_old_relays(cluster)
+    fence_old_relays(cluster, are_hosts_absent=True)
     upgrade_hosts_without_leases(cluster, flows)
     print("with a reboot between the releases: traffic paused until each reload, and every flow survived")
 

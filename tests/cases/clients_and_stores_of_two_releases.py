@@ -40,9 +40,12 @@ def run_case(testbed, arguments):
         vms, hosts = (testbed.cluster.call_api("GET", f"/v1/{kind}")["items"] for kind in ("vms", "hosts"))
         return [vm["latest_epoch"] for vm in vms], [host["is_cordoned"] for host in hosts]
 
-    def expect_success_or_refusal(reason, *words):
+    def expect_success_or_refusal(reason, exit_code, *words):
         placements, result = read_placements(), run_client(*words)
-        if result.returncode and (reason not in result.stderr or read_placements() != placements):
+        is_refused = result.returncode == exit_code and reason in result.stderr and read_placements() == placements
+        if result.returncode == 0 and testbed.cluster.call_api("GET", f"/v1/vms?host={words[2]}")["items"]:
+            failures.append(f"`{' '.join(words)}` exits with 0, and {words[2]} still has a VM")
+        elif result.returncode and not is_refused:
             failures.append(f"`{' '.join(words)}` exits with {result.returncode}, and is no refusal without a change")
 
     def get_state(host):
@@ -53,7 +56,7 @@ def run_case(testbed, arguments):
     if arguments.previous_client:
         testbed.stop_agent("host-2")
         wait_until(lambda: get_state("host-2") != "live", "host-2 is not live")
-        expect_success_or_refusal("unknown variant", "host", "evacuate", "host-0", "--hook", "/bin/true")
+        expect_success_or_refusal("unknown variant", 1, "host", "evacuate", "host-0", "--hook", "/bin/true")
         wait_until(lambda: get_state("host-2") != "unknown", "the state of host-2 is known")
         expect_success("host", "list")
         expect_success("host", "evacuate", "host-0", "--hook", "/bin/true")
@@ -64,10 +67,10 @@ def run_case(testbed, arguments):
         run_client("vm", "migrate", "vm-1", "--to", "host-3", "--hook", "/bin/false")
         if testbed.get_vm("vm-1")["migration"]:
             failures.append("a failed hook is not aborted")
-        expect_success_or_refusal(reason, "host", "evacuate", "host-0", "--hook", "/bin/true", "--to", "host-3")
+        expect_success_or_refusal(reason, 4, "host", "evacuate", "host-0", "--hook", "/bin/true", "--to", "host-3")
         testbed.stop_agent("host-2")
         wait_until(lambda: get_state("host-2") != "live", "host-2 is not live")
-        expect_success_or_refusal(reason, "host", "evacuate", "host-2", "--cold")
+        expect_success_or_refusal(reason, 4, "host", "evacuate", "host-2", "--cold")
     return bool(failures), "BUG: " + "; ".join(failures) if failures else "OK: no command fails half-way"
 
 

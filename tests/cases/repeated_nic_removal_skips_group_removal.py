@@ -18,7 +18,9 @@ def check_case(is_control):
     with Cluster(relay_count=0, lease_ms=10000) as cluster:
         create_group_scenario(cluster)
         cluster.run_client(*f"vm update client --nic eth1 --mac 52:54:00:00:01:07 --addresses {NIC_ADDRESS}".split())
-        is_admitted = lambda source_port: is_forwarded_from("host-1", "server", NIC_ADDRESS, "10.0.0.5", 22, source_port)
+        is_admitted = lambda source_port: is_forwarded_from(
+            "host-1", "server", NIC_ADDRESS, "10.0.0.5", 22, source_port
+        )
         require(is_admitted(40001), f"host-1 does not forward from {NIC_ADDRESS} before the trigger")
         cluster.isolate_nodes("host-1")
         removal = "vm update client --remove-nics eth1 --timeout-ms 700".split()

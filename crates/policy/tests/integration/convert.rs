@@ -251,6 +251,11 @@ fn an_emptied_group_yields_an_empty_policy() {
 fn a_remote_group_wins_over_the_printed_ip_range() {
     let json = r#"[{"ID": "a", "IP Protocol": "tcp", "Ethertype": "IPv4", "IP Range": "0.0.0.0/0", "Port Range": "80:81",
         "Direction": "ingress", "Remote Security Group": "g2", "Remote Address Group": null, "Security Group": "g1"}]"#;
+    assert_refused(
+        Source::Neutron,
+        &json.replace(r#""Remote Security Group": "g2", "#, ""),
+        &["Remote Security Group: missing"],
+    );
     let conversion = convert_text(Source::Neutron, json, &create_options()).unwrap();
     assert_rules(
         &conversion,
@@ -283,6 +288,8 @@ fn openstack_csv_survives_a_spreadsheet_but_not_truncation() {
         &format!("{}\"", OPENSTACK_CSV.trim_end_matches(['"', ',', '\n'])),
         &["line 4", "fewer cells"],
     );
+    let truncated = OPENSTACK_CSV.trim_end_matches(['"', ',', '\n']);
+    assert_refused(Source::Neutron, truncated, &["line 4", "ends within a cell"]);
     assert_refused(Source::Neutron, &OPENSTACK_CSV.replace("22:22", "22:22:00"), &["line 3", "Port Range"]);
 }
 

@@ -154,12 +154,11 @@ fn repeated_removal_of_a_nic_waits_for_the_host() {
     operator.run("vm update acme-vm --nic eth1 --mac 52:54:00:00:00:02 --addresses 10.0.1.5").expect(0, "");
     cluster.pause_node("host-0").unwrap();
     operator.run("vm update acme-vm --remove-nics eth1 --no-wait").expect(0, "");
-    operator
-        .run("vm update acme-vm --remove-nics eth1 --timeout-ms 500")
-        .expect(1, "has not confirmed")
-        .expect(1, "wrote nothing");
+    let output = operator.run("vm update acme-vm --remove-nics eth1 --timeout-ms 500");
+    assert!(!output.expect(1, "has not confirmed").expect(1, "wrote nothing").stderr.contains("cluster wait"));
     cluster.resume_node("host-0").unwrap();
-    operator.run("vm update acme-vm --remove-nics eth1").expect(1, "no such additional NIC");
+    let output = operator.run("vm update acme-vm --remove-nics eth1");
+    assert!(!output.expect(1, "no such additional NIC").stderr.contains("has not confirmed"));
 }
 
 #[test]
