@@ -130,6 +130,12 @@ fn describe_lost_attempt(call: &Call) -> ApiError {
     if call.method.is_safe() { ApiError::no_leader() } else { ApiError::no_leader().with_unknown_state() }
 }
 
+fn describe_connect_error(leader_url: &str, error: anyhow::Error) -> ApiError {
+    let mut problem = ApiError::no_leader();
+    problem.0.detail += &format!("; forwarding to {leader_url} failed: {}", error.root_cause());
+    problem
+}
+
 async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64) -> Result<Response> {
     call.api.metrics.forwarded_requests.inc();
     let timeout_ms = call.deadline.saturating_duration_since(Instant::now()).as_millis();
@@ -160,7 +166,11 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
     let exchange = async {
         let response = call.api.peers.get_client().request(forwarded).await.map_err(|error| {
             tracing::debug!(?error, leader_url, "cannot forward a request");
-            if error.is_connect() { ApiError::no_leader() } else { describe_lost_attempt(call) }
+            if error.is_connect() {
+                describe_connect_error(leader_url, error.into())
+            } else {
+                describe_lost_attempt(call)
+            }
         })?;
         let status = response.status();
         if status.is_success() || call.method == axum::http::Method::HEAD && status != StatusCode::SERVICE_UNAVAILABLE {

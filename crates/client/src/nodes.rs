@@ -69,9 +69,11 @@ pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientErr
     load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))
 }
 
-/// Returns the address of `/healthz` at the API URL `url`, which must use HTTPS.
+/// Returns the address of `/healthz` at the API URL `url`, which must use HTTPS and have no path, query or fragment.
 pub fn parse_health_uri(url: &str) -> Result<Uri, ClientError> {
-    let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+    // Every request below a path would get 404, which for a DELETE means that nothing forwards.
+    let is_valid = |uri: &Uri| uri.scheme_str() == Some("https") && uri.path() == "/healthz";
+    let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(is_valid);
     health_uri
         .ok_or_else(|| ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT")))
 }

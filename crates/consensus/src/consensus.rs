@@ -238,6 +238,19 @@ impl<M: StateMachine> Consensus<M> {
         self.node.transfer_leadership(id).await
     }
 
+    /// On the leader, ends its term and lets another voter win the election, if the others have a majority. Unlike a
+    /// transfer, this needs no new link.
+    pub async fn resign_leadership(&self) -> Result<(), MembershipError> {
+        let term = self.node.status.borrow().term;
+        let instance = self.node.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        if !self.node.is_replaceable(&instance) {
+            return Err(MembershipError::NoSuccessor);
+        }
+        *instance.abstains_until.lock() = tokio::time::Instant::now() + 4 * self.node.config.get_election_timeout();
+        self.node.step_down(&instance, term).await;
+        Ok(())
+    }
+
     /// Returns the voters and learners that did not report support for `feature_level`, whether they are older or silent.
     /// Returns `None` unless this node leads.
     pub async fn list_members_below(&self, feature_level: u32) -> Option<Vec<Id>> {

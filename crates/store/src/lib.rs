@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod api_certificates;
 mod chunk_pacer;
 mod feature_level;
 mod history;
@@ -104,6 +105,7 @@ impl Store {
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().report_voters());
+        tokio::spawn(store.clone().check_api_certificate(endpoint.clone()));
         tokio::spawn(store.clone().withdraw_uncommitted_revocations(endpoint.clone()));
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)

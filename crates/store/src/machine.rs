@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::api_certificates::is_worse_successor;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 
 /// The number of threads that encode and encrypt rule bodies.
@@ -154,7 +156,7 @@ impl Machine {
             StoreAction::CancelWatches => core.watchers.clear(),
             StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {
-                    self.runtime.spawn(transfer_leadership(consensus.clone(), voters));
+                    self.runtime.spawn(transfer_leadership(consensus.clone(), self.endpoint.clone(), voters));
                 }
             }
         }
@@ -169,14 +171,26 @@ async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
     });
 }
 
-async fn transfer_leadership(consensus: Consensus<Machine>, voters: Vec<Id>) {
+async fn transfer_leadership(consensus: Consensus<Machine>, endpoint: Endpoint, voters: Vec<Id>) {
     for voter in voters {
+        // It would hand the leadership back.
+        if is_worse_successor(&consensus, &endpoint, &voter).await {
+            continue;
+        }
         tracing::warn!(%voter, "another voter reaches more relays or witnesses; transferring the leadership to it");
-        let Err(error) = consensus.transfer_leadership(Some(&voter)).await else { return };
-        tracing::warn!(%voter, %error, "the leadership was not transferred");
-        if !matches!(error, MembershipError::Lagging(_) | MembershipError::NotVoter(_)) {
+        if attempt_transfer(&consensus, &voter).await.is_break() {
             return;
         }
+    }
+}
+
+/// Returns `Continue` if no transfer has started, and another voter may be tried.
+pub(crate) async fn attempt_transfer(consensus: &Consensus<Machine>, voter: &Id) -> ControlFlow<()> {
+    let Err(error) = consensus.transfer_leadership(Some(voter)).await else { return ControlFlow::Break(()) };
+    tracing::warn!(%voter, %error, "the leadership was not transferred");
+    match error {
+        MembershipError::Lagging(_) | MembershipError::NotVoter(_) => ControlFlow::Continue(()),
+        _ => ControlFlow::Break(()),
     }
 }
 

@@ -19,7 +19,7 @@ use crate::identity::parse_certificate;
 /// Verifies a chain's signatures, validity and key usage but no host name. The handshake checks the role and id instead.
 #[derive(Debug)]
 pub(crate) struct ChainVerifier {
-    roots: Arc<RootCertStore>,
+    pub(crate) roots: Arc<RootCertStore>,
     client_verifier: Arc<dyn ClientCertVerifier>,
 }
 

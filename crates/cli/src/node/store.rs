@@ -103,7 +103,8 @@ impl StoreCommand {
 
 fn parse_api_url(text: &str) -> Result<String> {
     let url = text.trim_end_matches('/');
-    epochwall_client::parse_health_uri(url)?;
+    let port = epochwall_client::parse_health_uri(url)?.port_u16();
+    anyhow::ensure!(port.is_some_and(|port| port != 0), "API URL {url:?} is not of the form https://HOST:PORT");
     Ok(url.to_owned())
 }
 

@@ -161,8 +161,42 @@ fn witness_reports_its_certificate_to_a_leader_that_it_learned_of() {
 
 #[test]
 fn store_refuses_an_advertised_api_address_that_is_no_https_url() {
-    for address in ["store-0.invalid:7443", "http://store-0.invalid:7443"] {
+    let urls = ["", ":0", ":7443/v1", ":7443?a", ":7443#a"].map(|suffix| format!("https://store-0.invalid{suffix}"));
+    for address in
+        ["store-0.invalid:7443", "http://store-0.invalid:7443"].into_iter().chain(urls.iter().map(String::as_str))
+    {
         let command = Command::new(env!("CARGO_BIN_EXE_epochwall"));
         run_command(command, &format!("store --api-advertise {address}"), "").expect(2, "https://HOST:PORT");
     }
+}
+
+/// Installs a certificate on the leader, and waits until another voter leads. `name` defaults to the advertised host.
+fn check_handover(name: Option<&str>, validity: &str) {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let (leader, follower) = cluster.find_leader_and_follower();
+    let operator = cluster.get_operator().with_store(&follower);
+    let certificates = cluster.get_directory().join("certificates");
+    // A directory in place of the file fails each save of a renewal.
+    fs::create_dir(certificates.join(format!("{leader}.pem.renewed"))).unwrap();
+    let issue = "certificate issue --authority-directory certificates --output-directory replacement --role store";
+    let name = name.unwrap_or(&cluster.get_manifest().find_node(&leader).unwrap().machine);
+    operator.run(&format!("{issue} --name {name} --validity {validity} {leader}")).expect_json();
+    for name in [format!("{leader}.pem"), format!("{leader}.key")] {
+        fs::rename(cluster.get_directory().join("replacement").join(&name), certificates.join(name)).unwrap();
+    }
+    wait_until("another voter leads", || {
+        let reply = operator.send("GET /v1/cluster", Null);
+        reply.status == 200 && reply.expect(200)["leader"].as_str().is_some_and(|id| id != leader)
+    });
+    operator.run_with_input("policy apply acme.web -", "[]").expect(0, "acme.web");
+}
+
+#[test]
+fn leader_hands_over_if_its_certificate_lacks_the_advertised_name() {
+    check_handover(Some("store.invalid"), "1h");
+}
+
+#[test]
+fn leader_hands_over_once_its_certificate_has_expired() {
+    check_handover(None, "8s");
 }
