@@ -9,4 +9,4 @@ A token whose creation was never committed is harmless, since nobody received it
 
 **Tests.** `node_without_a_leader_honours_the_tokens_in_its_log_and_names_the_awaited_voter`. Case: `restart_forgets_token_revocation`.
 
-**Cost.** A token whose revocation was refused gets no status from a restarted node without a leader, until the next snapshot.
+**Cost.** A token whose revocation was refused got no status from a restarted node without a leader; see [the fix](bug-refused-token-revocation.md).

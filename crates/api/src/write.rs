@@ -190,6 +190,13 @@ impl Call {
                 Some(result) => result,
                 None => {
                     self.charge_index_work(&std::mem::take(&mut work))?;
+                    // A restarted node without a leader honours each revocation in its log, even a refused one.
+                    if let Command::RevokeToken { id } = &command
+                        && self.is_level_3()
+                        && self.read_state(|state| Ok(state.is_last_operator_token(id))).await?
+                    {
+                        return Err(Refusal::LastOperatorToken(id.clone()).into());
+                    }
                     attempt.run_until_deadline(attempt.submit(command.clone())).await?
                 }
             };

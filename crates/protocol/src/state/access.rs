@@ -83,11 +83,14 @@ impl State {
         self.accept()
     }
 
+    pub fn is_last_operator_token(&self, id: &Id) -> bool {
+        self.token_digests.get(id).is_some_and(|digest| self.tokens[digest].is_permanent_operator())
+            && !self.tokens.values().any(|token| token.is_permanent_operator() && token.id != *id)
+    }
+
     pub(super) fn revoke_token(&mut self, id: Id) -> Result<Outcome, Refusal> {
         let Some(&digest) = self.token_digests.get(&id) else { return Err(Refusal::TokenNotFound(id)) };
-        if self.tokens[&digest].is_permanent_operator()
-            && !self.tokens.values().any(|token| token.is_permanent_operator() && token.id != id)
-        {
+        if self.is_last_operator_token(&id) {
             return Err(Refusal::LastOperatorToken(id));
         }
         self.token_digests.remove(&id);

@@ -54,6 +54,19 @@ fn node_without_a_leader_honours_the_tokens_in_its_log_and_names_the_awaited_vot
 }
 
 #[test]
+fn node_without_a_leader_accepts_a_token_whose_revocation_was_refused() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let successor = cluster.create_user(json!({"id": "successor", "role": "operator"}));
+    let leader = cluster.find_leader_and_follower().0;
+    successor.run("token revoke operator").expect(0, "");
+    successor.run("token revoke successor").expect(4, "last");
+    STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
+    cluster.restart_node(&leader, RestartDisk::Current).unwrap();
+    let user = successor.with_store(&leader);
+    wait_until("the node reports its status", || user.run("cluster status").stdout.contains("Revision"));
+}
+
+#[test]
 fn node_without_a_leader_refuses_a_certificate_that_only_its_log_revokes() {
     let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
     let serial = read_serial(&cluster, "host-0");

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A restarted store node treats a refused `token revoke` as committed, so `cluster status` fails without a leader.
+
+Trigger: `token revoke operator` is refused with 409, because it is the last operator token. Later all store nodes stop, and
+one restarts. Expected (B12, J17): the refusal changed nothing, and `cluster status` prints that node's view.
+Got: no status, for as long as there is no leader. --control: no revocation is attempted.
+"""
+
+import time
+
+from known_driver import IS_CONTROL, require, run_check
+from operator_driver import OperatorCluster
+
+
+def list_violations():
+    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+        if not IS_CONTROL:
+            result = cluster.run_cli("token", "revoke", "operator")
+            require(result.returncode == 4, f"the revocation exited with {result.returncode}, not 4")
+            cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": []})
+        time.sleep(1)
+        cluster.stop_nodes(*cluster.stores)
+        cluster.start_nodes("store-0")
+        time.sleep(3)
+        result = cluster.run_cli("cluster", "status", stores=["store-0"])
+        print(f"exit code {result.returncode}\n{result.stdout[:200]}{result.stderr}")
+        return ["`cluster status` prints no status without a leader"] * ("Revision" not in result.stdout)
+
+
+run_check(list_violations)
