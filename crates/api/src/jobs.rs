@@ -44,7 +44,7 @@ pub fn count_job_threads() -> usize {
     (std::thread::available_parallelism().map_or(1, NonZeroUsize::get) / 4).max(2)
 }
 
-/// The jobs of one tenant, or of all callers without a tenant.
+/// The jobs of one tenant, or of all writers or all read-only tokens without a tenant.
 pub struct JobQueue {
     permits: Arc<Semaphore>,
     cpu_time: Mutex<RateLimiter>,
@@ -57,6 +57,22 @@ impl JobQueue {
 
     fn get_debt(&self) -> Duration {
         self.cpu_time.lock().get_debt(read_authority_clock())
+    }
+}
+
+/// The jobs of the callers without a tenant. They have no rate limit, so read-only tokens queue apart from writers.
+pub struct OperatorJobs {
+    writers: JobQueue,
+    readers: JobQueue,
+}
+
+impl OperatorJobs {
+    pub fn new(concurrent_job_limit: usize) -> Self {
+        Self { writers: JobQueue::new(concurrent_job_limit), readers: JobQueue::new(concurrent_job_limit) }
+    }
+
+    fn get_queue(&self, is_read_only: bool) -> &JobQueue {
+        if is_read_only { &self.readers } else { &self.writers }
     }
 }
 
@@ -82,7 +98,10 @@ impl Call {
     }
 
     async fn acquire_job_permit(&self) -> OwnedSemaphorePermit {
-        let queue = self.admission.as_ref().map_or(&self.api.operator_jobs, |admission| &admission.tenant.jobs);
+        let queue = match &self.admission {
+            Some(admission) => &*admission.tenant.jobs,
+            None => self.api.operator_jobs.get_queue(self.caller.token.is_read_only),
+        };
         queue.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
@@ -112,4 +131,17 @@ impl Call {
 /// Frees a value whose deallocation would stall an async thread.
 pub fn drop_in_background(value: impl Send + 'static) {
     FOREGROUND.spawn_blocking(move || drop(value));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jobs_of_read_only_tokens_leave_the_permits_of_writers() {
+        let jobs = OperatorJobs::new(1);
+        let _permit = jobs.get_queue(true).permits.try_acquire().unwrap();
+        assert!(jobs.get_queue(true).permits.try_acquire().is_err());
+        assert!(jobs.get_queue(false).permits.try_acquire().is_ok());
+    }
 }

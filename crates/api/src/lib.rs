@@ -55,8 +55,7 @@ struct Api {
     host_queries: host_queries::HostQueries,
     limits: limits::Limits,
     token_budgets: limits::TokenBudgets,
-    /// The jobs of operators and orchestrators.
-    operator_jobs: Arc<jobs::JobQueue>,
+    operator_jobs: jobs::OperatorJobs,
     progress_budget: cpu_budget::CpuBudget,
     sequencer: sequencing::Sequencer,
     /// Identifies this process's monotonic clock in the log.
@@ -82,7 +81,7 @@ pub async fn serve(
         host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
         token_budgets: limits::TokenBudgets::default(),
-        operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
+        operator_jobs: jobs::OperatorJobs::new(jobs::count_job_threads()),
         progress_budget: cpu_budget::CpuBudget::default(),
         sequencer: sequencing::Sequencer::default(),
         clock_id: rand::random(),
