@@ -40,6 +40,9 @@ fn convert_keeps_a_reference_unless_members_are_supplied() {
     assert!(message.contains("warning") && message.contains("sg-2"), "{message}");
     let output = run_binary(directory.path(), "policy convert --from aws --members members.json aws.json");
     assert_eq!(parse_output(&output)["policies"][0]["rules"][0]["source"], "10.0.0.5/32");
+    std::fs::write(directory.path().join("members.json"), r#"{"sg-2": ["10.0.0.5"], "sg-2": ["10.0.0.6"]}"#).unwrap();
+    let output = run_binary(directory.path(), "policy convert --from aws --members members.json aws.json");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("listed twice"));
 }
 
 #[test]

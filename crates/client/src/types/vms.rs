@@ -88,33 +88,33 @@ pub struct VmPatch {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<Id>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
-    #[schema(max_items = 16)]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_POLICIES_PER_VM>")]
+    #[schema(nullable = false, max_items = 16)]
     pub policies: Option<Vec<Id>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
-    #[schema(max_items = 16)]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_POLICIES_PER_VM>")]
+    #[schema(nullable = false, max_items = 16)]
     pub operator_policies: Option<Vec<Id>>,
     /// Null removes it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<MacAddress>)]
     pub mac: Option<Option<MacAddress>>,
     /// The addresses or prefixes that the VM may send from.
-    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_addresses")]
-    #[schema(value_type = Option<Vec<String>>, max_items = 256)]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_patch_addresses")]
+    #[schema(value_type = Option<Vec<String>>, nullable = false, max_items = 256)]
     pub addresses: Option<Vec<IpNet>>,
     /// False lets a router VM send from any address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_check: Option<bool>,
     /// MAC addresses that the VM may use besides `mac`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
-    #[schema(max_items = 32)]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[schema(nullable = false, max_items = 32)]
     pub additional_macs: Option<Vec<MacAddress>>,
     /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
-    #[schema(value_type = Option<Vec<String>>, max_items = 16)]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[schema(value_type = Option<Vec<String>>, nullable = false, max_items = 16)]
     pub dhcp_servers: Option<Vec<IpAddr>>,
     /// True lets the VM send DHCP replies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -123,8 +123,8 @@ pub struct VmPatch {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertises_routers: Option<bool>,
     /// The NICs besides the primary one, which the fields above describe.
-    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "nics::deserialize_nics")]
-    #[schema(max_items = 15)]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_patch_nics")]
+    #[schema(nullable = false, max_items = 15)]
     pub additional_nics: Option<Vec<Nic>>,
 }
 
@@ -149,6 +149,25 @@ impl From<VmSpec> for VmPatch {
 /// Distinguishes a null field from an omitted one.
 fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
     T::deserialize(input).map(Some)
+}
+
+/// Null could mean "unchanged" or, as for `mac`, "empty".
+fn reject_null<T, E: serde::de::Error>(list: Option<T>) -> Result<Option<T>, E> {
+    list.map(Some).ok_or_else(|| E::custom("null is not a list: use [] to empty it, or omit the field to keep it"))
+}
+
+fn deserialize_patch_list<'de, D: Deserializer<'de>, T: Deserialize<'de>, const LIMIT: usize>(
+    input: D,
+) -> Result<Option<Vec<T>>, D::Error> {
+    reject_null(deserialize_optional_list::<_, _, LIMIT>(input)?)
+}
+
+fn deserialize_patch_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {
+    reject_null(deserialize_addresses(input)?)
+}
+
+fn deserialize_patch_nics<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<Nic>>, D::Error> {
+    reject_null(nics::deserialize_nics(input)?)
 }
 
 pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {

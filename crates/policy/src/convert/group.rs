@@ -1,9 +1,11 @@
 //! What AWS and Neutron security groups share: allow rules whose remote side is a prefix, a group or an address set.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
 use super::{Conversion, Options};
 use crate::{
@@ -30,7 +32,7 @@ impl Members {
             json.bytes().filter(|&byte| byte == b',').count() < MAX_FILE_ENTRIES,
             "the file exceeds the limit of {MAX_FILE_ENTRIES} members"
         );
-        let groups: BTreeMap<String, Vec<String>> =
+        let MemberLists(groups) =
             parse_json_document(json).context(r#"expected members as {"sg-1": ["10.0.0.5", "10.0.1.0/24"]}"#)?;
         let parse_group = |(name, addresses): (String, Vec<String>)| {
             let parse_address = |text: &String| {
@@ -40,6 +42,33 @@ impl Members {
             Ok((name, prefixes))
         };
         groups.into_iter().map(parse_group).collect::<Result<_>>().map(Self)
+    }
+}
+
+/// Unlike a plain map, it refuses a repeated key instead of keeping the last value.
+struct MemberLists(BTreeMap<String, Vec<String>>);
+
+impl<'de> Visitor<'de> for MemberLists {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(name) = map.next_key::<String>()? {
+            if self.0.contains_key(&name) {
+                return Err(A::Error::custom(format_args!("group {} is listed twice", quote(&name))));
+            }
+            self.0.insert(name, map.next_value()?);
+        }
+        Ok(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for MemberLists {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_map(Self(BTreeMap::new()))
     }
 }
 

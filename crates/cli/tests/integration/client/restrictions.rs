@@ -56,6 +56,9 @@ fn write_that_follows_a_stale_list_restores_no_policy_and_no_vm() {
         json!([vm["policies"], vm["operator_policies"], vm["mac"]])
     };
     assert_eq!(read_fields(), json!([[], ["stale.quarantine"], "52:54:00:00:00:01"]));
+    for field in ["policies", "operator_policies", "addresses", "additional_macs", "dhcp_servers", "additional_nics"] {
+        operator.send("PATCH /v1/vms/stale-vm", json!({field: null})).expect_problem(400, "use [] to empty it");
+    }
     operator.send("PATCH /v1/vms/stale-vm", json!({"mac": null})).expect(200);
     assert_eq!(read_fields(), json!([[], ["stale.quarantine"], null]));
 
