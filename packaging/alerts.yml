@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs but does not vote, so the store tolerates one failure fewer."
+      - alert: EpochwallVoterWithoutLeader
+        expr: epochwall_raft_has_leader == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears from no leader. If the store has one, it tolerates one failure fewer."
       - alert: EpochwallLeaderUnstable
         expr: max(changes(epochwall_raft_term[15m])) > 3
         labels: {severity: warning}

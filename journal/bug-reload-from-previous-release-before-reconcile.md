@@ -1,0 +1,9 @@
+# The manual called a reload of a 0.2 agent safe before a reconciliation
+
+- **Found by** the independent operator tester, a model.
+- **Symptom.** After a restore, installing the package made the host unreported, and its lost changes were never listed.
+- **Cause.** Release 0.2 holds its inventory only in memory, and passes none to a successor. Its manual forbade the reload, and the new one had dropped that.
+- **Fix.** The manual has the limit again for 0.2, and says that such an agent's differences need confirmation. The new code cannot obtain what the old process does not send.
+- **Tests.** Case: `upgrade_reload_hides_lost_writes_from_reconcile`. It now requires the list before the reload, and after it an unreported host and exit code 1. The original
+  required the list after the reload, which still does not hold.
+- **Cost.** None.

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""After a restore from a backup that precedes a rotation, the replaced certificate of a removed host is renewed again.
+
+Trigger: backup, rotation, `host remove`, restore; then the machine starts with its earlier files.
+Expected (J12): after step 6 of the restore, which revokes the replaced certificate, it is not renewed.
+--skip-step: no revocation. --control: no restore, and no revocation.
+"""
+
+import shutil
+import signal
+import sys
+import time
+
+from fault_driver import wait_until
+from known_driver import IS_CONTROL, require, run_check
+from operator_driver import OperatorCluster
+
+VALIDITY_SECONDS = 90
+FILE_NAMES = ["host-0.pem", "host-0.key"]
+
+
+class ShortCertificateCluster(OperatorCluster):
+    def issue_certificates(self, role, *arguments):
+        return super().issue_certificates(role, *["--validity", f"{VALIDITY_SECONDS}s"] * (role == "agent"), *arguments)
+
+
+def list_violations():
+    deadline = time.monotonic() + VALIDITY_SECONDS
+    with ShortCertificateCluster(relay_count=1, host_count=1, witness_count=0) as cluster:
+        old_serial, backup_file = cluster.get_serial("host-0"), cluster.take_backup("backup")
+        for name in FILE_NAMES:
+            shutil.copy(cluster.certificates / name, cluster.directory / name)
+        directories = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
+        cluster.run_command("certificate", "rotate", *directories, "--validity", f"{VALIDITY_SECONDS}s", "host-0")
+        new_serial = cluster.get_serial("host-0")
+        is_listed = lambda: new_serial in cluster.run_cli("cluster", "certificates", "--json").stdout
+        require(wait_until(is_listed, 40, 0.3) is not None, "host-0 did not report its new certificate")
+        cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
+        cluster.run_client("host", "remove", "host-0")
+        if not IS_CONTROL:
+            cluster.restore_backup(backup_file, "--confirm-stopped")
+            cluster.attest_restore()
+            is_served = lambda: cluster.run_cli("policy", "apply", "acme.web", "-", input_text="[]").returncode == 0
+            require(wait_until(is_served, 60, 0.3) is not None, "the restored store serves no write")
+            if "--skip-step" not in sys.argv:
+                cluster.run_client("cluster", "revoke-certificate", old_serial)
+        require(time.monotonic() < deadline - 10, "the replaced certificate expires too early for the check")
+        cluster.replace_disk("host-0")
+        for name in FILE_NAMES:
+            shutil.copy(cluster.directory / name, cluster.certificates / name)
+        cluster.start_nodes("host-0")
+        renewal_file = cluster.get_data_directory("host-0") / "host-0.pem.renewed"
+        is_renewed = wait_until(renewal_file.exists, deadline - time.monotonic(), 0.3) is not None
+        return [f"the replaced certificate {old_serial} was renewed"] * is_renewed
+
+
+run_check(list_violations)
