@@ -16,6 +16,5 @@
 - **Tried and failed.** The announcement first had the id of the set that followed it, which inherited its retirement timer. `fence_outlasts_the_last_lease_of_a_replaced_set` showed the violation of P5.
 - **Tests.** `recoveries` and `recovery_model` in the simulation.
 - **Case.** `disk_loss_forgets_witness_set`, also with `--old-disks` and `--all-old-disks`.
-- **Still open.** `total_rollback_forgets_witness_set`: all three disks are rolled back, and the half of the hosts that returns was down during the lost entries. Waiting for every host would
-  catch this script, at the cost of an operator for each power loss with a dead host. So would installing no set until most hosts have its announcement. Neither covers hosts that joined in the lost entries.
+- **Later.** [A second fix](bug-total-rollback-forgets-witness-set.md) makes sure that most hosts have learned of the set.
 - **Cost.** No dedicated witness is added or replaced while a voter is down. A recovery needs an operator if more than half of the hosts stay away.

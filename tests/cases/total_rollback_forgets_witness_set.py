@@ -1,35 +1,52 @@
 #!/usr/bin/env python3
 """After every voter's disk is rolled back, a revocation is acknowledged while a cut-off host forwards under the revoked rule.
 
-Trigger: host-1 is down while three dedicated witnesses join. They are then cut off together with host-0. The rest of the site
-loses power, all three voters return with disks from before the witnesses, and host-1 returns. The rule is then revoked.
+Trigger: host-1 is down while three dedicated witnesses start, and get 10 s to form a set. They are then cut off together
+with host-0. The rest of the site loses power, all three voters return with disks from before the witnesses, and host-1
+returns. The rule is then revoked.
 Expected (A1, A2, A5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
 Got: no node that the store reaches knows of a lost entry, so it sees a power loss with one dead host, and answers 200 `enforced`.
 --control: store-2 keeps its disk.
+--later-host: a third host joins after the disks were copied, and is cut off too.
+--third-host: a third host runs from the start, so the set must be installed, and it loses power with the site.
 """
+
+import sys
 
 from fault_driver import wait_until
 from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
 
 OBSERVATION_SECONDS = 10
+INSTALLATION_TIMEOUT_SECONDS = 10
+
+
+def has_dedicated_set(cluster):
+    sets = cluster.get_status().get("lease", {}).get("witness_sets", [])
+    return any((item["kind"], item["state"]) == ("dedicated", "current") for item in sets)
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=2, lease_ms=2000) as cluster:
+    third_hosts = ["host-2"] * ("--third-host" in sys.argv)
+    with Cluster(has_witnesses=False, relay_count=1, host_count=2 + len(third_hosts), lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes("host-1")
         for store in cluster.stores:
             cluster.call_api("GET", "/v1/vms/vm", store=store)
         images = {store: cluster.copy_disk(store) for store in cluster.stores[: 2 if IS_CONTROL else 3]}
+        later_hosts = [cluster.add_host()] if "--later-host" in sys.argv else []
+        wait_until(lambda: all(cluster.send_request("GET", f"/v1/hosts/{host}")[0] == 200 for host in later_hosts), 10)
         cluster.add_witnesses()
-        cluster.wait_until_ready(live_host_count=1)
+        is_installed = wait_until(lambda: has_dedicated_set(cluster), INSTALLATION_TIMEOUT_SECONDS) is not None
+        print("the set is installed:", is_installed)
+        if is_installed or third_hosts:
+            cluster.wait_until_ready(live_host_count=len(cluster.hosts) - 1)
 
-        cluster.isolate_nodes("host-0", *cluster.witnesses)
-        cluster.stop_nodes(*cluster.stores, *cluster.relays)
+        cluster.isolate_nodes("host-0", *later_hosts, *cluster.witnesses)
+        cluster.stop_nodes(*cluster.stores, *cluster.relays, *third_hosts)
         cluster.clear_runtime_directories(*cluster.stores)
         for store, image in images.items():
             cluster.replace_disk(store, image)
-        cluster.start_nodes(*cluster.stores, *cluster.relays, "host-1")
+        cluster.start_nodes(*cluster.stores, *cluster.relays, "host-1", *third_hosts)
         wait_until(lambda: cluster.send_request("GET", "/v1/vms/vm?timeout_ms=500")[0] == 200, 25)
         status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=10000", {"rules": []})
         print("revocation:", status, reply)

@@ -358,6 +358,12 @@ pub enum Command {
         id: Id,
         edit: Box<NicEdit>,
     },
+    /// Advances the position of every session. Nothing waits for it.
+    InformHosts,
+    /// Raises [`Tables::informed_host_count`](crate::state::Tables::informed_host_count).
+    RecordInformedHosts {
+        count: HostIndex,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,4 +9,5 @@ pub mod oracle;
 pub mod random_run;
 pub mod recovery_model;
 pub mod restore_model;
+pub mod rollback_model;
 pub mod workload;

@@ -48,6 +48,7 @@ pub(super) struct Fencing {
     pub is_paused: bool,
     /// Every voter has stored the log through this revision.
     pub stored_revision: Revision,
+    pub are_hosts_informed: bool,
     /// When a new agent last asked for a session while another one was live.
     open_requests: BTreeMap<HostIndex, Time>,
     /// Each host's oldest revocation, with the time at which this leader first saw it.
@@ -62,6 +63,7 @@ impl Fencing {
             fencer: Fencer::new(config, now),
             is_paused: false,
             stored_revision: 0,
+            are_hosts_informed: true,
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
             release_times: BTreeMap::new(),
@@ -103,6 +105,7 @@ impl Fencing {
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
             stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
+            are_hosts_informed: self.are_hosts_informed,
             had_dedicated_set: state.had_dedicated_set,
         };
         self.fencer.handle_tick(&state.leases, &input, now);

@@ -9,6 +9,7 @@ mod directory;
 mod fencing;
 mod hedging;
 mod host_events;
+mod host_quorum;
 mod large_states;
 mod liveness;
 mod overload;
@@ -32,6 +33,7 @@ use self::acknowledgements::Acknowledgements;
 use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
+use self::host_quorum::HostQuorum;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
 use self::overload::BacklogLimit;
@@ -87,6 +89,7 @@ pub struct Leader {
     recoveries: Recoveries,
     directory: DirectoryPublisher,
     fencing: Fencing,
+    host_quorum: HostQuorum,
     pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
     /// Keyed by the session's nonce.
@@ -120,6 +123,7 @@ impl Leader {
             recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
             fencing: Fencing::new(config.fencer, now),
+            host_quorum: HostQuorum::default(),
             verification: Verification::new(state, &Acknowledgements::default(), now),
             secret_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
@@ -211,6 +215,11 @@ impl Leader {
     /// Returns whether anything can depend on a call of [`Self::record_stored_revision`].
     pub fn needs_stored_revision(&self, state: &State) -> bool {
         self.fencing.stored_revision < state.leases.get_settings_revision()
+    }
+
+    /// Returns the revision of a witness set's announcement that too few hosts have received, and one that has not.
+    pub fn find_uninformed_host(&self, state: &State) -> Option<(Revision, Id)> {
+        self.host_quorum.awaited.map(|(revision, host)| (revision, state.get_host(host).id.clone()))
     }
 
     pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
@@ -307,6 +316,9 @@ impl Leader {
             self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_term(state, link)));
         }
         self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
+        if changed.is_notice {
+            self.host_quorum.record_notice(state, &self.deliveries);
+        }
         for &host in &changed.sessions {
             self.routes.register_host(state, host);
             self.deliveries.queue_state(host);
@@ -389,6 +401,7 @@ impl Leader {
             let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
             self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
+            self.actions.extend(self.host_quorum.plan_entry(state, &self.deliveries, now).map(StoreAction::Propose));
         }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
     }
@@ -410,6 +423,7 @@ impl Leader {
         let Self { acknowledgements, deliveries, reports, routes, .. } = self;
         // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
         self.fencing.is_paused = self.verification.is_stopped() || deliveries.are_states_held;
+        self.fencing.are_hosts_informed = self.host_quorum.check_announcements(&replica.state, deliveries);
         let progress = Progress { acknowledgements, deliveries, reports, routes };
         self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
         self.perform_fencer_actions(&replica.state, now);

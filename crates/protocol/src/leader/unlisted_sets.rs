@@ -5,8 +5,8 @@
 //! need an attestation of their own. Those last for one term.
 //!
 //! After a recovery, the log lists every set unless no voter has kept its disk, because all of them store a set's announcement
-//! before it is installed. If none has, any host that learned of the set proves the loss. So half of the hosts must return, or an
-//! operator attests. Waiting for all of them would let one dead host block the recovery from a power loss.
+//! before it is installed. If none has, a host proves the loss, because [most of them](super::host_quorum) receive that announcement
+//! too. So half of the hosts must return, or an operator attests.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -74,6 +74,16 @@ impl State {
         self.accept()
     }
 
+    pub(super) fn inform_hosts(&mut self) -> Result<Outcome, Refusal> {
+        self.effects.is_notice = true;
+        self.accept()
+    }
+
+    pub(super) fn record_informed_hosts(&mut self, count: HostIndex) -> Result<Outcome, Refusal> {
+        self.tables.informed_host_count = self.informed_host_count.max(count.min(self.hosts.len().az()));
+        self.accept()
+    }
+
     pub(super) fn verify_history(&mut self, era: Era) -> Result<Outcome, Refusal> {
         let is_pending = matches!(self.lineage.continuity, Continuity::Recovered | Continuity::Restored);
         if !is_pending || era != self.lineage.get_era() {

@@ -132,6 +132,9 @@ pub struct Tables {
     /// Whether a dedicated witness set has been in use at feature level 3.
     #[serde(skip)]
     pub had_dedicated_set: bool,
+    /// For each log of this history that lists fewer hosts, a majority of those has received a later entry. 0 below feature level 3.
+    #[serde(skip)]
+    pub informed_host_count: HostIndex,
     /// The revision at which each VM that has had another tenant got its current one.
     #[serde(skip)]
     pub tenant_changes: OrdMap<Id, Revision>,
@@ -172,6 +175,7 @@ impl Tables {
             request_clock: None,
             last_membership_request: None,
             had_dedicated_set: false,
+            informed_host_count: 0,
             tenant_changes: OrdMap::new(),
         }
     }
@@ -220,6 +224,8 @@ pub struct Effects {
     pub garbage: Garbage,
     /// Every live session must confirm the witness sets, because they have changed or a certificate was revoked.
     pub has_new_witnesses: bool,
+    /// The entry is sent to every live session, and awaits none.
+    pub is_notice: bool,
     pub has_new_secret: bool,
     pub has_new_era: bool,
     pub preparation: Option<Preparation>,
@@ -277,6 +283,10 @@ impl State {
         }
         self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
+            // The logs of release 0.2 installed sets without the hosts.
+            if self.feature_level < LEVEL_3 && request.feature_level >= LEVEL_3 {
+                self.tables.informed_host_count = az::cast(self.hosts.len());
+            }
             self.tables.feature_level = self.feature_level.max(request.feature_level);
         }
         self.record_last_term(term);
@@ -372,6 +382,8 @@ impl State {
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::RestartHistory { history } => return self.restart_history(term, history),
+            Command::InformHosts => return self.inform_hosts(),
+            Command::RecordInformedHosts { count } => return self.record_informed_hosts(count),
             Command::StopHistory { proof } => return self.stop_history(proof),
             Command::PrepareUpload { upload } => return self.prepare_upload(upload),
             Command::PrepareAttachment { dependent, dependencies } => {

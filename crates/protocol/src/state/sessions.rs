@@ -125,6 +125,7 @@ impl State {
         self.tables.had_dedicated_set |=
             self.feature_level >= LEVEL_3 && self.list_dedicated_witnesses().next().is_some();
         self.effects.has_new_witnesses = self.tables.leases.apply(self.tables.revision, command);
+        self.effects.is_notice = matches!(command, LeaseCommand::AnnounceSet { .. });
         self.effects.has_new_secret = self.leases.has_secret() != had_secret;
         self.accept()
     }
@@ -158,6 +159,7 @@ impl State {
         let sessions: Vec<_> = (0..self.hosts.len().az::<HostIndex>()).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
+        self.tables.informed_host_count = self.hosts.len().az();
         self.tables.lineage = Lineage::new(Continuity::Restored);
         self.tables.uploads.clear();
         self.tables.placement_outcomes = Default::default();

@@ -21,7 +21,7 @@ use super::request_clock::RequestClock;
 use super::requests::AcceptedRequest;
 use super::{AuditSequence, DependencyId, Policy, RestoreSource, Tables, Upload, UploadId, Versioned, Vm, VmAnswers};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
-use crate::{Revision, released};
+use crate::{HostIndex, Revision, released};
 
 const MAGIC: &[u8; 16] = b"epochwall-state\n";
 const FORMAT_VERSION: u32 = 3;
@@ -59,6 +59,7 @@ pub(crate) enum Record {
     TrackedPlacements(TrackedRevisions),
     Release(Id, crate::Epoch),
     NicAnswers(Id, Vec<(Id, super::NicAnswers)>),
+    InformedHostCount(HostIndex),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +105,7 @@ impl Tables {
             .chain(placements.map(|(&revision, record)| Record::Placement(revision, record.clone())))
             .chain(self.placement_outcomes.tracked.map(Record::TrackedPlacements))
             .chain(self.placement_outcomes.releases.iter().map(|(id, &epoch)| Record::Release(id.clone(), epoch)))
+            .chain((self.informed_host_count > 0).then_some(Record::InformedHostCount(self.informed_host_count)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -183,6 +185,7 @@ impl Tables {
                 Record::Placement(revision, record) => self.placement_outcomes.insert_record(revision, record),
                 Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),
                 Record::Release(id, epoch) => _ = self.placement_outcomes.releases.insert(id, epoch),
+                Record::InformedHostCount(count) => self.informed_host_count = count,
                 Record::Header(_) | Record::End => {}
             }
         }

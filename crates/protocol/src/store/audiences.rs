@@ -26,7 +26,7 @@ pub fn derive_effects(
 ) -> Vec<(Option<EffectKind>, Vec<HostIndex>)> {
     // A session that this entry opened gets its whole state.
     let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
-    if changed.has_new_witnesses {
+    if changed.has_new_witnesses || changed.is_notice {
         let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
         return vec![(Some(EffectKind::Witnesses(state.leases.get_witness_view())), hosts)];
     }

@@ -54,8 +54,11 @@ impl World {
             is_watch_resolved: false,
         };
         world.elect(Fixture::new().state, TERM);
-        world.run_for(LEASE / 10);
-        (0..3).for_each(|host| world.report(host, world.get_state().get_position()));
+        // The hosts report the set's announcement, and then its installation.
+        for _ in 0..2 {
+            world.run_for(LEASE / 20);
+            world.report_every_session();
+        }
         world.run_for(2 * LEASE);
         assert!(world.witnesses.iter().all(Witness::is_member));
         world

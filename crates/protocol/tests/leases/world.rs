@@ -455,6 +455,7 @@ impl World {
                 voters: &self.voters,
                 acknowledged_view_revision: oldest_awaited.map_or(self.revision, |revision| revision - 1),
                 stored_revision: Some(self.revision),
+                are_hosts_informed: true,
                 had_dedicated_set: self.witnesses.len() >= STORE_COUNT + 3,
             };
             self.fencer.handle_tick(&self.table, &input, self.leader_clock.read(self.now_ms));

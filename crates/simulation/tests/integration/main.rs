@@ -20,6 +20,8 @@ mod recoveries;
 mod recovery_model;
 mod releases;
 mod restore_model;
+mod rollback_model;
+mod rollbacks;
 mod scenario;
 mod sessions;
 mod tables;

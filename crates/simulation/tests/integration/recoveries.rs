@@ -8,19 +8,19 @@ use epochwall_simulation::workload::Edit;
 use crate::scenario::*;
 
 /// Leaves the cluster without dedicated witnesses.
-fn stop_witnesses(scenario: &mut Scenario) -> Vec<NodeId> {
+pub fn stop_witnesses(scenario: &mut Scenario) -> Vec<NodeId> {
     let witnesses = Vec::from_iter(scenario.list_dedicated_witnesses());
     scenario.stop_nodes(witnesses.clone(), Exit::Crash);
     scenario.run_until(TIMEOUT, |cluster| cluster.get_state().leases.list_sets().len() == 1).unwrap();
     witnesses
 }
 
-fn has_witnesses(cluster: &Cluster) -> bool {
+pub fn has_witnesses(cluster: &Cluster) -> bool {
     cluster.get_state().list_dedicated_witnesses().next().is_some()
 }
 
 /// Cuts off `hosts` with the witnesses, and restarts the relays, so that no other running node knows of the set.
-fn isolate_witnesses(scenario: &mut Scenario, hosts: impl IntoIterator<Item = NodeId>) {
+pub fn isolate_witnesses(scenario: &mut Scenario, hosts: impl IntoIterator<Item = NodeId>) {
     let mask = build_mask(scenario.list_dedicated_witnesses().chain(hosts));
     scenario.inject(Fault::Partitioned(mask));
     let relays = scenario.list_relays();
@@ -48,12 +48,12 @@ fn recovery_waits_for_an_announced_set_whose_installation_was_lost() {
         stop_witnesses(scenario);
         let others = Vec::from_iter(scenario.list_hosts().filter(|&host| host != source));
         scenario.repair_all();
-        scenario.stop_nodes(others.clone(), Exit::Crash);
         let has_announcement =
             |cluster: &Cluster| cluster.get_state().leases.list_sets().iter().any(WitnessSet::is_announced);
         scenario.run_until(LEASE, has_announcement).unwrap();
         let disk = scenario.take_backup();
         scenario.run_until(LEASE, has_witnesses).unwrap();
+        scenario.stop_nodes(others.clone(), Exit::Crash);
         scenario.wait(LEASE / 2);
         isolate_witnesses(scenario, [source]);
         scenario.lose_disks(disk);

@@ -66,6 +66,8 @@ pub(super) struct Membership {
     /// The table's revision at this leader's first tick.
     first_revision: Option<Revision>,
     announced_at: Option<Time>,
+    /// The dedicated witnesses that would improve on the current set. This leader's announcement of them is not retired.
+    chosen_members: Vec<Member>,
     /// When each old set has surely granted its last lease, and when its retirement was last proposed.
     retirements: BTreeMap<SetId, (Time, Option<Time>)>,
 }
@@ -83,6 +85,7 @@ impl Membership {
             installation: None,
             first_revision: None,
             announced_at: None,
+            chosen_members: Vec::new(),
             retirements: BTreeMap::new(),
         }
     }
@@ -179,7 +182,8 @@ impl Membership {
                 .find(|set| set.is_announced() && set.id >= first_revision && set.members == members)
         };
         let can_install = |members: &[Member]| {
-            is_stored(find_announcement(members).map_or(table.get_settings_revision(), |set| set.id + 1))
+            input.are_hosts_informed
+                && is_stored(find_announcement(members).map_or(table.get_settings_revision(), |set| set.id + 1))
         };
         let dedicated_plan =
             self.plan_dedicated_set(table, witness_limit, input.had_dedicated_set, can_install, now).filter(is_safe);
@@ -273,11 +277,12 @@ impl Membership {
         let members = choose_members(candidates.into_values().collect(), &retained, size);
         let has_heard_all = current.is_empty() || self.get_status_wait(now).is_zero();
         let is_unusable = !current.is_empty() && retained.len() <= current.len() / 2;
+        let is_better = is_unusable || current.len() > limit || score_members(&members) > score_members(&retained);
+        self.chosen_members = if is_better { members.clone() } else { Vec::new() };
         if !members.is_empty() && !can_install(&members) {
             return (has_heard_all && is_unusable).then(Vec::new);
         }
-        (has_heard_all && (is_unusable || current.len() > limit || score_members(&members) > score_members(&retained)))
-            .then_some(members)
+        (has_heard_all && is_better).then_some(members)
     }
 
     /// Proposes the set once a majority can approve for it, so that no agent depends on a later table reaching them.
@@ -312,7 +317,12 @@ impl Membership {
                 _ => continue,
             };
             let (since, proposed_at) = self.retirements.entry(set.id).or_insert((now, None));
-            if now >= *since + wait && !is_set_needed(table, set) && claim_proposal(proposed_at, now) {
+            // A voter may take longer than a lease to store it.
+            let is_chosen = set.is_announced()
+                && input.are_hosts_informed
+                && set.members == self.chosen_members
+                && self.first_revision.is_some_and(|first_revision| set.id >= first_revision);
+            if now >= *since + wait && !is_chosen && !is_set_needed(table, set) && claim_proposal(proposed_at, now) {
                 context.propose(LeaseCommand::RetireSet { set: set.id });
             }
         }

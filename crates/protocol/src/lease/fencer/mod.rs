@@ -95,6 +95,8 @@ pub struct FencerInput<'a> {
     pub acknowledged_view_revision: Revision,
     /// Every voter has stored the log through this revision. `None` below feature level 3, which announces no set.
     pub stored_revision: Option<Revision>,
+    /// Enough hosts have received each of this leader's announcements to prove its loss.
+    pub are_hosts_informed: bool,
     /// Two dedicated witnesses then are what is left of a larger set.
     pub had_dedicated_set: bool,
 }
