@@ -15,4 +15,4 @@ one current list is enough. The first start of a cluster of several voters is ex
 **Cost.** Availability: a spare or removed address in `--stores` blocks the recovery from a power loss until the operator deletes it. The log names the address and the node that lists it,
 and a running node warns of such an address every minute.
 
-**Still open.** The case `initial_image_ignores_added_voters` shows what remains, as an expected failure.
+**Later.** The exemption of the first start [needs a proof](bug-initial-image-ignores-added-voters.md).

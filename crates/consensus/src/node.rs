@@ -143,6 +143,7 @@ impl Node {
             awaited_addresses: self.list_awaited_addresses(),
             vacated_addresses: self.vacated_addresses.lock().clone(),
             last_applied: *self.applier.last_applied.borrow(),
+            is_first_start: self.storage.is_first_start,
         }
     }
 

@@ -88,12 +88,14 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, WaitReason> {
 }
 
 /// `reports` includes this node's own, and none from another cluster. `silent_addresses` maps the configured peers
-/// that did not answer to a node that lists them. `awaits_election` is false once the others have had their time to elect a leader.
+/// that did not answer to a node that lists them. `is_first_start` proves that a log which ends at index 0 is no old image.
+/// `awaits_election` is false once the others have had their time to elect a leader.
 pub fn decide_admission(
     own_name: &Id,
     reports: &[Report],
     previous_reports: &[Report],
     silent_addresses: &BTreeMap<String, Id>,
+    is_first_start: bool,
     awaits_election: bool,
 ) -> Decision {
     let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
@@ -125,7 +127,8 @@ pub fn decide_admission(
     let has_proven_majority = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven));
     // Otherwise every surviving log may predate an added voter, which only `--stores` names. A new cluster of several
     // voters may list nodes that do not exist yet.
-    let is_new_cluster = voter_names.len() > 1 && winner.last_log_id.is_some_and(|log_id| log_id.index == 0);
+    let is_new_cluster =
+        is_first_start && voter_names.len() > 1 && winner.last_log_id.is_some_and(|log_id| log_id.index == 0);
     let is_former_address = |address: &String| list_voters(membership).any(|(_, peer)| peer.address == *address);
     let missing_peers: Vec<_> = (silent_addresses.iter())
         .filter(|(address, _)| !is_former_address(address))

@@ -105,14 +105,20 @@ impl AdmissionTask {
 
     async fn run_round(&mut self) -> anyhow::Result<Option<WaitReason>> {
         let node = Arc::clone(&self.node);
-        let Answers { reports, silent_addresses } = self.peer_query.collect_reports(&node).await;
+        let Answers { reports, silent_addresses, is_first_start } = self.peer_query.collect_reports(&node).await;
         let cluster_id = match find_cluster_id(&reports) {
             Ok(cluster_id) => cluster_id,
             Err(reason) => return Ok(Some(reason)),
         };
         let awaits_election = self.election_deadline.is_none_or(|deadline| Instant::now() < deadline);
-        let decision =
-            decide_admission(&node.own_peer.name, &reports, &self.previous_reports, &silent_addresses, awaits_election);
+        let decision = decide_admission(
+            &node.own_peer.name,
+            &reports,
+            &self.previous_reports,
+            &silent_addresses,
+            is_first_start,
+            awaits_election,
+        );
         if decision == Decision::Wait(WaitReason::Election) {
             self.election_deadline.get_or_insert(Instant::now() + ELECTION_WAIT);
         }

@@ -21,6 +21,8 @@ pub struct Answers {
     pub reports: Vec<Report>,
     /// The addresses that did not answer, of those that a reporting node awaits, each with one such node.
     pub silent_addresses: BTreeMap<String, Id>,
+    /// A reporting node has [`Description::is_first_start`].
+    pub is_first_start: bool,
 }
 
 #[derive(Default)]
@@ -44,7 +46,7 @@ impl PeerQuery {
         let mut silent_addresses: BTreeMap<_, _> =
             own_addresses.iter().map(|address| (address.clone(), node.own_peer.name.clone())).collect();
         let mut answered_addresses = BTreeSet::from([node.own_peer.address.clone()]);
-        let mut has_leader = own_report.is_leader;
+        let (mut has_leader, mut is_first_start) = (own_report.is_leader, node.storage.is_first_start);
         let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
 
         let mut calls = FuturesUnordered::new();
@@ -66,12 +68,14 @@ impl PeerQuery {
         while !has_leader && let Some(outcome) = calls.next().await {
             let Ok((address, link, description, report)) = outcome else { continue };
             let has_description = description.is_some();
-            let configured_addresses = description.map(|it| it.awaited_addresses).unwrap_or_default();
+            let (configured_addresses, is_peer_new) =
+                description.map(|it| (it.awaited_addresses, it.is_first_start)).unwrap_or_default();
             answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
                 Some(report) => {
                     // A node with an empty disk must not join the cluster that happens to answer first.
                     has_leader = report.is_leader && node.storage.get_cluster_id().is_some();
+                    is_first_start |= is_peer_new;
                     node.connector.record_peer(&report.peer);
                     node.record_alias(&address, &report.peer.address);
                     self.learn_addresses(&report);
@@ -90,7 +94,7 @@ impl PeerQuery {
             self.links.insert(address, (link, has_description));
         }
         silent_addresses.retain(|address, _| !answered_addresses.contains(address));
-        Answers { reports: reports.into_values().collect(), silent_addresses }
+        Answers { reports: reports.into_values().collect(), silent_addresses, is_first_start }
     }
 
     /// Sends a request whose reply is `()`.

@@ -28,7 +28,7 @@ fn create_report(number: u64, (term, index): (u64, u64), configs: &[&[RaftId]]) 
 }
 
 fn decide(number: u64, reports: &[Report]) -> Decision {
-    decide_admission(&create_peer(number).name, reports, reports, &BTreeMap::new(), false)
+    decide_admission(&create_peer(number).name, reports, reports, &BTreeMap::new(), false, false)
 }
 
 fn create_recovery(raft_id: RaftId, vote_term: u64, (term, index): (u64, u64)) -> Decision {
@@ -112,6 +112,6 @@ fn recovery_needs_two_equal_rounds() {
     let reports = [1, 2, 3].map(|number| create_report(number, (1, 10), &[&[1, 2, 3]]));
     let mut previous_reports = reports.clone();
     previous_reports[2].process_nonce += 1;
-    let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &BTreeMap::new(), false);
+    let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &BTreeMap::new(), false, false);
     assert_eq!(decision, Decision::Wait(WaitReason::ChangingReports));
 }

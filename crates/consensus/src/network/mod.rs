@@ -62,6 +62,8 @@ pub(crate) struct Description {
     pub awaited_addresses: Vec<String>,
     pub vacated_addresses: VacatedAddresses,
     pub last_applied: Option<LogId>,
+    /// The node has a new cluster's directory, and proof that no earlier process has used it.
+    pub is_first_start: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The data directory: one snapshot, and log segments for the entries after it.
 
 mod file;
+mod first_start;
 mod log;
 mod mark;
 mod offline;
@@ -36,7 +37,7 @@ pub(crate) use self::snapshot::{SnapshotFile, SnapshotStore};
 use self::writer::{Operation, Request, Writer};
 use crate::ConsensusConfig;
 use crate::node::Failure;
-use crate::types::{LogId, Membership, NO_CANDIDATE, RaftId, Vote};
+use crate::types::{LogId, Membership, NO_CANDIDATE, RaftId, Vote, find_voter_id};
 
 /// What is intact in a data directory.
 struct DiskContents {
@@ -96,6 +97,8 @@ pub(crate) struct Storage {
     pub snapshots: Arc<SnapshotStore>,
     /// The id for which the mark proves that the disk has lost nothing.
     pub proven_raft_id: Option<RaftId>,
+    /// This process is the first that has opened the directory since it was created.
+    pub is_first_start: bool,
     /// The mark that the node found, if the disk is older.
     newer_mark: Option<HighWaterMark>,
     lost_log_id: Option<LogId>,
@@ -138,7 +141,9 @@ impl Storage {
         if let Some(mark) = newer_mark {
             tracing::warn!(?mark, ?vote, ?last_log_id, "the disk is older than the high-water mark");
         }
+        let voter_id = snapshot.as_ref().and_then(|it| find_voter_id(it.meta.last_membership.membership(), name));
         Ok(Self {
+            is_first_start: voter_id.is_some_and(first_start::consume_proof),
             snapshots: Arc::new(SnapshotStore::new(&directory, snapshot)),
             directory,
             log,

@@ -9,10 +9,10 @@ use epochwall_policy::Id;
 
 use super::segment::Segment;
 use super::snapshot::{SNAPSHOT_NAME, SnapshotStore};
-use super::{DiskContents, lock_data_directory};
+use super::{DiskContents, first_start, lock_data_directory};
 use crate::StateMachine;
 use crate::machine::load_committed_entry;
-use crate::types::{Membership, Peer, SnapshotMeta, StoredMembership, create_log_id, generate_raft_id};
+use crate::types::{Membership, Peer, SnapshotMeta, StoredMembership, create_log_id, find_voter_id, generate_raft_id};
 
 /// Writes the first snapshot of a new cluster, on one of its voters. The others start with empty disks, and the
 /// cluster elects its first leader once all of them are running.
@@ -40,10 +40,15 @@ pub fn create_cluster(
     );
     let last_log_id = Some(create_log_id(0, 0));
     let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes)?;
+    let own_raft_id = find_voter_id(&membership, own_id).expect("names contains own_id");
     let snapshots = SnapshotStore::new(data_directory, None);
     snapshots.cluster_id.get_or_init(|| cluster_id);
     let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
-    snapshots.build(meta, write_state).context("cannot write the first snapshot")
+    snapshots.build(meta, write_state).context("cannot write the first snapshot")?;
+    if let Err(error) = first_start::create_proof(own_raft_id, data_directory) {
+        tracing::warn!(%error, "cannot write to /dev/shm, so the first start will wait for every address in --stores");
+    }
+    Ok(())
 }
 
 /// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.

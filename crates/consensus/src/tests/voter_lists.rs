@@ -73,6 +73,23 @@ async fn recovery_waits_for_a_voter_that_only_the_configuration_of_one_node_name
 }
 
 #[tokio::test]
+async fn only_the_first_start_of_an_initial_directory_ignores_a_silent_address() {
+    let mut cluster = Cluster::create(3, 4).await;
+    let image = tempfile::tempdir().unwrap();
+    std::fs::copy(cluster.get_data_directory(0).join("snapshot"), image.path().join("snapshot")).unwrap();
+    cluster.start_stores(0..3).await;
+    cluster.write_entries(1).await;
+    cluster.power_off_stores(0..3).await;
+    cluster.restore_disk(0, image.path());
+    (1..3).for_each(|index| cluster.erase_disk(index));
+    cluster.start_stores(0..3).await;
+    let has_obstacle =
+        |index| cluster.get_consensus(index).get_recovery_obstacle().is_some_and(|text| text.contains("--stores"));
+    wait_until("each store waits for store 3", || (0..3).all(has_obstacle)).await;
+    assert!((0..3).all(|index| cluster.get_raft_id(index).is_none()));
+}
+
+#[tokio::test]
 async fn a_node_is_added_only_once_every_running_voter_lists_it() {
     check_concurrently([1, 3], async |voter_count| {
         let mut cluster = Cluster::create(voter_count, voter_count + 1).await;
