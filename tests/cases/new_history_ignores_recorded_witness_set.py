@@ -55,7 +55,11 @@ def check_new_history(is_control):
         cluster.stop_nodes(*cluster.stores)
         old_directory = shutil.move(cluster.get_data_directory("store-0"), cluster.directory / "old")
         cluster.start_new_history(
-            *(("--from-backup", backup) if is_control else ("--from-data-directory", old_directory)),
+            *(
+                ("--from-backup", backup)
+                if is_control
+                else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
+            ),
             "--confirm-stopped",
         )
         wait_until(lambda: cluster.get_status().get("live_host_count"), 45)

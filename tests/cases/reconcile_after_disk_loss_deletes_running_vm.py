@@ -54,7 +54,11 @@ def check_reconciliation(is_control):
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         old_directory = shutil.move(cluster.get_data_directory("store-0"), cluster.directory / "old")
         cluster.start_new_history(
-            *(("--from-backup", backup) if is_control else ("--from-data-directory", old_directory))
+            *(
+                ("--from-backup", backup)
+                if is_control
+                else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
+            )
         )
         cluster.wait_until_ready()
         plan = json.loads(cluster.run_cli("cluster", "reconcile", "--dry-run", "--json").stdout)

@@ -43,7 +43,9 @@ def check_damaged_source(is_control):
         shutil.move(cluster.get_data_directory("store-0"), old_directory)
         if not is_control:
             flip_bit(old_directory)
-        result = cluster.initialize_store("--from-data-directory", old_directory, check=False)
+        result = cluster.initialize_store(
+            "--from-data-directory", old_directory, "--confirm-other-disks-lost", check=False
+        )
         print(f"store init: exit code {result.returncode}, stdout {result.stdout!r}, stderr {result.stderr!r}")
         if not is_control and (result.returncode != 0 or result.stderr.strip() or "damage" in result.stdout):
             return []

@@ -2,7 +2,8 @@
 
 Trigger: store-0 is down while a rule and a token are revoked. All nodes stop, and the operator starts a new history from
 the directory of store-0, although those of store-1 and store-2 are intact.
-Expected: `store init` refuses, or the new history has every acknowledged write.
+Expected: `store init` refuses, or the new history has every acknowledged write. After a refusal the operator also names the
+directory of store-1, and the new history must have them.
 Got: it exits with 0 and a general warning. The revoked rule and the revoked token are in force again.
 `--control` keeps store-0 running until it has applied the revocations.
 """
@@ -38,8 +39,9 @@ def list_violations(is_control):
         result = cluster.initialize_store("--from-data-directory", old_directory, "--confirm-stopped", check=False)
         print(f"store init: exit code {result.returncode}\n{result.stdout}{result.stderr}")
         if result.returncode != 0:
-            require(not is_control, "store init refused a current directory")
-            return []
+            sources = ["--from-data-directory", old_directory]
+            sources += ["--from-data-directory", cluster.get_data_directory("store-1")]
+            cluster.initialize_store(*sources, "--confirm-stopped")
         for store in cluster.stores[1:]:
             cluster.replace_disk(store)
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)

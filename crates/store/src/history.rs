@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use az::SaturatingAs;
-use epochwall_consensus::{CommittedEntry, StateMachine};
+use epochwall_consensus::{CommittedEntry, LogChoice, StateMachine, choose_stopped_node};
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{LeaseCommand, SetId, SetKind, SetStatus};
 use epochwall_protocol::lineage::{Continuity, Proof, choose_later_history};
@@ -122,6 +122,30 @@ impl Store {
         });
         result.ok_or(StoreError::NotLeader)
     }
+}
+
+/// Returns what the most advanced of several stopped store nodes holds, and how many directories it takes to be sure that
+/// this includes every committed entry.
+///
+/// Fails if a log is damaged, unless `is_damage_accepted`.
+pub fn read_stopped_nodes(directories: &[PathBuf], is_damage_accepted: bool) -> anyhow::Result<(Tables, usize)> {
+    let LogChoice { directory_index, required_count } = choose_stopped_node(directories)?;
+    let source = &directories[directory_index];
+    let read_tables = |directory: &PathBuf| {
+        read_stopped_node(directory, is_damage_accepted).with_context(|| format!("cannot use {}", directory.display()))
+    };
+    let tables = read_tables(source)?;
+    for directory in directories.iter().filter(|directory| *directory != source) {
+        // A later term outranks an uncommitted tail, but a later era may have lost acknowledged entries.
+        ensure!(
+            !tables.is_divergent(read_tables(directory)?.get_position()),
+            "{} has entries that {} lacks, because a recovery continued without them; name only the directories whose \
+             writes are to remain",
+            directory.display(),
+            source.display()
+        );
+    }
+    Ok((tables, required_count))
 }
 
 /// Returns everything that a stopped store node holds, including entries that it does not know to be committed.

@@ -33,7 +33,7 @@ use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-pub use self::history::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
+pub use self::history::{RestoreOptions, create_tables, read_stopped_node, read_stopped_nodes, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
 

@@ -98,7 +98,7 @@ impl<'a> Injector<'a> {
             let source = block_in_place(|| cluster.snapshot_disk(minority[0].as_str()))?;
             self.start_history(
                 &minority[0],
-                &["--from-data-directory".as_ref(), source.get_path().as_ref()],
+                &["--from-data-directory".as_ref(), source.get_path().as_ref(), "--confirm-other-disks-lost".as_ref()],
                 source_revision,
             )?;
         }

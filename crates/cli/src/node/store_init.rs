@@ -11,9 +11,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{DEFAULT_LEASE, MAX_LEASE};
-use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::state::{State, Tables, TokenRole};
-use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
+use epochwall_store::{RestoreOptions, create_tables, read_stopped_nodes, restore_tables};
 
 use super::parse_address;
 
@@ -45,9 +44,13 @@ pub struct InitArgs {
     /// Restore this backup as a new history. First stop every store node and witness of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
     from_backup: Option<PathBuf>,
-    /// Like --from-backup, from the data directory of a stopped store node
+    /// Like --from-backup, from the data directory of a stopped store node. Repeat it for a majority of the voters; the
+    /// most advanced log is used
     #[arg(long, group = "source", value_name = "DIRECTORY")]
-    from_data_directory: Option<PathBuf>,
+    from_data_directory: Vec<PathBuf>,
+    /// Attest that the other voters' directories are lost, and lose every write that only those held
+    #[arg(long, requires = "from_data_directory")]
+    confirm_other_disks_lost: bool,
     /// Use the intact prefix of a damaged log in --from-data-directory, and lose every write after it
     #[arg(long, requires = "from_data_directory")]
     accept_damaged_log: bool,
@@ -119,23 +122,22 @@ fn assign_new_files_to_owner(data_directory: &Path, existing_files: &BTreeSet<Pa
 fn load_tables(arguments: &InitArgs) -> Result<Tables> {
     let lease = arguments.lease_ms.map(Duration::from_millis);
     let max_lease = arguments.max_lease_ms.map(Duration::from_millis);
-    let tables = match (&arguments.from_backup, &arguments.from_data_directory) {
+    let tables = match (&arguments.from_backup, &arguments.from_data_directory[..]) {
         (Some(path), _) => {
             let read_backup = || anyhow::Ok(Tables::read_snapshot(&mut File::open(path)?)?);
             read_backup().with_context(|| format!("cannot read the backup {}", path.display()))?
         }
-        (_, Some(directory)) => {
-            let tables = read_stopped_node(directory, arguments.accept_damaged_log)?;
-            if !matches!(tables.lineage.continuity, Continuity::Stopped(_)) {
-                eprintln!(
-                    "The source ends at revision {}, and does not record that its store has stopped. Another voter may \
-                     hold later writes: keep every old data directory until you have compared them.",
-                    tables.revision
-                );
-            }
+        (_, directories @ [_, ..]) => {
+            let (tables, required_count) = read_stopped_nodes(directories, arguments.accept_damaged_log)?;
+            ensure!(
+                directories.len() >= required_count || arguments.confirm_other_disks_lost,
+                "another voter may hold acknowledged writes after revision {}; repeat --from-data-directory for the \
+                 directories of {required_count} different voters, or give those writes up with --confirm-other-disks-lost",
+                tables.revision
+            );
             tables
         }
-        (None, None) => {
+        (None, []) => {
             let mut tables = create_tables(lease.unwrap_or(DEFAULT_LEASE));
             let max_lease = max_lease.unwrap_or(tables.leases.get_max_lease());
             let lease_ms = tables.leases.get_lease().as_millis();

@@ -230,9 +230,28 @@ fn a_restore_is_refused_while_an_old_store_node_runs() {
     cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
     restore_store(&cluster, "restored", "--from-backup backup").expect(1, "store-0 still accepts connections");
     cluster.kill_node("store-0").unwrap();
-    for source in ["--from-backup backup --confirm-stopped", "--from-data-directory data/store-0"] {
+    for source in
+        ["--from-backup backup --confirm-stopped", "--from-data-directory data/store-0 --confirm-other-disks-lost"]
+    {
         restore_store(&cluster, "restored", source).expect(1, "store-1 still accepts connections");
     }
+}
+
+#[test]
+fn a_restore_needs_the_directories_of_a_majority_and_takes_the_most_advanced() {
+    let cluster = start_cluster(3, 0);
+    cluster.get_operator().send("PUT /v1/cluster/leader", json!({"leader": "store-0"})).expect(200);
+    cluster.kill_node("store-2").unwrap();
+    cluster.get_operator().send("PUT /v1/policies/acme.later", json!({"rules": []})).expect(200);
+    power_off(&cluster, &["store-0", "store-1"]);
+    let [current, lagging] = ["store-1", "store-2"].map(|store| format!("--from-data-directory data/{store}"));
+    restore_store(&cluster, "refused", &lagging).expect(1, "directories of 2 different voters");
+    restore_store(&cluster, "refused", &format!("{lagging} {lagging}/.")).expect(1, "is named twice");
+    restore_store(&cluster, "first", &format!("{lagging} {current}")).expect(0, "with 2 policies");
+    restore_store(&cluster, "second", &format!("{current} {lagging}")).expect(0, "with 2 policies");
+    restore_store(&cluster, "refused", &format!("{lagging} --from-data-directory first"))
+        .expect(1, "different clusters");
+    restore_store(&cluster, "third", &format!("{lagging} --confirm-other-disks-lost")).expect(0, "Created history");
 }
 
 #[test]

@@ -147,7 +147,8 @@ impl AdmissionTask {
             }
             Decision::RefuseLoss { lost, most_advanced } => bail!(
                 "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
-                 with `epochwall store init --from-data-directory` on {most_advanced}, which has the most advanced log",
+                 with `epochwall store init --from-data-directory` for each voter's directory; {most_advanced} has the most \
+                 advanced log",
                 lost.index
             ),
         }

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use self::file::{open_locked, sync_directory};
 pub(crate) use self::log::{EntryReference, Log};
 use self::mark::{HighWaterMark, MarkFile};
-pub use self::offline::{create_cluster, read_stopped_node};
+pub use self::offline::{LogChoice, choose_stopped_node, create_cluster, read_stopped_node};
 pub(crate) use self::record::Location;
 use self::replay::{Replay, replay_segments};
 use self::segment::Segment;

@@ -1,18 +1,23 @@
 //! Operations on the data directory of a node that is not running.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
+use openraft::EntryPayload;
 
+use super::replay::Replay;
 use super::segment::Segment;
-use super::snapshot::{SNAPSHOT_NAME, SnapshotStore};
+use super::snapshot::{SNAPSHOT_NAME, SnapshotFile, SnapshotStore};
 use super::{DiskContents, first_start, lock_data_directory};
 use crate::StateMachine;
 use crate::machine::load_committed_entry;
-use crate::types::{Membership, Peer, SnapshotMeta, StoredMembership, create_log_id, find_voter_id, generate_raft_id};
+use crate::types::{
+    Membership, Peer, SnapshotMeta, StoredMembership, create_log_id, find_voter_id, generate_raft_id, list_voters,
+};
 
 /// Writes the first snapshot of a new cluster, on one of its voters. The others start with empty disks, and the
 /// cluster elects its first leader once all of them are running.
@@ -51,22 +56,59 @@ pub fn create_cluster(
     Ok(())
 }
 
+/// The most advanced log among those of several stopped nodes.
+#[derive(Debug, PartialEq)]
+pub struct LogChoice {
+    pub directory_index: usize,
+    /// The logs of this many of the voters that it lists include every committed entry.
+    pub required_count: usize,
+}
+
+/// Compares the intact prefixes of the logs in `directories`, which must be distinct and of one cluster.
+pub fn choose_stopped_node(directories: &[PathBuf]) -> anyhow::Result<LogChoice> {
+    let (mut paths, mut cluster_ids, mut logs) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    for directory in directories {
+        let (snapshot, replay, _lock) = open_stopped_node(directory)?;
+        ensure!(paths.insert(directory.canonicalize()?), "{} is named twice", directory.display());
+        cluster_ids.insert(snapshot.cluster_id);
+        let last_log_id = replay.entries.back().map(|entry| entry.log_id).or(snapshot.meta.last_log_id);
+        let membership = replay.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        logs.push((last_log_id, membership.unwrap_or(snapshot.meta.last_membership.membership()).clone()));
+    }
+    ensure!(cluster_ids.len() == 1, "the data directories belong to different clusters: {cluster_ids:?}");
+    let most_advanced = logs.iter().enumerate().max_by_key(|(_, (last_log_id, _))| *last_log_id);
+    let (directory_index, (_, membership)) = most_advanced.expect("cluster_ids is not empty");
+    // A directory does not name its node, so any choice of the absent ones must leave a majority of each joint half.
+    let voter_count = list_voters(membership).map(|(_, peer)| &peer.name).collect::<BTreeSet<_>>().len();
+    let absent_limit = membership.get_joint_config().iter().map(|voters| voters.len().saturating_sub(1) / 2).min();
+    Ok(LogChoice { directory_index, required_count: voter_count - absent_limit.unwrap_or(0) })
+}
+
 /// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.
 ///
 /// Returns a description of the damage that ended the prefix, if any. Acknowledged entries may follow it.
 pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<Option<String>> {
+    let (snapshot, replay, _lock) = open_stopped_node(data_directory)?;
+    machine.restore_snapshot(&mut snapshot.create_state_reader()).context("cannot restore the snapshot")?;
+    for entry in &replay.entries {
+        machine.apply(vec![load_committed_entry(entry)?]);
+    }
+    Ok(replay.damage.map(|position| match replay.lost_log_id {
+        Some(lost) => format!("the log is damaged in {position}, and had entries through index {}", lost.index),
+        None => format!("the log ends with a torn or damaged write in {position}"),
+    }))
+}
+
+/// Also returns the directory's lock.
+fn open_stopped_node(data_directory: &Path) -> anyhow::Result<(SnapshotFile, Replay, File)> {
     ensure!(data_directory.join(SNAPSHOT_NAME).exists(), "{} holds no store's data", data_directory.display());
-    let _lock = lock_data_directory(data_directory)?;
+    let lock = lock_data_directory(data_directory)?;
     let contents = DiskContents::read(data_directory)?;
     let Some(snapshot) = contents.snapshot else {
         bail!("the snapshot in {} is damaged; use another node's directory or a backup", data_directory.display());
     };
-    machine.restore_snapshot(&mut snapshot.create_state_reader()).context("cannot restore the snapshot")?;
-    for entry in &contents.replay.entries {
-        machine.apply(vec![load_committed_entry(entry)?]);
-    }
-    Ok(contents.replay.damage.map(|position| match contents.replay.lost_log_id {
-        Some(lost) => format!("the log is damaged in {position}, and had entries through index {}", lost.index),
-        None => format!("the log ends with a torn or damaged write in {position}"),
-    }))
+    Ok((snapshot, contents.replay, lock))
 }
