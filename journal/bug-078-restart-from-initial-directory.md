@@ -10,4 +10,4 @@
 - **Cost.** The key of an agent that has never joined can stop a store without a placed VM. At first it could stop any store, which broke promise I10. If a new host gets a VM before any old host connects,
   the old hosts are not believed, and do not join. Before, such a key counted only after the first recovery.
 
-**Still open.** The case `old_hosts_never_join_after_new_placement` shows what remains, as an expected failure.
+**Later.** [A second fix](bug-old-hosts-never-join.md) replaces the condition on placed VMs.

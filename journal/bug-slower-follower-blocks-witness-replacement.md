@@ -4,12 +4,15 @@
 
 **Symptom.** With one follower at 1.6 s or more for each `fdatasync`, under writes, a dead witness was not replaced in 60 s. Release 0.2 replaced it.
 
-**Cause.** The fix of bug 5 installs a set only once every voter has stored its announcement. By reading, such a follower's replies come after the 2 s timeout of the append stream, so its matched index stands still.
+**Cause.** The fix of bug 5 installs a set only once every voter has stored its announcement. The announcement was retired after one lease, before such a follower had stored it. And above 2 s,
+the follower's replies come after the append stream's timeout, so its matched index stands still.
 
-**Fix.** Open. The leader could ask the follower for its durable log id. The fix of bug 5 stays, because that bug gave false acknowledgements.
+**Fix.** The announcement of the chosen members stays while it waits for a voter. The leader also asks a voter that lags for 250 ms to answer once the entry is durable (`SynchronizeEntry`).
 
-**Tests.** The case, as an expected failure.
+**Tried and failed.** The first change alone passed the case, and failed with 4 s for each `fdatasync`.
 
-**Cases.** `slower_follower_blocks_witness_replacement`.
+**Tests.** `an_announcement_outlasts_a_voter_that_takes_longer_than_a_lease_to_store_it`, `a_voter_confirms_a_durable_entry_outside_its_append_stream`.
 
-**Cost.** None yet.
+**Cases.** `slower_follower_blocks_witness_replacement`, also with `--slowest`.
+
+**Cost.** One new Raft request. The replacement takes a few of that follower's synchronizations longer.

@@ -4,11 +4,13 @@ Trigger: the voters' disks return to their state just after `store init`, as fro
 is paused until the new host-1 has joined and got a VM.
 Expected: host-0 joins, or the store reports that it has stopped.
 Got: the store is ready and reports nothing, while host-0 does not join.
-`--control` places no VM on host-1.
+`--control` places no VM on host-1. With `--late`, host-0 is paused for another 31 s, after which the store does not believe it.
 """
 
 import shutil
 import signal
+import sys
+import time
 
 from fault_driver import wait_until
 from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
@@ -40,6 +42,7 @@ def list_violations():
         cluster.wait_until_ready(live_host_count=1)
         if not IS_CONTROL:
             cluster.create_vm("new", "host-1", [ALLOW_RULE])
+        time.sleep(31 if "--late" in sys.argv else 0)
         cluster.signal_nodes(signal.SIGCONT, "host-0")
 
         def has_outcome():

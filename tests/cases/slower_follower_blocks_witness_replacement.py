@@ -5,16 +5,17 @@ second. One of three witnesses stops, and a spare runs. Later a second witness s
 Expected (D3, D1; "Both wait until every voter is running"): the spare replaces the first witness after 10 s, so a majority
 of the set survives the second failure, and traffic survives the store's outage.
 Got: no set is installed while the writes last, and the host drops all traffic.
-`--control` leaves the disk fast.
+`--control` leaves the disk fast. With `--slowest`, each `fdatasync` takes 4 s.
 """
 
+import sys
 import threading
 import time
 
 from known_driver import ALLOW_RULE, WITNESSES, Cluster, build_rule
 from store_driver import StoreCluster, run_case, wait_until
 
-SYNC_DELAY_MS = 2000
+SYNC_DELAY_MS = 4000 if "--slowest" in sys.argv else 2000
 REPLACEMENT_TIMEOUT_SECONDS = 30
 SPARE = "witness-3"
 

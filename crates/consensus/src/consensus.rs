@@ -5,7 +5,6 @@ use std::future::ready;
 use std::marker::PhantomData;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
@@ -13,7 +12,6 @@ use epochwall_policy::Id;
 use epochwall_transport::{Endpoint, Link};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
-use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
@@ -37,7 +35,6 @@ use crate::{
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
-const MATCH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running node. It stops when [`Self::shut_down`] is called or the last clone is dropped.
 pub struct Consensus<M> {
@@ -271,19 +268,7 @@ impl<M: StateMachine> Consensus<M> {
     /// Waits until every voter holds everything that is committed now, however far it lags. Returns `false` once this node
     /// does not lead, or a voter does not answer.
     pub async fn wait_for_every_voter(&self) -> bool {
-        let required_log_id = self.node.storage.log.shared.get_position().1;
-        while let Some(instance) = self.node.get_leading_instance() {
-            let voter_ids: Vec<_> = instance.get_membership().membership().voter_ids().collect();
-            if !voter_ids.iter().all(|raft_id| self.node.is_responsive(&instance, *raft_id)) {
-                break;
-            }
-            let matched = instance.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
-            if voter_ids.iter().all(|raft_id| matched.get(raft_id).copied().flatten() >= required_log_id) {
-                return true;
-            }
-            sleep(MATCH_POLL_INTERVAL).await;
-        }
-        false
+        self.node.wait_for_every_voter().await
     }
 
     /// Returns each voter that took part in this era's recovery from a new address, with the one that its own disk listed.

@@ -11,6 +11,7 @@ mod commit_monitor;
 mod config;
 mod configuration_check;
 mod consensus;
+mod durability;
 mod elections;
 mod error;
 mod leadership;

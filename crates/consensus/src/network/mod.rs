@@ -52,6 +52,8 @@ pub(crate) enum Request {
     Describe,
     /// Answered with those of `serials` that no committed entry through `log_id` revokes. Release 0.2 closes the link.
     CheckRevocations { cluster_id: u64, serials: Vec<String>, log_id: Option<LogId> },
+    /// Answered with whether the log has `log_id`, and if so only once that is durable. Release 0.2 closes the link.
+    SynchronizeEntry { cluster_id: u64, log_id: LogId },
 }
 
 #[derive(Serialize, Deserialize)]

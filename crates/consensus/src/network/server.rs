@@ -48,6 +48,10 @@ async fn serve_requests(node: &Arc<Node>, mut link: Link) -> anyhow::Result<()> 
                 check_cluster_id(node, cluster_id)?;
                 link.sender.send(&node.applier.list_unrevoked_serials(serials, log_id).await);
             }
+            Request::SynchronizeEntry { cluster_id, log_id } => {
+                check_cluster_id(node, cluster_id)?;
+                link.sender.send(&node.synchronize_entry(log_id).await);
+            }
             Request::FeatureLevel => link.sender.send(&node.feature_level),
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;

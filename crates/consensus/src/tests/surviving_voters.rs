@@ -68,6 +68,21 @@ async fn the_wait_for_every_voter_outlasts_the_lag_of_a_running_one() {
 }
 
 #[tokio::test]
+async fn a_voter_confirms_a_durable_entry_outside_its_append_stream() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    cluster.get_disk_faults(2).is_stalled.store(true, Ordering::SeqCst);
+    cluster.write_entry(0).await;
+    let [leader, follower] = [0, 2].map(|index| &cluster.get_consensus(index).node);
+    let log_id = leader.storage.log.shared.get_position().1.unwrap();
+    wait_until("store 2 has received the entry", || follower.storage.log.contains(log_id)).await;
+    assert!(!follower.synchronize_entry(crate::types::create_log_id(log_id.leader_id.term, log_id.index + 1)).await);
+    let mut query = Box::pin(leader.query_until_durable(&follower.own_peer, 1, log_id));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut query).await.is_err());
+    cluster.get_disk_faults(2).is_stalled.store(false, Ordering::SeqCst);
+    tokio::time::timeout(super::TEST_TIMEOUT, query).await.unwrap();
+}
+
+#[tokio::test]
 async fn only_a_member_that_has_applied_beyond_the_previewed_log_disproves_a_revocation() {
     let mut cluster = start_caught_up(3).await;
     let serials = ["committed", "uncommitted"].map(str::to_owned);

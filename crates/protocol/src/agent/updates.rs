@@ -58,7 +58,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_host_state(&mut self, effect: &Effect, state: &HostState, now: Time) {
-        self.abandon_lost_session(effect, state);
+        self.abandon_lost_session(effect, state, now);
         let is_applicable = |own: Position| {
             (own.history, own.revision) <= (effect.history, effect.revision)
                 && !state.lineage.is_divergent(effect.history, own)
@@ -92,9 +92,14 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// A session that has seen lost entries gets no lease once the log is verified without them.
-    fn abandon_lost_session(&mut self, effect: &Effect, state: &HostState) {
+    fn abandon_lost_session(&mut self, effect: &Effect, state: &HostState, now: Time) {
+        // A log that began again from an earlier disk can have a lower era, but so has a late message. Without a lease, the
+        // session forwards nothing either way.
+        let is_unlisted = state.session.is_none() && !self.has_lease(now);
         let is_lost = |own: Position| {
-            own.history == effect.history && own.era < effect.era && state.lineage.is_divergent(effect.history, own)
+            own.history == effect.history
+                && (own.era < effect.era || is_unlisted)
+                && state.lineage.is_divergent(effect.history, own)
         };
         if state.lineage.continuity == Continuity::Verified && self.get_position().is_some_and(is_lost) {
             self.adopt_session(effect.history, None);

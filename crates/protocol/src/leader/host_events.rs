@@ -58,12 +58,17 @@ impl Leader {
                 if let Some(id) = self.routes.find_host_id(state, route) {
                     self.verification.record_host_position(state, id, report.get_position());
                 }
-                if let Some(host) = host.filter(|_| self.get_suspension().is_none()) {
-                    self.deliveries.queue_state(host);
+                match host {
+                    _ if self.get_suspension().is_some() => {}
+                    Some(host) => self.deliveries.queue_state(host),
+                    None if report.session.history == state.history => self.deliveries.send_empty_state(state, route),
+                    None => {}
                 }
             }
             (HostEvent::Open(request), _) => self.handle_open(state, route, request, now),
             (HostEvent::End(session), Some(host)) => match state.is_session_live(host, session) {
+                // The key has no era, and lost entries may have given another process the same one. Only a report shows the era.
+                true if !self.routes.has_reported(host, route, session.id) => {}
                 true => self.propose(Command::EndSession { host, session: session.id }),
                 false => self.deliveries.queue_state(host),
             },

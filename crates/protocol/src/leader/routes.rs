@@ -229,6 +229,10 @@ impl Routes {
         true
     }
 
+    pub fn has_reported(&self, host: HostIndex, route: Route, session: SessionId) -> bool {
+        self.candidates[host as usize].iter().any(|candidate| candidate.route == route && candidate.session == session)
+    }
+
     pub fn is_primary(&self, host: HostIndex, route: Route) -> bool {
         self.candidates[host as usize].iter().any(|candidate| candidate.route == route && candidate.is_primary)
     }

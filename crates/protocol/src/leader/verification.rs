@@ -22,7 +22,7 @@ use crate::state::State;
 use crate::{HistoryId, HostIndex, Time, add_drift_margin};
 
 /// For this long, a restore's first leader takes a later history for a wall clock that was behind at `store init`. After that,
-/// or under another leader, a newer restore may have replaced this one.
+/// or under another leader, a newer restore may have replaced this one. A new cluster's first leader believes an unlisted host for as long.
 const RESTART_WINDOW: Duration = Duration::from_secs(30);
 /// Revisions must stay exact in JSON, whatever a host claims.
 const MAX_RESTARTED_HISTORY: HistoryId = 1 << 52;
@@ -82,7 +82,8 @@ fn join_ids(ids: &[Id]) -> String {
 #[derive(Clone, Debug)]
 pub(crate) struct Verification {
     started_at: Time,
-    is_first_leader: bool,
+    /// This is the history's first leader, within [`RESTART_WINDOW`].
+    is_starting: bool,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
     unlisted_sets: UnlistedSets,
@@ -104,7 +105,7 @@ impl Verification {
         let mut verification = Self {
             unlisted_sets: UnlistedSets::new(state, now),
             started_at: now,
-            is_first_leader: !state.leases.has_registrations(),
+            is_starting: !state.leases.has_registrations(),
             witnesses: BTreeMap::new(),
             lease_end: now,
             earlier_store: None,
@@ -180,10 +181,10 @@ impl Verification {
 
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
         // A directory from before the cluster's first start looks new, and only a host that it has never listed can tell.
-        // Once a VM is placed, the store is in service, and an unused agent key must not be able to stop it.
+        // Any unused agent key can make that claim, so it counts only while the store is starting or has nothing to lose.
         let proves_earlier_start = || {
             position.history == state.history
-                && state.vms.values().all(|vm| vm.grants.is_empty())
+                && (self.is_starting || state.vms.is_empty() && state.policies.is_empty())
                 && state.hosts.iter().all(|other| other.id != *host)
         };
         if state.is_divergent(position)
@@ -237,6 +238,7 @@ impl Verification {
     }
 
     fn update_suspension(&mut self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Command> {
+        self.is_starting &= now < self.started_at + RESTART_WINDOW;
         let stopped_set_count = state.leases.list_sets().iter().filter(|set| set.status == SetStatus::Stopped).count();
         let has_new_attestation = std::mem::replace(&mut self.stopped_set_count, stopped_set_count) < stopped_set_count;
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
@@ -248,7 +250,7 @@ impl Verification {
         self.suspension = self.find_suspension(state, acknowledgements, unlisted_suspension, now);
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
-            (Some(Suspension::Stopping(proof)), _) => match self.plan_restart(state, proof.position, now) {
+            (Some(Suspension::Stopping(proof)), _) => match self.plan_restart(state, proof.position) {
                 Some(history) => (state.feature_level >= LEVEL_3).then_some(Command::RestartHistory { history }),
                 None => Some(Command::StopHistory { proof: proof.clone() }),
             },
@@ -262,10 +264,8 @@ impl Verification {
     }
 
     /// Returns the id under which a restore that is still starting can go on, although `position` is beyond its own.
-    fn plan_restart(&self, state: &State, position: Position, now: Time) -> Option<HistoryId> {
-        let is_starting = self.is_first_leader
-            && now < self.started_at + RESTART_WINDOW
-            && state.lineage.continuity == Continuity::Restored;
+    fn plan_restart(&self, state: &State, position: Position) -> Option<HistoryId> {
+        let is_starting = self.is_starting && state.lineage.continuity == Continuity::Restored;
         let history = choose_later_history(position.history.max(position.revision), state.history);
         (is_starting && position.history != state.history && history <= MAX_RESTARTED_HISTORY).then_some(history)
     }

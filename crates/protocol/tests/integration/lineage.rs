@@ -1,5 +1,6 @@
 //! What the leader and the witnesses do after a recovery that may have lost entries, and after a restore.
 
+mod lost_sessions;
 mod restores;
 mod tails;
 
@@ -322,22 +323,27 @@ fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_ve
 
 #[test]
 fn a_store_that_never_recovered_believes_only_a_host_that_it_never_listed_and_only_of_its_own_history() {
-    for (host, history_offset, has_placed_vm, is_stop_expected) in
-        [("host-0", 0, false, false), ("new", 1000, false, false), ("new", 0, false, true), ("new", 0, true, false)]
-    {
+    for (host, history_offset, has_vm, delay_seconds, is_stop_expected) in [
+        ("host-0", 0, false, 0, false),
+        ("new", 1000, false, 0, false),
+        ("new", 0, false, 31, true),
+        ("new", 0, true, 0, true),
+        ("new", 0, true, 31, false),
+    ] {
         let mut world = World::start();
-        if !has_placed_vm {
-            let mut state = State::from(Tables::new(1, LEASE));
-            for command in (0..HOSTS.len()).map(|host| open_session(host, 0, &[])).chain([put_vm("vm", &[])]) {
-                state.apply(TERM, Some(command.into())).0.unwrap();
-            }
-            world.elect(state, TERM + 1);
+        let mut state = State::from(Tables::new(1, LEASE));
+        for command in (0..HOSTS.len()).map(|host| open_session(host, 0, &[])).chain(has_vm.then(|| put_vm("vm", &[])))
+        {
+            state.apply(TERM, Some(command.into())).0.unwrap();
         }
+        world.connected_count = 0;
+        world.elect(state, TERM + 1);
+        world.run_for(Duration::from_secs(delay_seconds));
         let position = Position { history: world.get_state().history + history_offset, era: 5, revision: 9, term: 0 };
         world.send_event(9, HostEvent::Attached { host: parse_id(host), is_primary: true });
         world.send_event(9, build_abandoned_event(position, LEASE));
         world.run_for(LEASE / 10);
-        assert_eq!(world.is_stopped(), is_stop_expected, "{host}, has_placed_vm={has_placed_vm}");
+        assert_eq!(world.is_stopped(), is_stop_expected, "{host}, has_vm={has_vm}, delay_seconds={delay_seconds}");
     }
 }
 
