@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """NA2: after a restore, a cut-off host forwards under the old history while the new one acknowledges changes.
 
-Trigger: after a backup, host-0 stops; host-1 and three witnesses join, and host-1 gets the VM. They are cut off together, so
+Trigger: after a backup, host-0 is retired; host-1 and three witnesses join, and host-1 gets the VM. They are cut off together, so
 the operator cannot stop those witnesses. The store machines reboot, the backup is restored without --confirm-stopped, and
 host-0 returns with its stale witness record. The VM's only rule is then revoked.
 Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
@@ -27,9 +27,12 @@ def list_violations():
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         cluster.add_witnesses()
         cluster.add_host()
-        cluster.wait_until_ready(live_host_count=1)
+        wait_until(lambda: cluster.get_status().get("live_host_count") == 1, 45)
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
+        # No witness set is installed while half of the listed hosts are down.
+        cluster.call_api("DELETE", "/v1/hosts/host-0")
+        cluster.wait_until_ready(live_host_count=1)
 
         cluster.isolate_nodes("host-1", *cluster.witnesses)
         cluster.stop_nodes(*cluster.stores)

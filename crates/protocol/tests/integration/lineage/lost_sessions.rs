@@ -54,8 +54,7 @@ fn a_log_of_a_lower_era_that_lacks_the_host_ends_its_session_only_after_its_leas
     let effect = Arc::new(Effect { history: 1, era: 0, revision: 3, kind: EffectKind::Host(Box::new(state)) });
     fixture.send_effect(ChainedEffect { previous: 0, effect: effect.clone() });
     assert!(fixture.agent.has_session());
-    // The fixture's witness renews no position of era 5.
-    fixture.run_for(6_000);
+    fixture.now = fixture.agent.get_lease_deadline();
     assert!(fixture.agent.has_session() && !fixture.agent.has_lease(fixture.now));
     fixture.send_effect(ChainedEffect { previous: 0, effect });
     assert!(!fixture.agent.has_session());
