@@ -34,6 +34,13 @@ fn get_step(node: &Node) -> Duration {
     node.config.get_election_timeout() / STEPS_PER_TIMEOUT
 }
 
+/// Returns the timeout for one round of an election. Its requests, and the winner's first entry, each open a link, so between
+/// distant voters the election timeout alone would start the next round before this one can end.
+pub(crate) fn get_round_timeout(node: &Node) -> Duration {
+    let election_timeout = node.config.get_election_timeout();
+    election_timeout + 2 * node.connector.get_connect_duration().min(2 * election_timeout)
+}
+
 pub(crate) async fn run_elections(node: Arc<Node>) -> anyhow::Result<()> {
     let (mut instances, mut votes) = (node.instance.subscribe(), node.storage.log.watch_vote());
     loop {
@@ -72,7 +79,7 @@ async fn wait_for_failure(node: &Node, instance: &Instance, vote: Option<Vote>, 
             activity = wait_for_silence(node, instance, election_timeout) => activity,
             activity = wait_for_last_message(raft_id) => activity,
         },
-        None => wait_for_silence(node, instance, election_timeout.mul_f64(rand::random_range(0.5..1.0))).await,
+        None => wait_for_silence(node, instance, get_round_timeout(node).mul_f64(rand::random_range(0.5..1.0))).await,
     }
 }
 
@@ -135,7 +142,7 @@ async fn campaign(node: &Node, instance: &Instance, activity: Activity) {
         if Instant::now() >= campaign_at && instance.may_campaign() {
             // An error means that Raft has stopped, which the status task reports.
             let _ = instance.raft.trigger().elect(true).await;
-            campaign_at = Instant::now() + election_timeout.mul_f64(rand::random_range(0.5..1.0));
+            campaign_at = Instant::now() + get_round_timeout(node).mul_f64(rand::random_range(0.5..1.0));
         }
         sleep(step).await;
     }
@@ -157,7 +164,7 @@ pub(crate) async fn admit_pre_vote(node: &Node, instance: &Instance, request: &V
         && is_voter(instance.get_membership().membership(), instance.raft_id)
         && request.last_log_id == last_log_id
         && instance.raft_id < request.vote.leader_id.voted_for;
-    !has_priority || since.elapsed() >= election_timeout / 2
+    !has_priority || since.elapsed() >= get_round_timeout(node) / 2
 }
 
 /// Stretches the election timeout with the time that a vote takes to save. Otherwise every election on disks slower

@@ -35,11 +35,17 @@ pub struct Connector {
     endpoint: Endpoint,
     /// What peers have said about themselves. Without it, a majority that moved to new addresses could elect nobody.
     announced_peers: Mutex<HashMap<Id, Peer>>,
+    /// How long the last successful connection attempt took, which is about three round trips.
+    connect_duration: Mutex<Duration>,
 }
 
 impl Connector {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, announced_peers: Mutex::default() }
+        Self { endpoint, announced_peers: Mutex::default(), connect_duration: Mutex::default() }
+    }
+
+    pub fn get_connect_duration(&self) -> Duration {
+        *self.connect_duration.lock()
     }
 
     pub fn record_peer(&self, peer: &Peer) {
@@ -52,7 +58,10 @@ impl Connector {
 
     pub async fn connect_to_address(&self, address: &str, name: Option<Id>) -> anyhow::Result<Link> {
         let expected = ExpectedPeer { roles: &[Role::Store], id: name };
-        run_with_timeout(REQUEST_TIMEOUT, self.endpoint.connect(address, RAFT_SERVICE, expected)).await
+        let start = tokio::time::Instant::now();
+        let link = run_with_timeout(REQUEST_TIMEOUT, self.endpoint.connect(address, RAFT_SERVICE, expected)).await?;
+        *self.connect_duration.lock() = start.elapsed();
+        Ok(link)
     }
 
     pub async fn connect_to_peer(&self, peer: &Peer) -> anyhow::Result<Link> {

@@ -53,3 +53,22 @@ async fn a_stream_that_would_postpone_a_second_purge_is_closed() {
         assert_eq!(client.append_entries(request, RPCOption::new(TEST_TIMEOUT)).await.is_ok(), is_sent);
     }
 }
+
+#[tokio::test]
+async fn a_round_of_an_election_outlasts_two_slow_connection_attempts() {
+    let mut cluster = Cluster::create(1, 1).await;
+    cluster.stores[0].config.election_timeout_ms = 300;
+    let cluster = cluster.start_all().await;
+    let (node, delay) = (&cluster.get_consensus(0).node, std::time::Duration::from_millis(200));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, backend) =
+        (listener.local_addr().unwrap().to_string(), cluster.stores[0].proxy.backend.lock().unwrap());
+    tokio::spawn(async move {
+        let (mut client, _) = listener.accept().await.unwrap();
+        tokio::time::sleep(delay).await;
+        let mut server = tokio::net::TcpStream::connect(backend).await.unwrap();
+        let _ = tokio::io::copy_bidirectional(&mut client, &mut server).await;
+    });
+    node.connector.connect_to_address(&address, None).await.unwrap();
+    assert!(crate::elections::get_round_timeout(node) >= node.config.get_election_timeout() + 2 * delay);
+}
