@@ -7,3 +7,5 @@
 - **Rejected.** Believing a report of a later leader: the revocation may be committed and the leader older than it.
 - **Test.** `only_a_member_that_has_applied_beyond_the_previewed_log_disproves_a_revocation`. **Case.** `uncommitted_revocation_blocks_rejoin`.
 - **Cost.** One new Raft request. If no other member has applied that far, as after a total power loss at that moment, nobody can tell whether the entry was committed, and the certificate must be rotated.
+
+**Still open.** `uncommitted_revocation_blocks_election` has [no fix](verdicts-store.md).
