@@ -160,6 +160,7 @@ impl Renewer {
     ///
     /// From now on, no packet of this session may pass under state older than `enforced_revision`.
     pub fn handle_timeout(&mut self, enforced_revision: Revision, now: Time) {
+        self.round_trip.record_activity(self.get_next_deadline(), now);
         self.read_at.take_if(|time| now >= *time);
         self.round_trip.record_poll(now);
         let meets_floor = self.get_required_revision().is_some_and(|required| enforced_revision >= required);
@@ -188,6 +189,7 @@ impl Renewer {
 
     /// `now` must have been read after the datagram arrived.
     pub fn handle_datagram(&mut self, datagram: &[u8], now: Time) {
+        self.round_trip.record_activity(self.get_next_deadline(), now);
         let Some((request, Some(verdict))) = Datagram::parse(datagram) else { return };
         // The key is this session's own, so an authentic reply is to one of its requests.
         if self.is_barred() || !self.terms.key.create_signer().verify_datagram(datagram) {
