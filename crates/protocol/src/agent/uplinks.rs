@@ -175,8 +175,10 @@ impl Uplinks {
     /// relays that cannot send to the store nodes still deliver updates.
     pub fn check_progress(&mut self, is_behind: bool, is_fetch_overdue: bool, lease: Duration, now: Time) {
         self.is_fetch_overdue = is_fetch_overdue;
-        self.is_below_floor = is_behind || is_fetch_overdue;
-        let delay = (RETRANSMISSION_DELAY_LIMIT / 2).min(lease / SUSPICION_LEASE_DIVISOR);
+        let was_below_floor = std::mem::replace(&mut self.is_below_floor, is_behind || is_fetch_overdue);
+        // The present links have had the floor's delay and up to a third of a lease already. Their successors have not.
+        let delay =
+            (RETRANSMISSION_DELAY_LIMIT / if was_below_floor { 2 } else { 10 }).min(lease / SUSPICION_LEASE_DIVISOR);
         self.suspect_at = self.is_below_floor.then(|| self.suspect_at.unwrap_or(now + delay));
         if self.suspect_at.take_if(|time| now >= *time).is_some() {
             self.suspect_links(now);
