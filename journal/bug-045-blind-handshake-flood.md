@@ -14,4 +14,4 @@
 
 **Cost.** The parser reads one more TCP field.
 
-**Still open.** The case `forged_udp_streams_fill_table` shows what remains, as an expected failure.
+UDP had [the same fault](bug-forged-udp-streams.md).

@@ -23,4 +23,4 @@ there too. `source_that_restarts_while_its_target_is_down_keeps_the_connections_
 
 **Cost.** Up to 250 ms more for the stop of a source whose target does not answer. A VM that is moved away and back while the agent is down gets its old entries again.
 
-**Still open.** The case `edit_of_stopped_source_loses_connections` shows what remains, as an expected failure.
+A VM that was also edited meanwhile [lost them too](bug-edited-vm-loses-connections.md).

@@ -62,16 +62,12 @@ impl AgentNode {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
-            AgentAction::CreateTable(vm) => {
-                core.create_table(&self.datapath, &vm);
-                core.traffic.start_history(vm.clone());
-                core.follow_tenant(&vm);
+            AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
+            AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
+            AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
+            AgentAction::AddEarlierRules { vm, gate } => {
+                core.tables[&vm].add_earlier_rules(core.convert_gate(vm.clone(), gate));
             }
-            AgentAction::DropTable(vm) => {
-                core.traffic.remove_history(&vm);
-                core.drop_table(&vm);
-            }
-            AgentAction::LabelTable { vm, label } => core.label_table(vm, label),
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
                 let convert_change =
@@ -131,6 +127,17 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 }
 
 impl AgentCore {
+    pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
+        self.create_table(datapath, &vm);
+        self.traffic.start_history(vm.clone());
+        self.follow_tenant(&vm);
+    }
+
+    pub(crate) fn remove_vm_state(&mut self, vm: &Id) {
+        self.traffic.remove_history(vm);
+        self.drop_table(vm);
+    }
+
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies, tiers, sets } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();

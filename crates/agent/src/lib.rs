@@ -10,6 +10,8 @@ mod lease_socket;
 mod local;
 mod lock;
 mod logging;
+#[cfg(test)]
+mod memory_tests;
 mod position_file;
 mod queries;
 mod relay_links;
@@ -132,6 +134,13 @@ struct AgentCore {
     deadline: Option<Time>,
 }
 
+impl AgentCore {
+    fn new(agent: Agent<Index>, table_files: TableFiles) -> Self {
+        let (tables, relay_links, source_links, transfers, traffic) = Default::default();
+        Self { agent, tables, relay_links, source_links, transfers, table_files, traffic, deadline: None }
+    }
+}
+
 impl AgentNode {
     /// Starts without a session. `listener` accepts [`SERVICES`].
     pub async fn start(
@@ -170,7 +179,6 @@ impl AgentNode {
         datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
-        let (tables, relay_links, source_links, transfers) = Default::default();
         let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
         let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
         let record_file = open_record_file(&config.data_directory, &resources.lock);
@@ -194,16 +202,7 @@ impl AgentNode {
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(AgentCore {
-                agent,
-                tables,
-                relay_links,
-                source_links,
-                transfers,
-                table_files,
-                traffic: Default::default(),
-                deadline: None,
-            }),
+            core: Mutex::new(AgentCore::new(agent, table_files)),
             timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),

@@ -30,7 +30,7 @@ const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 /// The file in the data directory that names the runtime directory of the last process.
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// Change it with the encoding of [`TableLabel`].
-const LABEL_EXTENSION: &str = "label1";
+const LABEL_EXTENSION: &str = "label2";
 
 pub(crate) struct TableFiles {
     /// Absent if it is unusable, and after a stop.
@@ -128,6 +128,12 @@ impl TableFiles {
     }
 }
 
+/// Tells `table` whether another host has yet to deliver entries.
+pub(crate) fn apply_label(table: &ConnectionTable, label: &TableLabel) {
+    table.set_fence_time(label.get_fence_time());
+    table.set_delivery_deadline(label.get_delivery_deadline());
+}
+
 fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }
@@ -214,8 +220,11 @@ impl AgentCore {
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
         if files.labels.get(&vm).is_some_and(|old| old.epoch != label.epoch) {
             table.abandon_delivery();
+            if label.get_delivery_deadline().is_some() {
+                table.mark_entries_outdated();
+            }
         }
-        table.set_delivery_deadline(label.get_delivery_deadline());
+        apply_label(table, &label);
         let old_path = files.get_labeled_path(&vm);
         files.labels.insert(vm.clone(), label);
         let Some(path) = files.get_labeled_path(&vm) else { return };
@@ -265,7 +274,9 @@ impl AgentNode {
     pub(crate) async fn clean_table_files(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLEANUP_INTERVAL).await;
-            self.core.lock().remove_unused_table_files();
+            let core = self.core.lock();
+            core.remove_unused_table_files();
+            core.tables.values().for_each(|table| table.free_delivery_state());
         }
     }
 }

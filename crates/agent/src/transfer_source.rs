@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
-use epochwall_datapath::ConnectionTable;
+use epochwall_datapath::{ConnectionTable, encode_notice};
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{Handoff, Peer};
+use epochwall_protocol::messages::{Handoff, Peer, TableCaveats};
 use epochwall_protocol::{Epoch, HistoryId, Revision};
 use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, services};
 use parking_lot::Mutex;
@@ -74,6 +74,13 @@ pub(crate) enum TargetMessage {
     Version(Option<Revision>),
     /// The gate is open.
     HandoffConfirmed,
+}
+
+/// Returns the chunk that precedes a table with any `caveats`.
+fn encode_caveats(caveats: TableCaveats) -> Option<Bytes> {
+    let mut payload = [0; 32];
+    postcard::to_slice(&caveats, &mut payload).expect("the caveats take at most 27 bytes");
+    (caveats != TableCaveats::default()).then(|| encode_notice(payload).into())
 }
 
 pub(crate) struct Transfer {
@@ -286,7 +293,8 @@ impl Channel {
     fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
         let ChannelState { link: Some(link), handoff } = &mut *self.state.lock() else { return };
         let mut chunks = export(&self.table);
+        let notice = handoff.as_ref().and_then(|(handoff, _)| encode_caveats(handoff.caveats));
         let handoff = handoff.clone().map(|(handoff, _)| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
-        self.send_messages(link, chunks.into_iter().map(SourceMessage::Chunk).chain(handoff));
+        self.send_messages(link, notice.into_iter().chain(chunks).map(SourceMessage::Chunk).chain(handoff));
     }
 }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use epochwall_datapath::{ConnectionTable, decode_notice};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TransferAdmission;
+use epochwall_protocol::messages::{Handoff, TableCaveats};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Link, Listener, Receiver, Sender, services};
 use tokio::time::timeout;
@@ -74,7 +76,7 @@ impl AgentNode {
         mut receiver: Receiver,
     ) -> anyhow::Result<Infallible> {
         let Destination { history, vm, epoch } = destination;
-        let mut is_copy_whole = true;
+        let (mut is_copy_whole, mut caveats) = (true, TableCaveats::default());
         let (mut is_copy_confirmed, mut has_handoff) = (false, false);
         loop {
             let message = match receiver.receive().await? {
@@ -86,6 +88,13 @@ impl AgentNode {
                     }
                     continue;
                 }
+                SourceMessage::Chunk(chunk) => match decode_notice(&chunk) {
+                    Some(payload) => {
+                        caveats = postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
+                        continue;
+                    }
+                    None => SourceMessage::Chunk(chunk),
+                },
                 message => message,
             };
             let wait_for_view = self.wait_until(|agent, now| {
@@ -99,7 +108,7 @@ impl AgentNode {
             );
             match message {
                 SourceMessage::Chunk(chunk) => {
-                    is_copy_whole &= self.merge_chunk(vm, &chunk);
+                    is_copy_whole &= self.merge_chunk(vm, &chunk, caveats);
                     // The source then copies the whole table again.
                     if !is_copy_whole && std::mem::take(&mut is_copy_confirmed) {
                         sender.send(&TargetMessage::MergeFailed);
@@ -114,8 +123,9 @@ impl AgentNode {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
                     if let Some(chunk) = last_chunk {
-                        self.merge_chunk(vm, &chunk);
+                        self.merge_chunk(vm, &chunk, caveats);
                     }
+                    let handoff = Handoff { caveats: std::mem::take(&mut caveats), ..handoff };
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
                     ensure!(
                         admission == TransferAdmission::Accepted,
@@ -129,9 +139,12 @@ impl AgentNode {
     }
 
     /// Returns whether every connection of `chunk` is now in the VM's table.
-    fn merge_chunk(&self, vm: &Id, chunk: &[u8]) -> bool {
+    fn merge_chunk(&self, vm: &Id, chunk: &[u8], caveats: TableCaveats) -> bool {
         let table = self.core.lock().tables.get(vm).cloned().context("the VM has no connection table");
-        let result = table.and_then(|table| Ok(table.import_from_peer(chunk)?));
+        // A source that has kept its own table has the newer state of every connection in the copy.
+        let is_needed = |table: &ConnectionTable| !(caveats.is_outdated && table.has_earlier_epoch());
+        let result =
+            table.and_then(|table| if is_needed(&table) { Ok(table.import_from_peer(chunk)?) } else { Ok(()) });
         result.inspect_err(|error| tracing::warn!(%vm, %error, "cannot merge connections")).is_ok()
     }
 }

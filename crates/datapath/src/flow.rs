@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
-use epochwall_policy::{Direction, PacketHeader};
+use epochwall_policy::{Direction, PacketHeader, VmIdentity};
 
 pub(crate) mod tcp_flag {
     pub const FIN: u8 = 0x01;
@@ -105,6 +105,14 @@ pub(crate) fn compute_nic_tag(nic: Option<&str>) -> u32 {
     const MAX_TAG: u32 = (1 << (u64::BITS - FlowKey::NIC_TAG_SHIFT)) - 1;
     let add_byte = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
     nic.map_or(0, |name| name.bytes().fold(0x811c_9dc5, add_byte) % MAX_TAG + 1)
+}
+
+/// Whether no other NIC of `identity` has the tag of `nic`, and would share its connections.
+#[inline]
+pub(crate) fn has_distinct_tag(identity: &VmIdentity, nic: Option<&str>) -> bool {
+    let Some(name) = nic else { return true };
+    let (tag, names) = (compute_nic_tag(nic), identity.additional_nics.iter().map(|(id, _)| id.as_str()));
+    names.filter(|other| *other != name).all(|other| compute_nic_tag(Some(other)) != tag)
 }
 
 /// The part of a packet that connection tracking reads.

@@ -29,7 +29,7 @@ mod worker;
 
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
-pub use connections::{ConnectionTable, ImportError, TABLE_FILE_VERSION};
+pub use connections::{ConnectionTable, ImportError, TABLE_FILE_VERSION, decode_notice, encode_notice};
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{Decision, Prediction, is_identity_declared, predict_verdict};

@@ -25,6 +25,7 @@ use super::{
     SOCKET_NAME, Snapshot, TableChunks,
 };
 use crate::lock::DirectoryLock;
+use crate::table_files::apply_label;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 
 /// The predecessor applies the timeout that protects its lease. This one only guards against a stopped predecessor.
@@ -150,8 +151,18 @@ impl AgentNode {
                     let index = preloaded.unwrap_or_else(|| Index::build(&rules, base.as_ref()));
                     core.agent.handle_index_built(build, index, now);
                 }
-                AgentAction::SetGates { .. } | AgentAction::ReplaceIndexes(_) | AgentAction::ExtendLease(_) => {
-                    self.perform_action(&mut core, action)
+                AgentAction::AddEarlierRules { .. }
+                | AgentAction::SetGates { .. }
+                | AgentAction::ReplaceIndexes(_)
+                | AgentAction::ExtendLease(_) => self.perform_action(&mut core, action),
+                // The workers resume before the label's file is written.
+                AgentAction::LabelTable { ref vm, ref label } if label.get_delivery_deadline().is_some() => {
+                    core.tables.get(vm).into_iter().for_each(|table| apply_label(table, label));
+                    deferred_actions.push(action);
+                }
+                AgentAction::StartTransfer { ref vm, .. } => {
+                    core.tables.get(vm).into_iter().for_each(|table| table.mark_all_exported());
+                    deferred_actions.push(action);
                 }
                 action => deferred_actions.push(action),
             }

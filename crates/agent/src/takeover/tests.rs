@@ -53,7 +53,7 @@ fn takeover_messages_match_their_version() {
 #[test]
 fn handoff_message_matches_its_version() {
     assert_eq!(services::HANDOFF.name, "epochwall/handoff/2");
-    let handoff = Handoff { history: 2, vm: parse_id("vm"), epoch: 3, version: 4 };
+    let handoff = Handoff { history: 2, vm: parse_id("vm"), epoch: 3, version: 4, caveats: Default::default() };
     assert_eq!(encode(&Destination::from(&handoff)), &b"\x02\x02vm\x03"[..]);
     let last_message = SourceMessage::Handoff { last_chunk: Some("b".into()), handoff };
     let messages = [SourceMessage::Chunk("a".into()), SourceMessage::CopyComplete, last_message];

@@ -12,7 +12,7 @@ use crate::flow::{Flow, FlowKey};
 
 /// The VM sent the first packet.
 pub(super) const EGRESS_ORIGIN: u8 = 0x01;
-/// For an outbound TCP connection, the reply has acknowledged the VM's SYN.
+/// For an outbound TCP connection, the reply has acknowledged the VM's SYN. See also [`Entry::is_reset_disputed`].
 pub(super) const ANSWERED: u8 = 0x02;
 /// TCP has completed its handshake. Any other protocol had a packet [`STREAM_DELAY`] or more after its first reply.
 pub(super) const ESTABLISHED: u8 = 0x04;
@@ -27,6 +27,15 @@ pub(super) const STATE_FLAGS: u8 = 0x3f;
 pub(super) const EXPORTED: u8 = 0x40;
 /// The key has the connection's NIC. An entry from release 0.2 lacks this until it forwards a packet.
 pub(super) const HAS_NIC: u8 = 0x80;
+
+/// The connection was idle before its last reset.
+pub(super) const IDLE_BEFORE_RESET: u8 = 0x40;
+/// The VM has sent a segment since the last reset.
+pub(super) const SENT_AFTER_RESET: u8 = 0x80;
+/// Bits of `timeout_class`. They matter only right after a reset, and do not move with the connection.
+pub(super) const RESET_HINTS: u8 = IDLE_BEFORE_RESET | SENT_AFTER_RESET;
+/// A bit of `timeout_class`: another host or process has had the connection, and may have seen its end.
+pub(super) const MOVED: u8 = 0x20;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
@@ -49,7 +58,7 @@ pub(crate) struct Entry {
     /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
-    /// A [`TimeoutClass`], derived from the protocol and `flags`.
+    /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`]; [`MOVED`].
     pub(super) timeout_class: u8,
     /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
     pub action: u8,
@@ -86,10 +95,12 @@ pub(super) enum EvictionClass {
     OneExchange,
     /// Half-closed TCP, or several exchanges that are not yet a stream.
     Transient,
+    /// A stream that the remote side opened while such streams had their share of the table.
+    ExcessStream,
 }
 
 impl EvictionClass {
-    pub const COUNT: usize = 3;
+    pub const COUNT: usize = 4;
 }
 
 /// Idle timeouts in milliseconds, indexed by [`TimeoutClass`].
@@ -112,6 +123,12 @@ impl Timeouts {
     #[inline(always)]
     pub fn get_timeout(&self, entry: &Entry) -> u64 {
         self.0[usize::from(entry.timeout_class) % self.0.len()].into()
+    }
+
+    /// Returns the milliseconds for which an idle entry with `key` can last, in any state.
+    pub fn get_longest_lifetime(&self, key: &FlowKey) -> u64 {
+        let timeouts = [0, ANSWERED | ESTABLISHED].map(|flags| self.get_timeout(&Entry::new(*key, flags)));
+        timeouts[0].max(timeouts[1]) + MAX_EXPIRY_SLACK
     }
 
     /// Whether `entry` is a TCP connection that has forwarded nothing for the timeout of a closed one.
@@ -201,6 +218,12 @@ impl Entry {
         self.generation != 0 && self.has_action(Action::Deny)
     }
 
+    /// Whether this is a stream that the remote side has opened. A sender that sees no reply can create one.
+    #[inline(always)]
+    pub(super) fn is_inbound_stream(&self) -> bool {
+        self.flags & (ESTABLISHED | EGRESS_ORIGIN) == ESTABLISHED && self.key.get_protocol() != protocol::TCP
+    }
+
     /// Returns `None` for an established connection.
     #[inline(always)]
     pub(super) fn get_eviction_class(&self) -> Option<EvictionClass> {
@@ -218,7 +241,8 @@ impl Entry {
     pub(super) fn set_flags(&mut self, flags: u8) {
         let is_stream = self.key.get_protocol() != protocol::TCP && flags & ESTABLISHED != 0;
         self.flags = if is_stream { flags & !REPEATED } else { flags };
-        self.timeout_class = match (self.key.get_protocol(), self.get_eviction_class()) {
+        let class = match (self.key.get_protocol(), self.get_eviction_class()) {
+            (protocol::TCP, _) if self.is_reset_disputed() => TimeoutClass::TcpEstablished,
             (protocol::TCP, None) => TimeoutClass::TcpEstablished,
             (protocol::TCP, Some(EvictionClass::Transient)) => TimeoutClass::TcpHalfClosed,
             (protocol::TCP, Some(_)) => TimeoutClass::TcpHandshake,
@@ -226,7 +250,8 @@ impl Entry {
             (protocol::UDP, Some(_)) => TimeoutClass::Udp,
             (protocol::ICMP | protocol::ICMPV6, _) => TimeoutClass::Icmp,
             _ => TimeoutClass::Other,
-        } as u8;
+        };
+        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED);
     }
 
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.

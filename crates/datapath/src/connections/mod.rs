@@ -10,22 +10,24 @@ mod transfer;
 
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fmt, fs};
 
+use az::SaturatingAs;
 use bytes::Bytes;
 pub(crate) use entry::Entry;
-use entry::OriginCertainty;
+use entry::{OriginCertainty, Timeouts};
 use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub(crate) use store::ConnectionStore;
-pub use transfer::ImportError;
+pub use transfer::{ImportError, decode_notice, encode_notice};
 
 use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::VmState;
+use crate::filter::{EarlierRules, VmState};
 use crate::flow::{FlowKey, to_bits};
-use crate::{ConnectionConfig, DropRecord, VmCounters};
+use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
 /// Raise this with any change after which [`ConnectionTable::import_file`] would misread an earlier release's file.
 pub const TABLE_FILE_VERSION: u32 = 1;
@@ -43,11 +45,25 @@ pub struct ConnectionTable {
     file_path: Mutex<Option<PathBuf>>,
     /// In milliseconds of the clock. Until then, entries from another host are missing.
     delivery_deadline: AtomicU64,
+    /// In milliseconds of the clock. That host has forwarded nothing since then.
+    fence_time: AtomicU64,
+    has_earlier_epoch: AtomicBool,
+    /// Locked after `state`.
+    earlier_rules: Mutex<EarlierRules>,
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        Self { config, state: Mutex::new(None), file_path: Mutex::new(None), delivery_deadline: AtomicU64::new(0) }
+        let (state, file_path, delivery_deadline, has_earlier_epoch, earlier_rules) = Default::default();
+        Self {
+            config,
+            state,
+            file_path,
+            delivery_deadline,
+            fence_time: AtomicU64::new(u64::MAX),
+            has_earlier_epoch,
+            earlier_rules,
+        }
     }
 
     #[inline]
@@ -88,7 +104,14 @@ impl ConnectionTable {
     ///
     /// An imported connection is judged under this host's rules before any of its packets passes.
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
-        self.import_records(&transfer::decode_chunk(chunk)?)
+        let records = transfer::decode_chunk(chunk)?;
+        self.lock().connections.inherit_removals(&records);
+        self.import_records(&records)
+    }
+
+    /// Call this if an earlier process has sent the entries to another host, which must then learn of their removal.
+    pub fn mark_all_exported(&self) {
+        self.access_state(|state| state.connections.mark_all_exported());
     }
 
     /// As [`Self::import`], for a chunk of another host. That host's handoff does not confirm its uncertain origins.
@@ -101,7 +124,22 @@ impl ConnectionTable {
     /// Call this when the table passes to another epoch, which admits no delivery for the previous one. The origins that
     /// are uncertain now stay so, whatever [`Self::set_delivery_deadline`] says later.
     pub fn abandon_delivery(&self) {
-        self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Inherited));
+        self.has_earlier_epoch.store(true, Ordering::Relaxed);
+        self.access_state(|VmState { connections, .. }| {
+            connections.resolve_pending_origins(OriginCertainty::Inherited);
+            connections.closed_keys.clear();
+        });
+    }
+
+    /// Whether the table has passed from one epoch to another on this host.
+    pub fn has_earlier_epoch(&self) -> bool {
+        self.has_earlier_epoch.load(Ordering::Relaxed)
+    }
+
+    /// Call this if another host may have forwarded since this one. Its records then replace each entry that has no packet
+    /// in between.
+    pub fn mark_entries_outdated(&self) {
+        self.access_state(|state| state.connections.mark_all_moved());
     }
 
     /// Says until when the VM's previous host may still deliver entries, or with `None` that all have been imported.
@@ -109,15 +147,46 @@ impl ConnectionTable {
     /// Only TCP and ICMP echoes show which side has opened a flow. Another flow that starts before `deadline`, and that
     /// the rules would let either side open, passes only while they allow both. Its record or `None` ends that.
     pub fn set_delivery_deadline(&self, deadline: Option<Duration>) {
-        let milliseconds = deadline.map_or(0, |deadline| u64::try_from(deadline.as_millis()).unwrap_or(u64::MAX));
-        self.delivery_deadline.store(milliseconds, Ordering::Relaxed);
+        self.delivery_deadline.store(deadline.map_or(0, |time| time.as_millis().saturating_as()), Ordering::Relaxed);
         if deadline.is_none() {
             // The table's records have corrected every origin that was wrong.
             self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Certain));
+        } else {
+            // A later process finds the deadline only with the table's file, so an unused table needs one too.
+            drop(self.lock());
+        }
+        self.free_delivery_state();
+    }
+
+    /// Says that the VM's previous host has forwarded nothing since `time`, so that its entries have been idle since then.
+    pub fn set_fence_time(&self, time: Duration) {
+        self.fence_time.store(time.as_millis().saturating_as(), Ordering::Relaxed);
+    }
+
+    /// Adds a rule version under which the VM's previous host may have opened connections.
+    /// Until that host's entries arrive, a packet is dropped if it may be a reply in such a connection that is now denied.
+    pub fn add_earlier_rules(&self, gate: Gate) {
+        // A gate that referred to this table would keep it alive.
+        let gate = Gate { connections: Arc::new(Self::new(self.config)), ..gate };
+        self.earlier_rules.lock().add_version(gate);
+    }
+
+    /// Frees what the table keeps for a late delivery, if it awaits none.
+    pub fn free_delivery_state(&self) {
+        if !self.is_incomplete(to_milliseconds(read_clock())) {
+            let closed_keys = self.access_state(|state| std::mem::take(&mut state.connections.closed_keys));
+            let rules = std::mem::take(&mut *self.earlier_rules.lock());
+            drop((closed_keys, rules));
         }
     }
 
-    /// The caller holds the table's lock.
+    /// Whether the VM's previous host may have an unexpired entry with `key` and `origin` from an earlier rule version.
+    pub(crate) fn may_lack_entry(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
+        let idle_time = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
+        idle_time < Timeouts::new(&self.config).get_longest_lifetime(key)
+            && self.earlier_rules.lock().has_allowed(key, origin)
+    }
+
     #[inline]
     pub(crate) fn is_incomplete(&self, now: u64) -> bool {
         now < self.delivery_deadline.load(Ordering::Relaxed)
@@ -178,10 +247,16 @@ impl ConnectionTable {
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
         let now = to_milliseconds(read_clock());
         let has_entry = |VmState { connections, .. }: &mut VmState| {
-            connections.find_on_all_nics(key).any(|index| {
+            let mut entries =
+                connections.find_on_all_nics(key).filter(|&index| connections.get(index).expiry > now).peekable();
+            if entries.peek().is_none() {
+                return is_revoked && self.is_incomplete(now) && self.may_lack_entry(&key, origin, now);
+            }
+            entries.any(|index| {
                 let entry = connections.get(index);
                 let is_replaceable = entry.is_closed() || is_revoked && connections.is_replaceable(index, now);
-                entry.expiry > now && entry.get_origin() == origin && !is_replaceable
+                // An uncertain entry passes only what each direction's own rule allows.
+                if entry.is_origin_uncertain() { is_revoked } else { entry.get_origin() == origin && !is_replaceable }
             })
         };
         self.access_state(has_entry).unwrap_or(false)

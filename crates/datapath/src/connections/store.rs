@@ -1,6 +1,6 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::path::Path;
 use std::task::Waker;
 
@@ -8,7 +8,9 @@ use az::{Az, WrappingAs};
 use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
-use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, HAS_NIC, OriginCertainty, RESET, Timeouts};
+use super::entry::{
+    EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, HAS_NIC, OriginCertainty, RESET, Timeouts,
+};
 use super::entry_array::EntryArray;
 use super::index::HashIndex;
 use crate::ConnectionConfig;
@@ -26,6 +28,8 @@ const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 /// The step of the search for revoked entries. It is a prime above any table's limit, so the search visits every entry
 /// once. Neighbors tend to share a rule, and a linear search could spend many batches among permitted ones.
 const REVOCATION_STRIDE: u64 = 2_654_435_761;
+/// Bounds the memory of [`ConnectionStore::closed_keys`].
+const MAX_CLOSED_KEYS: usize = 65_536;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
@@ -40,6 +44,8 @@ pub(crate) struct ConnectionStore {
     pub(super) timeouts: Timeouts,
     /// Indexed by [`EvictionClass`].
     evictable: [Bitmap; EvictionClass::COUNT],
+    /// The inbound streams that are not [`EvictionClass::ExcessStream`].
+    protected_streams: Bitmap,
     /// The entries that the next export must include.
     pub(super) changed: Bitmap,
     /// Exported entries with a newer expiry or sequence number. The next export has them last, and they never hasten it.
@@ -56,6 +62,10 @@ pub(crate) struct ConnectionStore {
     pub(super) has_legacy_entries: bool,
     /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
+    /// Whether another host has yet to deliver entries, as of the current batch.
+    pub is_incomplete: bool,
+    /// The TCP connections that have closed meanwhile. That host's records must not revive them.
+    pub(super) closed_keys: HashSet<FlowKey>,
     eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
     next_full_sweep: u64,
@@ -77,6 +87,9 @@ impl ConnectionStore {
             seeds: rand::random(),
             timeouts: Timeouts::new(config),
             evictable: Default::default(),
+            protected_streams: Bitmap::default(),
+            is_incomplete: false,
+            closed_keys: HashSet::new(),
             changed: Bitmap::default(),
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
@@ -200,6 +213,9 @@ impl ConnectionStore {
         let flags = entry.advance_state(flow, direction, now, &self.timeouts);
         if flags != entry.flags {
             self.change_flags(index, flags, now);
+            if self.is_incomplete {
+                self.remember_closure(index);
+            }
         } else if flags & (RESET | EXPORTED) == 0 {
             entry.expiry = now + self.timeouts.get_timeout(entry);
         } else if flags & RESET == 0 {
@@ -210,6 +226,14 @@ impl ConnectionStore {
                 return;
             }
             self.refreshed.set(index, true);
+        }
+    }
+
+    #[cold]
+    fn remember_closure(&mut self, index: u32) {
+        let entry = &self.entries[index as usize];
+        if entry.is_closed() && entry.flags & ESTABLISHED != 0 && self.closed_keys.len() < MAX_CLOSED_KEYS {
+            self.closed_keys.insert(entry.key);
         }
     }
 
@@ -226,9 +250,13 @@ impl ConnectionStore {
     /// Every change of an entry's state flags goes through here.
     #[inline]
     pub(super) fn update_entry(&mut self, index: u32, update: impl FnOnce(&mut Entry)) {
+        let was_protected = self.get(index).is_inbound_stream() && self.protected_streams.contains(index);
         self.set_evictable(index, false);
         update(self.get_mut(index));
-        self.set_evictable(index, true);
+        match was_protected && self.get(index).is_inbound_stream() {
+            true => self.protected_streams.set(index, true),
+            false => self.set_evictable(index, true),
+        }
         self.changed.set(index, true);
     }
 
@@ -237,7 +265,18 @@ impl ConnectionStore {
     fn set_evictable(&mut self, index: u32, is_member: bool) {
         if let Some(class) = self.get(index).get_eviction_class() {
             self.evictable[class as usize].set(index, is_member);
+        } else if self.get(index).is_inbound_stream() {
+            // Inbound streams get at most half of the room that the other unevictable entries leave.
+            let room = self.entries.len() - self.get_entry_count() + self.count_evictable();
+            let is_protected = self.protected_streams.get_count() <= room;
+            self.protected_streams.set(index, is_member && is_protected);
+            self.evictable[EvictionClass::ExcessStream as usize].set(index, is_member && !is_protected);
         }
+    }
+
+    #[inline]
+    fn count_evictable(&self) -> usize {
+        self.evictable.iter().map(Bitmap::get_count).sum()
     }
 
     /// Whether a SYN with the key of the revoked entry at `index` starts another connection.
@@ -314,6 +353,7 @@ impl ConnectionStore {
         self.entries.grow_to(index as usize + 1);
         self.changed.grow_to(index);
         self.refreshed.grow_to(index);
+        self.protected_streams.grow_to(index);
         self.evictable.iter_mut().for_each(|set| set.grow_to(index));
         self.used_count += 1;
         index
@@ -375,10 +415,9 @@ impl ConnectionStore {
     /// Returns the next entry to check for revocation, while the table is full and short of evictable entries.
     #[inline]
     pub fn find_revocation_candidate(&mut self) -> Option<u32> {
-        let count_evictable = || self.evictable.iter().map(Bitmap::get_count).sum::<usize>();
         if self.get_entry_count() < self.entries.len()
             || self.unsearched_count == 0
-            || count_evictable() > self.entries.len() / 2
+            || self.count_evictable() > self.entries.len() / 2
         {
             return None;
         }

@@ -6,7 +6,10 @@
 use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
-use super::entry::{ANSWERED, ESTABLISHED, Entry, HAS_NIC, LOCAL_FIN, REMOTE_FIN, RESET};
+use super::entry::{
+    ANSWERED, ESTABLISHED, Entry, HAS_NIC, IDLE_BEFORE_RESET, LOCAL_FIN, MOVED, REMOTE_FIN, RESET, RESET_HINTS,
+    SENT_AFTER_RESET,
+};
 use crate::flow::Flow;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 
@@ -41,10 +44,14 @@ impl Entry {
     pub(super) fn advance_tcp_state(&mut self, flow: &Flow, direction: Direction, idle_time: u64) -> u8 {
         let (is_local, mut flags) = (direction == Direction::Egress, self.flags);
         if flow.tcp_flags & RST != 0 {
-            return if is_local || self.accepts_reset(flow) { self.record_reset(flow, is_local) } else { flags };
+            return if is_local || self.accepts_reset(flow) {
+                self.record_reset(flow, is_local, idle_time)
+            } else {
+                flags
+            };
         }
-        if is_local && flags & RESET != 0 && (idle_time >= RESET_CROSSING_TIME || self.disproves_reset(flow)) {
-            flags &= !RESET;
+        if flags & RESET != 0 {
+            flags = self.review_reset(flow, is_local, idle_time);
         }
         if is_local && flow.tcp_flags & SYN != 0 {
             flags &= !(LOCAL_FIN | REMOTE_FIN);
@@ -65,7 +72,7 @@ impl Entry {
 
     /// Returns the `flags` after a valid RST. While an established entry is reset, `acknowledged` is the highest
     /// acknowledgement number that can still come from a socket which the reset has closed.
-    fn record_reset(&mut self, flow: &Flow, is_local: bool) -> u8 {
+    fn record_reset(&mut self, flow: &Flow, is_local: bool, idle_time: u64) -> u8 {
         if self.flags & ESTABLISHED == 0 {
             // Without `ANSWERED`, an ACK of the VM that crosses the remote RST establishes nothing.
             let is_answer_withdrawn = !is_local && self.get_origin() == Direction::Egress;
@@ -79,14 +86,52 @@ impl Entry {
         } else {
             flow.remote_sequence
         };
-        self.flags | RESET
+        let was_idle = self.flags & RESET == 0 && idle_time >= RESET_CROSSING_TIME;
+        self.timeout_class = self.timeout_class & !RESET_HINTS | if was_idle { IDLE_BEFORE_RESET } else { 0 };
+        self.flags | ANSWERED | RESET
+    }
+
+    /// Returns the `flags` of a reset entry after a segment other than a RST.
+    fn review_reset(&mut self, flow: &Flow, is_local: bool, idle_time: u64) -> u8 {
+        let is_late = is_local && idle_time >= RESET_CROSSING_TIME;
+        if self.flags & ESTABLISHED == 0 {
+            return if is_late { self.flags & !RESET } else { self.flags };
+        }
+        let is_acknowledgement = flow.tcp_flags & (SYN | ACK) == ACK;
+        let has_survived = if is_local {
+            is_late || self.disproves_reset(flow)
+        } else {
+            // A peer that had sent the RST would answer the VM's segment with another.
+            let is_answer = self.timeout_class & SENT_AFTER_RESET != 0 || self.is_reset_disputed();
+            is_answer && is_acknowledgement && flow.remote_sequence == self.next_sequence
+        };
+        if has_survived {
+            return self.flags & !RESET | ANSWERED;
+        }
+        self.timeout_class |= if is_local { SENT_AFTER_RESET } else { 0 };
+        let is_challenge = is_local && is_acknowledgement && flow.sequence_length == 0;
+        if is_challenge && self.timeout_class & IDLE_BEFORE_RESET != 0 { self.flags & !ANSWERED } else { self.flags }
+    }
+
+    /// Whether the VM has followed the reset of an idle connection with a bare ACK, which either answers the RST or has
+    /// crossed it. The entry keeps an open one's timeout, but is evictable and yields to a SYN.
+    #[inline]
+    pub(super) fn is_reset_disputed(&self) -> bool {
+        self.flags & (ANSWERED | ESTABLISHED | LOCAL_FIN | REMOTE_FIN | RESET) == ESTABLISHED | RESET
+    }
+
+    /// Whether `flow` starts a connection against the direction of this established one, which may have ended elsewhere.
+    #[inline(always)]
+    pub fn is_reverse_open(&self, flow: &Flow, direction: Direction) -> bool {
+        flow.tcp_flags & (SYN | ACK) == SYN
+            && direction != self.get_origin()
+            && self.flags & ESTABLISHED != 0
+            && self.timeout_class & MOVED != 0
     }
 
     /// Whether a segment of the VM shows that its socket has survived the reset of an established entry.
     fn disproves_reset(&self, flow: &Flow) -> bool {
-        self.flags & ESTABLISHED != 0
-            && flow.tcp_flags & ACK != 0
-            && flow.remote_sequence.wrapping_sub(self.acknowledged).cast_signed() > 0
+        flow.tcp_flags & ACK != 0 && flow.remote_sequence.wrapping_sub(self.acknowledged).cast_signed() > 0
     }
 
     /// Returns how many sequence numbers before `next_sequence` the VM has sent after its SYN, as with TCP Fast Open.

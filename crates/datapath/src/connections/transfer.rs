@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
 use super::entry::{
-    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, OriginCertainty, RESET, STATE_FLAGS,
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, MOVED, OriginCertainty, RESET, STATE_FLAGS,
 };
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
@@ -28,6 +28,9 @@ const FIXED_LENGTH: usize = TRANSPORT_LENGTH + 9;
 const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
 /// An echo of protocol 0.
 const CONTEXT_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
+/// An IPv6 echo of protocol 0, which has its payload in place of the addresses.
+const NOTICE_TRANSPORT: u64 = FlowKey::ECHO | FlowKey::IPV6;
+const NOTICE_LENGTH: usize = 32;
 const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
 const INHERITED_UNCERTAINTY: u8 = 4;
@@ -144,6 +147,21 @@ impl Record {
     }
 }
 
+/// Returns a chunk that carries `payload` to [`decode_notice`], and whose import changes no table.
+pub fn encode_notice(payload: [u8; NOTICE_LENGTH]) -> Vec<u8> {
+    let [local, remote] = bytemuck::cast::<_, [[u64; 2]; 2]>(payload).map(|words| words.map(u64::from_le));
+    let mut chunk = vec![FORMAT_VERSION];
+    Record { flags: 0, ..Record::create_removal(FlowKey { local, remote, transport: NOTICE_TRANSPORT }) }
+        .encode(&mut chunk);
+    chunk
+}
+
+/// Returns the payload if `chunk` is from [`encode_notice`].
+pub fn decode_notice(chunk: &[u8]) -> Option<[u8; NOTICE_LENGTH]> {
+    let payload = *chunk.last_chunk()?;
+    (encode_notice(payload) == chunk).then_some(payload)
+}
+
 pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
     let (&version, mut input) = chunk.split_first().ok_or(ImportError::Malformed(0))?;
     if version != FORMAT_VERSION {
@@ -200,6 +218,20 @@ impl ConnectionStore {
     pub(super) fn mark_all_changed(&mut self) {
         self.changed.fill(self.used_count);
         self.removed_keys.extend(std::mem::take(&mut self.exported_removals).into_iter().rev());
+    }
+
+    /// Makes the next whole copy repeat the removals among `records`, which are from this host's previous process.
+    pub(super) fn inherit_removals(&mut self, records: &[Record]) {
+        records.iter().filter(|record| record.remaining_time == 0).for_each(|record| self.remember_removal(record.key));
+    }
+
+    pub(super) fn mark_all_exported(&mut self) {
+        self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.flags |= EXPORTED);
+    }
+
+    pub(super) fn mark_all_moved(&mut self) {
+        self.clear_generations();
+        self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.timeout_class |= MOVED);
     }
 
     fn remember_removal(&mut self, key: FlowKey) {
@@ -277,6 +309,7 @@ impl ConnectionStore {
     #[inline]
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
         let mut imported = Entry::new(record.key, record.flags);
+        imported.timeout_class |= MOVED;
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
@@ -294,11 +327,16 @@ impl ConnectionStore {
             true => self.find_on_all_nics(record.key).next(),
             false => self.find_any(&record.key, hash),
         };
+        if self.closed_keys.contains(&record.key) && index.is_none_or(|index| self.get(index).expiry <= now) {
+            return Some(());
+        }
         let Some(index) = index else {
             return if is_removal { Some(()) } else { self.insert(imported, hash, now).map(drop) };
         };
+        let timeout = self.timeouts.get_timeout(self.get(index));
         let entry = self.get_mut(index);
         imported.key = entry.key;
+        entry.timeout_class |= MOVED;
         let has_local_traffic = entry.generation != 0 && entry.expiry > now;
         if is_removal {
             if !has_local_traffic {
@@ -324,7 +362,12 @@ impl ConnectionStore {
             if is_tcp && imported.flags & ESTABLISHED != 0 && is_newer {
                 (entry.next_sequence, entry.acknowledged) = (imported.next_sequence, imported.acknowledged);
             }
-            self.change_flags(index, flags, now);
+            if flags == entry.flags {
+                // A record is no packet, and restarts no timeout.
+                self.update_entry(index, |entry| entry.expiry = entry.expiry.max(imported.expiry.min(now + timeout)));
+            } else {
+                self.change_flags(index, flags, now);
+            }
         }
         Some(())
     }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod control;
+mod earlier_rules;
 mod explain;
 mod extensions;
 mod first_packets;
@@ -19,6 +20,7 @@ use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
+pub(crate) use earlier_rules::EarlierRules;
 use epochwall_policy::{Direction, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
@@ -27,7 +29,7 @@ use policies::{PolicyTracker, Query};
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;
-use crate::flow::{compute_nic_tag, orient_pair};
+use crate::flow::{compute_nic_tag, has_distinct_tag, orient_pair};
 use crate::frame::{
     Content, Datagram, ETHER_TYPE_OFFSET, Fragment, Frame, ether_type, parse_flow, parse_frame, parse_quoted_key,
     virtio,
@@ -124,7 +126,7 @@ impl VmState {
     pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
         let BatchResult { verdicts, has_first_fragment, frame_limit, .. } = result;
         let Batch { direction, port_kind, nic, .. } = *batch;
-        let identity = gate.identity.find_nic(nic);
+        let identity = gate.identity.find_nic(nic).filter(|_| has_distinct_tag(&gate.identity, nic));
         let Some(identity) = identity.filter(|identity| port_kind == PortKind::Test || is_identity_declared(identity))
         else {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
@@ -137,6 +139,7 @@ impl VmState {
         let has_extension_rule = self.policies.has_extension_rule;
         let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now, has_extension_rule };
         *frame_limit = batch_limit;
+        self.connections.is_incomplete = gate.connections.is_incomplete(now);
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];

@@ -124,6 +124,25 @@ pub(crate) struct PolicyTracker {
 }
 
 impl PolicyTracker {
+    /// Returns a tracker that serves only [`Self::classify`] under `gate`, or `None` if the gate lacks a set.
+    pub(super) fn from_gate(gate: &Gate) -> Option<Self> {
+        let mut tracker = Self::default();
+        for (position, (id, index)) in gate.policies.iter().enumerate() {
+            tracker.policies.push(PolicyState {
+                id: id.clone(),
+                index_id: index.get_id(),
+                tier: gate.tiers.get_tier(position),
+                has_pass: index.has_pass(),
+                set_plan: index.plan_set_search(&gate.sets, None)?,
+                denied_at: 1,
+                removed_at: 1,
+                valid_since: 1,
+                hits: RuleHits::default(),
+            });
+        }
+        Some(tracker)
+    }
+
     /// Starts a new generation if `gate` has other indexes or sets than the last batch had. Returns the longest batch to
     /// filter, or `None` if the gate lacks a set.
     #[inline]

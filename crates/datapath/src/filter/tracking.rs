@@ -2,7 +2,7 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use epochwall_policy::{Action, protocol};
+use epochwall_policy::{Action, Direction, protocol};
 
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
@@ -17,6 +17,11 @@ pub(super) struct Packet {
     pub hash: u32,
     /// The index of the packet's verdict.
     pub frame_index: u8,
+}
+
+/// Whether a packet of a connection with `key` shows that it is the first.
+fn shows_origin(key: &FlowKey) -> bool {
+    key.get_protocol() == protocol::TCP || key.transport & FlowKey::ECHO != 0
 }
 
 impl VmState {
@@ -39,8 +44,9 @@ impl VmState {
             *entry_index = found;
             let entry = self.connections.get(found);
             let is_current = self.policies.is_current(entry);
+            let is_reverse_open = entry.is_reverse_open(&packet.flow, context.direction);
             // Every tracked packet after a deferred one is deferred too, which keeps each connection's order.
-            if deferred == 0 && is_current && entry.has_action(Action::Allow) {
+            if deferred == 0 && is_current && entry.has_action(Action::Allow) && !is_reverse_open {
                 self.forward_packet(context, packet, found, verdicts);
                 continue;
             }
@@ -60,9 +66,9 @@ impl VmState {
             if packet.flow.can_open && entry.is_closed() {
                 // An earlier deferred packet has closed the entry.
                 untracked |= 1 << index;
-            } else if entry.has_action(Action::Allow) {
+            } else if entry.has_action(Action::Allow) && !entry.is_reverse_open(&packet.flow, context.direction) {
                 self.forward_packet(context, packet, entry_index, verdicts);
-            } else if entry.has_action(Action::AllowStateless) {
+            } else if !entry.has_action(Action::Deny) {
                 stateless |= 1 << index;
             } else if packet.flow.can_open && self.connections.is_replaceable(entry_index, context.now) {
                 untracked |= 1 << index;
@@ -103,17 +109,17 @@ impl VmState {
             let entry = self.connections.get_mut(entry_index);
             self.policies.stamp_entry(entry_index, entry, query);
             if entry.is_origin_uncertain() && entry.has_action(Action::Allow) {
-                let action = self.classify_reverse(context, entry_index);
+                let entry = self.connections.get(entry_index);
+                let action = self.classify_reverse(context, &entry.key, entry.get_origin());
                 PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);
             }
         }
     }
 
-    /// Returns the verdict that an entry would have if the other side had opened it.
+    /// Returns the verdict on a connection with `key` whose first packet went against `direction`.
     #[cold]
-    fn classify_reverse(&self, context: &Context<'_>, entry_index: u32) -> Action {
-        let entry = self.connections.get(entry_index);
-        let mut queries = [Query::new(&entry.key, reverse_direction(entry.get_origin()))];
+    fn classify_reverse(&self, context: &Context<'_>, key: &FlowKey, direction: Direction) -> Action {
+        let mut queries = [Query::new(key, reverse_direction(direction))];
         self.policies.classify(context.gate, &mut queries);
         queries[0].get_entry_action()
     }
@@ -122,12 +128,21 @@ impl VmState {
     /// that flow's rule must cut this entry too.
     #[cold]
     fn check_origin(&mut self, context: &Context<'_>, entry_index: u32) {
-        let key = self.connections.get(entry_index).key;
-        let shows_origin = key.get_protocol() == protocol::TCP || key.transport & FlowKey::ECHO != 0;
-        if !shows_origin && self.classify_reverse(context, entry_index) == Action::Allow {
+        let entry = self.connections.get(entry_index);
+        if !shows_origin(&entry.key) && self.classify_reverse(context, &entry.key, entry.get_origin()) == Action::Allow
+        {
             self.connections.mark_origin_uncertain(entry_index);
             PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
         }
+    }
+
+    /// Whether a packet without an entry may be a reply in a revoked connection whose entry is still on another host.
+    #[cold]
+    fn may_be_revoked_reply(&self, context: &Context<'_>, flow: &Flow) -> bool {
+        let &Context { gate, direction, now, .. } = context;
+        flow.can_open != shows_origin(&flow.key)
+            && self.classify_reverse(context, &flow.key, direction) == Action::Deny
+            && gate.connections.may_lack_entry(&flow.key, reverse_direction(direction), now)
     }
 
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
@@ -143,6 +158,7 @@ impl VmState {
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
         let passes = self.policies.classify(gate, &mut queries);
+        let is_incomplete = self.connections.is_incomplete;
         for (index, query) in iter_bits(selected).zip(&queries) {
             self.policies.prefetch_hit_count(query);
             let Packet { flow, hash, frame_index } = &packets[index];
@@ -155,10 +171,13 @@ impl VmState {
                     }
                     Verdict::Forward
                 }
+                Some(_) if is_incomplete && self.may_be_revoked_reply(context, flow) => {
+                    Verdict::Drop(DropReason::ConnectionRevoked)
+                }
                 Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
                     Some(entry_index) => {
                         self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
-                        if gate.connections.is_incomplete(now) {
+                        if is_incomplete {
                             self.check_origin(context, entry_index);
                         }
                         Verdict::Forward

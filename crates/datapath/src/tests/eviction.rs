@@ -128,3 +128,22 @@ fn an_evicted_revoked_entry_is_removed_from_a_staged_copy() {
     transfer_changes(&source, &target);
     target.assert_forwarded(&reply);
 }
+
+#[test]
+fn inbound_streams_leave_half_of_the_room_to_new_connections_and_displace_no_older_stream() {
+    for connection_count in [0, 80] {
+        let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0)], 100);
+        let connect = |vm: &mut TestVm, port| vm.connect(IPV4, Ingress, [port, 22])[1].clone();
+        let mut replies: Vec<_> = (0..connection_count).map(|port| connect(&mut vm, port)).collect();
+        for port in 1000..1300 {
+            exchange_datagrams(&mut vm, port, 1);
+            vm.advance_seconds(2);
+            let reply = exchange_datagrams(&mut vm, port, 1);
+            // No stream expires in this test.
+            vm.pipeline.now -= std::time::Duration::from_secs(2);
+            replies.extend((port < 1010).then_some(reply));
+        }
+        replies.extend((0..(100 - connection_count) / 2).map(|port| connect(&mut vm, 1000 + port)));
+        replies.iter().for_each(|reply| vm.assert_forwarded(reply));
+    }
+}

@@ -11,6 +11,7 @@ mod extensions;
 pub(crate) mod fixture;
 mod fragments;
 pub(crate) mod frames;
+mod late_tables;
 mod nics;
 mod offloads;
 mod parsing;

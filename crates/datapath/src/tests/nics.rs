@@ -1,5 +1,7 @@
 //! NICs with one address are on different networks, and share no state.
 
+use std::sync::Arc;
+
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::VmIdentity;
 
@@ -96,4 +98,20 @@ fn a_first_fragment_admits_later_ones_only_on_its_nic() {
 #[test]
 fn the_tag_of_a_nic_is_fixed() {
     assert_eq!([None, Some("a")].map(compute_nic_tag), [0, 0xe40c_292c % 0x3f_ffff + 1]);
+}
+
+#[test]
+fn nics_whose_names_have_one_tag_share_no_connection() {
+    let names = ["nic154", "nic15320", "other"];
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    let additional_nics = names.map(|name| (create_id(name), create_identity())).to_vec();
+    vm.gate.identity = Arc::new(VmIdentity { primary_nic: create_identity(), additional_nics });
+    vm.publish_gate();
+    let request = Packet::create_udp(FAMILIES[0], Egress, [9, 53], 0);
+    vm.nic = Some(names[0]);
+    vm.send_packet(&request);
+    vm.nic = Some(names[1]);
+    vm.assert_dropped(&request.to_reply(), IdentityUndeclared);
+    vm.nic = Some(names[2]);
+    vm.assert_forwarded(&request);
 }

@@ -175,3 +175,42 @@ fn a_syn_that_follows_a_reset_in_one_batch_replaces_an_unjudged_entry() {
     vm.advance_seconds(3600);
     vm.assert_forwarded(&create_segment((Egress, ACK, 1, start + 1, 0)));
 }
+
+#[test]
+fn the_peers_answer_to_a_segment_that_follows_a_reset_decides_it() {
+    let (reset, request, answer) = ((Ingress, RST, 1, 0, 0), (Egress, ACK, 1, 1, 10), (Ingress, ACK, 1, 11, 0));
+    for (ending, expected) in [
+        (&[reset, request, answer][..], true),
+        (&[reset, request], false),
+        (&[reset, request, reset, answer], false),
+        (&[reset, request, (Ingress, ACK, 777, 11, 0)], false),
+        // The RST has overtaken an acknowledgement.
+        (&[request, reset, answer], false),
+    ] {
+        for handshake in [OUTBOUND, INBOUND] {
+            assert_eq!(is_established(&[&handshake[..], ending].concat(), None), expected, "{ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_disputed_reset_of_an_idle_connection_keeps_neither_its_ports_nor_its_room() {
+    let (reset, reply) = (create_segment((Ingress, RST, 1, 0, 0)), create_segment(INBOUND[2]));
+    let create_vm = || {
+        let mut vm = TestVm::with_limit(&[allow_port(Egress, 0)], 1);
+        OUTBOUND.into_iter().for_each(|segment| vm.assert_forwarded(&create_segment(segment)));
+        vm.advance_seconds(1);
+        [&reset, &create_segment(OUTBOUND[2])].into_iter().for_each(|segment| vm.assert_forwarded(segment));
+        vm
+    };
+    let [mut disputed, mut replaced, mut confirmed] = [(); 3].map(|()| create_vm());
+    let mut moved = TestVm::new(&[allow_port(Egress, 0)]);
+    moved.import_chunks(&disputed.gate.connections.export_all());
+    replaced.connect(FAMILIES[0], Egress, [10, 443]);
+    confirmed.assert_forwarded(&reset);
+    for (vm, expected) in [(&mut disputed, true), (&mut moved, true), (&mut replaced, false), (&mut confirmed, false)] {
+        vm.advance_seconds(3600);
+        assert_ne!(vm.send_packet(&create_segment(INBOUND[0])), Verdict::Forward);
+        assert_eq!(vm.send_packet(&reply) == Verdict::Forward, expected);
+    }
+}

@@ -49,7 +49,6 @@ fn a_blind_reset_leaves_the_connection_established() {
     }
     // The VM's socket survived an exact one.
     vm.assert_forwarded(&reply.with_flags(RST));
-    vm.advance_seconds(1);
     vm.assert_forwarded(&segment);
     vm.advance_seconds(FIVE_DAYS - 1);
     vm.assert_forwarded(&reply);

@@ -2,6 +2,7 @@
 
 use epochwall_policy::Id;
 
+use super::hosted_vms::HostedVm;
 use super::session::Session;
 use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
 use crate::{Revision, Time};
@@ -12,6 +13,14 @@ fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
     replacements.sort_by(|left, right| (&right.vm, right.position).cmp(&(&left.vm, left.position)));
     replacements.dedup_by(|older, newer| older.position == newer.position && older.vm == newer.vm);
     replacements.sort_by_key(|replacement| replacement.version);
+}
+
+impl<I: RuleIndex> HostedVm<I> {
+    /// The actions must precede those that give the datapath a newer version.
+    pub(super) fn take_earlier_rules(&mut self, id: &Id) -> impl Iterator<Item = AgentAction<I>> {
+        let gates = self.versions.take_earlier_gates();
+        gates.map(|gate| AgentAction::AddEarlierRules { vm: id.clone(), gate })
+    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -49,6 +58,11 @@ impl<I: RuleIndex> Agent<I> {
                     rule_deadline = None;
                     vm.versions.skip_to_current();
                 }
+            }
+            let is_table_late = vm.grants.predecessors.get_delivery_deadline().is_some_and(|deadline| now < deadline);
+            vm.versions.set_history_kept(permitted_epoch.is_none() || is_table_late);
+            if permitted_epoch.is_some() {
+                self.actions.extend(vm.take_earlier_rules(id));
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));

@@ -7,6 +7,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
+use super::predecessors::Predecessors;
 use super::{Agent, AgentAction, RuleIndex, TABLE_DELIVERY_TIMEOUT};
 use crate::command::HandoffResult;
 use crate::messages::{GrantView, Handoff, Peer, VmView};
@@ -55,22 +56,6 @@ pub(super) struct GrantTracker {
     pub handoff_link: Option<LinkId>,
 }
 
-/// The hosts that held an older epoch than this host's newest, and have not delivered their handoff.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Predecessors {
-    /// This host's newest epoch.
-    epoch: Epoch,
-    /// Once a host's grant is removed, it has the time until which its table is admitted.
-    hosts: BTreeMap<Id, Option<Time>>,
-}
-
-impl Predecessors {
-    /// Returns the time until which one of the hosts may deliver its table, or `None` if all have done so.
-    pub fn get_delivery_deadline(&self) -> Option<Time> {
-        self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX)).filter(|time| !time.is_zero()).max()
-    }
-}
-
 /// The move of a VM from this host to the holder of `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transfer {
@@ -113,11 +98,23 @@ impl GrantTracker {
     /// have received their tables.
     fn track_predecessors(&mut self, view: &VmView, own: &GrantView, inherited: Option<&Predecessors>, now: Time) {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
-            self.predecessors.hosts = match inherited.filter(|inherited| inherited.epoch == own.epoch) {
+            let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
+            self.predecessors.loss_deadline = inherited.and_then(|inherited| inherited.loss_deadline);
+            self.predecessors.staged_epoch = match inherited {
+                Some(inherited) => inherited.staged_epoch,
+                None if own.state == Staged => Some(own.epoch),
+                None => self.transfer.as_ref().map(|transfer| transfer.epoch),
+            };
+            self.predecessors.hosts = match inherited {
                 Some(inherited) => inherited.hosts.clone(),
                 // Release 0.2 passes no predecessors on. Only a handoff permits an epoch that the log has not activated.
                 None if self.permitted_epoch == Some(own.epoch) && own.state != Active => BTreeMap::new(),
-                None => view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect(),
+                None => {
+                    // An abort removes the grant of a target without a session at once.
+                    let released = self.transfer.iter().filter(|transfer| transfer.released_at.is_some());
+                    let hosts = view.list_predecessors(own.epoch).chain(released.map(|transfer| &transfer.peer.host));
+                    hosts.map(|host| (host.clone(), None)).collect()
+                }
             };
         }
         for (host, deadline) in &mut self.predecessors.hosts {
@@ -125,6 +122,13 @@ impl GrantTracker {
                 // A source that is removed before the cutover was fenced. Refusing its handoff from now on makes this
                 // host's report, on which the leader recovers the source, final.
                 deadline.get_or_insert(if own.state == Staged { Time::ZERO } else { now + TABLE_DELIVERY_TIMEOUT });
+            }
+        }
+        if self.predecessors.hosts.values().any(|deadline| *deadline == Some(Time::ZERO)) {
+            self.predecessors.loss_deadline.get_or_insert(now + TABLE_DELIVERY_TIMEOUT);
+            if matches!(own.state, Pending | Active) {
+                // After the cutover, this host's table is no longer a mere copy of the fenced source's.
+                self.predecessors.hosts.retain(|_, deadline| *deadline != Some(Time::ZERO));
             }
         }
     }
@@ -202,7 +206,12 @@ impl<I: RuleIndex> Agent<I> {
     /// Returns the version at which a handoff for `epoch` would open the gate. Pass each value to the source's
     /// [`Self::handle_peer_version`]. This host keeps that version until it has a newer one, or is below its floor.
     pub fn get_staged_version(&self, vm: &Id, epoch: Epoch) -> Option<Revision> {
-        self.vms.get(vm).filter(|vm| vm.view.find_own_grant(epoch).is_some())?.versions.get_ready_version()
+        let has_epoch = |vm: &HostedVm<I>| {
+            vm.view.find_own_grant(epoch).is_some() || vm.grants.predecessors.is_earlier_epoch(epoch)
+        };
+        let version = self.vms.get(vm).filter(|vm| has_epoch(vm)).and_then(|vm| vm.versions.get_ready_version());
+        // The sender of a late table waits for any version as the sign of its admission.
+        version.or(self.table_records.get(vm).filter(|record| record.has_relay()).map(|_| 0))
     }
 
     pub fn handle_peer_version(&mut self, vm: &Id, epoch: Epoch, version: Option<Revision>) {
@@ -217,13 +226,14 @@ impl<I: RuleIndex> Agent<I> {
     /// still admitted, until its handoff ends the table or [`TABLE_DELIVERY_TIMEOUT`] has passed.
     pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> TransferAdmission {
         let is_admitted = |vm: &HostedVm<I>| {
-            let late_deadline = vm.grants.predecessors.hosts.get(sender).copied().flatten();
+            let is_awaited = vm.grants.predecessors.is_awaited(sender, now);
             vm.view.get_newest_own_grant().is_some_and(|own| own.epoch == epoch)
-                && (vm.view.list_predecessors(epoch).any(|host| host == sender)
-                    || late_deadline.is_some_and(|deadline| now < deadline))
+                && (vm.view.list_predecessors(epoch).any(|host| host == sender) || is_awaited)
+                || is_awaited && vm.grants.predecessors.is_earlier_epoch(epoch)
         };
         match &self.session {
             Some(session) if session.key.history != history => TransferAdmission::Refused,
+            Some(_) if self.is_table_relayed(sender, vm, epoch, now) => TransferAdmission::Accepted,
             Some(session) if session.received >= epoch => match self.vms.get(vm) {
                 Some(vm) if is_admitted(vm) => TransferAdmission::Accepted,
                 _ => TransferAdmission::Refused,
@@ -234,9 +244,20 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn handle_handoff(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) -> TransferAdmission {
         let admission = self.admit_sender(sender, handoff.history, &handoff.vm, handoff.epoch, now);
+        if admission == TransferAdmission::Accepted && self.is_table_relayed(sender, &handoff.vm, handoff.epoch, now) {
+            self.relay_table(link, sender, handoff, now);
+            return admission;
+        }
         let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == TransferAdmission::Accepted) else {
             return admission;
         };
+        if vm.grants.predecessors.is_earlier_epoch(handoff.epoch) {
+            vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+            self.deferred_actions.push(AgentAction::ConfirmHandoff(link));
+            self.update_table_label(&handoff.vm);
+            self.reconcile(now);
+            return TransferAdmission::Accepted;
+        }
         let is_revoked = vm.view.find_own_grant(handoff.epoch).is_none_or(|grant| grant.state == Revoked);
         if is_revoked || handoff.epoch <= vm.grants.released_epoch {
             return TransferAdmission::Refused;
@@ -245,7 +266,7 @@ impl<I: RuleIndex> Agent<I> {
             vm.grants.minimum_version = vm.grants.minimum_version.max(handoff.version);
         }
         vm.grants.handoff_link = Some(link);
-        vm.grants.predecessors.hosts.remove(sender);
+        vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
         self.update_table_label(&handoff.vm);
         self.reconcile(now);
         TransferAdmission::Accepted
@@ -344,7 +365,7 @@ impl<I: RuleIndex> Agent<I> {
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);
-                let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version };
+                let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version, caveats: Default::default() };
                 let (peer, era) = (peer.clone(), session.era);
                 self.start_delivery(peer, handoff, era, now);
             }

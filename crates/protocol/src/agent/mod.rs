@@ -12,6 +12,7 @@ mod gates;
 mod grants;
 mod hosted_vms;
 mod inventory;
+mod predecessors;
 mod relay_ranking;
 mod report;
 mod restart;
@@ -126,7 +127,13 @@ pub enum AgentAction<I> {
     /// Keep the table where a later process in this boot finds it, together with `label`.
     LabelTable {
         vm: Id,
-        label: TableLabel,
+        label: Box<TableLabel>,
+    },
+    /// The VM's table lacks entries that another host may have created under the rules of `gate`, which is not to be
+    /// opened.
+    AddEarlierRules {
+        vm: Id,
+        gate: Gate<I>,
     },
     /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
     SetGates {

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
 use super::dependency_graph::DependencyGraph;
-use super::grants::{GrantTracker, Predecessors, Transfer};
+use super::grants::{GrantTracker, Transfer};
 use super::hosted_vms::HostedVm;
 use super::inventory::FinalViews;
+use super::predecessors::Predecessors;
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::tables::{ConnectionTableRecord, TableState};

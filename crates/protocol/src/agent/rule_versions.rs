@@ -12,6 +12,9 @@ use super::{Gate, RuleIndex, Tiers};
 use crate::state::DependencyId;
 use crate::{Epoch, Revision};
 
+/// Bounds the memory of a VM's superseded versions. The oldest are dropped.
+const MAX_HISTORY_LENGTH: usize = 32;
+
 #[derive(Clone, Debug)]
 struct RuleVersion<I> {
     version: Revision,
@@ -25,9 +28,23 @@ struct RuleVersion<I> {
     superseded: Option<Revision>,
 }
 
-impl<I> RuleVersion<I> {
+impl<I: Clone> RuleVersion<I> {
     fn is_complete(&self) -> bool {
         self.missing_count == 0
+    }
+
+    fn build_gate(&self, epoch: Epoch) -> Option<Gate<I>> {
+        // While a host loads, most calls end here, before any allocation.
+        self.is_complete().then_some(())?;
+        let (mut policies, mut sets) = (Vec::with_capacity(self.dependencies.len()), Vec::new());
+        for (id, _, index) in &self.dependencies {
+            match (id, index.clone()?) {
+                (DependencyId::Policy(id), Index::Rules(index)) => policies.push((id.clone(), index)),
+                (_, Index::Addresses(addresses)) => sets.push((id.to_reference()?, addresses)),
+                _ => return None,
+            }
+        }
+        Some(Gate { epoch, version: self.version, identity: self.identity.clone(), policies, tiers: self.tiers, sets })
     }
 }
 
@@ -37,11 +54,14 @@ pub(super) struct RuleVersions<I> {
     versions: VecDeque<RuleVersion<I>>,
     /// The first version or one of its indexes has changed since the gate was built.
     has_changed: bool,
+    /// The superseded versions that the datapath has not got, oldest first. Kept while another host may forward under
+    /// them, or has not delivered its table.
+    history: Option<VecDeque<RuleVersion<I>>>,
 }
 
 impl<I> Default for RuleVersions<I> {
     fn default() -> Self {
-        Self { versions: VecDeque::with_capacity(2), has_changed: false }
+        Self { versions: VecDeque::with_capacity(2), has_changed: false, history: Some(VecDeque::new()) }
     }
 }
 
@@ -92,6 +112,7 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
     pub fn replace_index(&mut self, position: usize, index_version: Revision, index: Index<I>) -> Revision {
         assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
+        self.history.iter_mut().for_each(|history| history.push_back(self.versions[0].clone()));
         let RuleVersion { version, dependencies, .. } = &mut self.versions[0];
         (dependencies[position].1, dependencies[position].2) = (index_version, Some(index));
         *version = index_version.max(*version);
@@ -124,7 +145,12 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     fn skip_versions(&mut self, count: usize) {
-        self.versions.drain(..count);
+        for version in self.versions.drain(..count).filter(RuleVersion::is_complete) {
+            if let Some(history) = &mut self.history {
+                history.push_back(version);
+                history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
+            }
+        }
         self.has_changed |= count > 0;
     }
 
@@ -155,24 +181,16 @@ impl<I: RuleIndex> RuleVersions<I> {
 
     /// Returns `None` unless the first version is complete and at least `minimum_version`.
     pub fn build_gate(&self, epoch: Epoch, minimum_version: Revision) -> Option<Gate<I>> {
-        let first = self.versions.front().filter(|first| first.version >= minimum_version)?;
-        // While a host loads, most calls end here, before any allocation.
-        first.is_complete().then_some(())?;
-        let (mut policies, mut sets) = (Vec::with_capacity(first.dependencies.len()), Vec::new());
-        for (id, _, index) in &first.dependencies {
-            match (id, index.clone()?) {
-                (DependencyId::Policy(id), Index::Rules(index)) => policies.push((id.clone(), index)),
-                (_, Index::Addresses(addresses)) => sets.push((id.to_reference()?, addresses)),
-                _ => return None,
-            }
-        }
-        Some(Gate {
-            epoch,
-            version: first.version,
-            identity: first.identity.clone(),
-            policies,
-            tiers: first.tiers,
-            sets,
-        })
+        self.versions.front().filter(|first| first.version >= minimum_version)?.build_gate(epoch)
+    }
+
+    /// Starts or continues to keep the superseded versions, or forgets them.
+    pub fn set_history_kept(&mut self, is_kept: bool) {
+        self.history = is_kept.then(|| self.history.take().unwrap_or_default());
+    }
+
+    /// Returns the versions that were superseded since the last call.
+    pub fn take_earlier_gates(&mut self) -> impl Iterator<Item = Gate<I>> {
+        self.history.iter_mut().flat_map(std::mem::take).filter_map(|version| version.build_gate(0))
     }
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::grants::Predecessors;
+use super::predecessors::Predecessors;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::lineage::Era;
 use crate::messages::{GrantView, Handoff, Peer, VmView};
 use crate::state::GrantState;
-use crate::{Epoch, HistoryId, Revision, Time};
+use crate::{Epoch, HistoryId, LinkId, Revision, Time};
 
 /// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
 /// after its grant is removed. By then a Linux peer has given up on a connection whose segments are dropped.
@@ -28,10 +28,14 @@ pub struct TableLabel {
     /// 0 if it is unknown.
     pub history: HistoryId,
     pub epoch: Epoch,
-    /// A deletion changes it, so a VM with the same id and this version is the same VM.
+    /// A VM with the same id that already existed at this version is the same VM.
     spec_version: Option<Revision>,
     predecessors: Predecessors,
     delivery: Option<Delivery>,
+    /// The source of the undecided migration whose handoff this host holds. An abort returns the VM there.
+    source: Option<Peer>,
+    /// The handoff of a table that lacked late entries. Its receiver gets them if they arrive before its deadline.
+    relay: Option<Delivery>,
 }
 
 impl TableLabel {
@@ -43,6 +47,11 @@ impl TableLabel {
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
         self.predecessors.get_delivery_deadline()
+    }
+
+    /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
+    pub fn get_fence_time(&self) -> Time {
+        self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
     }
 }
 
@@ -90,13 +99,19 @@ impl ConnectionTableRecord {
     fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
-        let is_same_vm = label.spec_version == Some(view.spec_version);
+        let existed_since = view.modified.min(view.spec_version);
+        let is_same_vm = label.spec_version.is_some_and(|version| existed_since <= version.max(label.epoch));
         [0, history].contains(&label.history)
             && (view.find_own_grant(self.epoch).is_some() || is_only_copy && is_same_vm)
     }
 
     fn list_deadlines(&self) -> impl Iterator<Item = Time> {
-        self.state.label.delivery.iter().map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
+        let TableLabel { delivery, relay, .. } = &self.state.label;
+        delivery.iter().chain(relay).map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
+    }
+
+    pub fn has_relay(&self) -> bool {
+        self.state.label.relay.is_some()
     }
 }
 
@@ -116,8 +131,9 @@ impl<I: RuleIndex> Agent<I> {
         let label = &mut record.state.label;
         label.epoch = record.epoch;
         label.delivery.take_if(|delivery| now >= delivery.deadline);
-        self.actions.push_back(AgentAction::LabelTable { vm: id.clone(), label: label.clone() });
+        self.actions.push_back(AgentAction::LabelTable { vm: id.clone(), label: Box::new(label.clone()) });
         if let Some(Delivery { peer, handoff, .. }) = label.delivery.clone() {
+            let handoff = Handoff { caveats: label.predecessors.compute_caveats(&peer.host, now), ..handoff };
             self.actions.push_back(AgentAction::SendHandoff { peer, handoff });
         }
         self.table_deadline = record.list_deadlines().chain(self.table_deadline).min();
@@ -135,16 +151,34 @@ impl<I: RuleIndex> Agent<I> {
         let Some((history, era)) = self.session.as_ref().map(|session| (session.key.history, session.era)) else {
             return;
         };
-        let mut obsolete_deliveries = Vec::new();
+        let (mut obsolete_deliveries, mut returns) = (Vec::new(), Vec::new());
         for (id, record) in &mut self.table_records {
             let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
             if own.is_none() {
                 record.is_running = false;
                 if record.state.is_orphan {
                     record.state.orphan_deadline.get_or_insert(now + ORPHAN_RETENTION);
+                    let label = &mut record.state.label;
+                    if let Some(source) =
+                        label.source.take().filter(|_| label.history == history && label.delivery.is_none())
+                    {
+                        returns.push((
+                            source,
+                            Handoff {
+                                history,
+                                vm: id.clone(),
+                                epoch: record.epoch,
+                                version: 0,
+                                caveats: Default::default(),
+                            },
+                        ));
+                    }
                 }
             }
-            let Some(Delivery { handoff, era: release_era, .. }) = &record.state.label.delivery else { continue };
+            let TableLabel { delivery, relay, .. } = &record.state.label;
+            let Some(Delivery { handoff, era: release_era, .. }) = delivery.as_ref().or(relay.as_ref()) else {
+                continue;
+            };
             let has_returned = own.is_some_and(|own| own.epoch > handoff.epoch && own.state != GrantState::Staged);
             if has_returned || (handoff.history, *release_era) != (history, era) {
                 obsolete_deliveries.push(id.clone());
@@ -167,6 +201,8 @@ impl<I: RuleIndex> Agent<I> {
             }
         }
         obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
+        // The migration may have been aborted while this host had no session. Otherwise its source refuses the table.
+        returns.into_iter().for_each(|(source, handoff)| self.start_delivery(source, handoff, era, now));
         self.drop_unused_tables(now);
     }
 
@@ -176,12 +212,22 @@ impl<I: RuleIndex> Agent<I> {
         else {
             return;
         };
+        let is_undecided = vm.view.find_own_grant(record.epoch).is_some_and(|own| own.state == GrantState::Staged);
+        let is_same_epoch = record.state.label.epoch == record.epoch;
+        let source = match vm.grants.permitted_epoch == Some(record.epoch) {
+            true => vm.view.grants.first().and_then(|grant| grant.peer.clone()),
+            false => None,
+        };
         let label = TableLabel {
+            source: source
+                .or_else(|| record.state.label.source.clone().filter(|_| is_same_epoch))
+                .filter(|_| is_undecided),
             history: session.key.history,
             epoch: record.epoch,
             spec_version: Some(vm.view.spec_version),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
+            relay: record.state.label.relay.clone().filter(|_| is_same_epoch),
         };
         self.edit_table_label(id, |old| *old = label);
     }
@@ -189,9 +235,44 @@ impl<I: RuleIndex> Agent<I> {
     /// Sends the table with `handoff`, and keeps it until `peer` confirms that, even if the VM leaves the view.
     pub(super) fn start_delivery(&mut self, peer: Peer, handoff: Handoff, era: Era, now: Time) {
         let (id, deadline) = (handoff.vm.clone(), now + TABLE_DELIVERY_TIMEOUT);
-        self.deferred_actions.push(AgentAction::SendHandoff { peer: peer.clone(), handoff: handoff.clone() });
-        self.edit_table_label(&id, |label| label.delivery = Some(Delivery { peer, handoff, era, deadline }));
-        self.table_deadline.get_or_insert(deadline);
+        let predecessors = self.table_records[&id].get_predecessors();
+        let caveats = predecessors.compute_caveats(&peer.host, now);
+        let is_awaiting = predecessors.hosts.keys().any(|host| predecessors.is_awaited(host, now));
+        let relay_deadline =
+            caveats.missing_entries.filter(|_| is_awaiting).map(|(_, remaining_time)| now + remaining_time);
+        self.deferred_actions
+            .push(AgentAction::SendHandoff { peer: peer.clone(), handoff: Handoff { caveats, ..handoff.clone() } });
+        let delivery = Delivery { peer, handoff, era, deadline };
+        self.edit_table_label(&id, |label| {
+            label.relay = relay_deadline.map(|deadline| Delivery { deadline, ..delivery.clone() });
+            label.delivery = Some(delivery);
+        });
+        self.table_deadline = self.table_deadline.into_iter().chain(relay_deadline).chain([deadline]).min();
+    }
+
+    /// Whether `sender` has late entries for a VM that this host has since handed off.
+    pub(super) fn is_table_relayed(&self, sender: &Id, id: &Id, epoch: Epoch, now: Time) -> bool {
+        self.table_records.get(id).is_some_and(|record| {
+            let predecessors = record.get_predecessors();
+            record.has_relay()
+                && predecessors.is_awaited(sender, now)
+                && (epoch == record.epoch || predecessors.is_earlier_epoch(epoch))
+        })
+    }
+
+    /// Confirms the late `handoff` of [`Self::is_table_relayed`], and sends the merged table to the VM's next host.
+    pub(super) fn relay_table(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) {
+        let TableLabel { delivery, relay, predecessors, .. } = self.table_records[&handoff.vm].state.label.clone();
+        let (Some(relay), Some(epoch)) = (relay, predecessors.staged_epoch) else { return };
+        if let Some(vm) = self.vms.get_mut(&handoff.vm) {
+            vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+        }
+        self.edit_table_label(&handoff.vm, |label| label.predecessors.record_delivery(sender, handoff.caveats, now));
+        // An unconfirmed handoff still has to pass the right to forward.
+        let next_handoff = delivery.map_or(Handoff { epoch, ..relay.handoff }, |delivery| delivery.handoff);
+        self.start_delivery(relay.peer, next_handoff, relay.era, now);
+        self.deferred_actions.push(AgentAction::ConfirmHandoff(link));
+        self.reconcile(now);
     }
 
     pub(super) fn finish_delivery(&mut self, id: &Id, epoch: Epoch, now: Time) {
@@ -202,8 +283,8 @@ impl<I: RuleIndex> Agent<I> {
     fn cancel_delivery(&mut self, id: &Id) {
         if self.table_records[id].state.label.delivery.is_some() {
             self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
-            self.edit_table_label(id, |label| label.delivery = None);
         }
+        self.edit_table_label(id, |label| (label.delivery, label.relay) = (None, None));
     }
 
     pub(super) fn drop_unused_tables(&mut self, now: Time) {
@@ -215,7 +296,11 @@ impl<I: RuleIndex> Agent<I> {
         }
         let is_unused = |id: &Id, ConnectionTableRecord { state, .. }: &mut ConnectionTableRecord| {
             state.is_orphan &= state.orphan_deadline.take_if(|deadline| now >= *deadline).is_none();
-            !state.is_orphan && state.label.delivery.is_none() && !self.vms.contains_key(id)
+            state.label.relay.take_if(|relay| now >= relay.deadline);
+            !state.is_orphan
+                && state.label.relay.is_none()
+                && state.label.delivery.is_none()
+                && !self.vms.contains_key(id)
         };
         self.deferred_actions
             .extend(self.table_records.extract_if(.., is_unused).map(|(id, _)| AgentAction::DropTable(id)));
@@ -229,7 +314,7 @@ impl<I: RuleIndex> Agent<I> {
         let old_label = label.clone();
         edit(label);
         if *label != old_label {
-            self.deferred_actions.push(AgentAction::LabelTable { vm: id.clone(), label: label.clone() });
+            self.deferred_actions.push(AgentAction::LabelTable { vm: id.clone(), label: Box::new(label.clone()) });
         }
     }
 }

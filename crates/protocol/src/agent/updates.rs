@@ -188,6 +188,7 @@ impl<I: RuleIndex> Agent<I> {
         self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
             let version = vm.versions.replace_index(position, index_version, index.clone());
             vm.grants.minimum_version = version;
+            self.actions.extend(vm.take_earlier_rules(id));
             self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
         });
     }

@@ -157,6 +157,18 @@ pub struct Handoff {
     pub epoch: Epoch,
     /// The target opens only at this version or later.
     pub version: Revision,
+    /// They precede the table's chunks, in a form that release 0.2 ignores.
+    #[serde(skip)]
+    pub caveats: TableCaveats,
+}
+
+/// How the connection table that comes with a handoff may differ from the VM's connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableCaveats {
+    /// The table lacks entries from the migration with this staged epoch, which the sender awaits for this much longer.
+    pub missing_entries: Option<(Epoch, std::time::Duration)>,
+    /// The table is a staged copy of the receiver's own, and has never forwarded.
+    pub is_outdated: bool,
 }
 
 /// The relays that agents choose from.

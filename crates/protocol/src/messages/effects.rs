@@ -91,6 +91,7 @@ pub struct SessionOffer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmView {
+    /// The VM has existed from this revision on. Release 0.2 sends that of its last change, and its agents ignore the field.
     pub modified: Revision,
     pub spec_version: Revision,
     pub tenant: Id,

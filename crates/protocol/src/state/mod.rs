@@ -138,6 +138,9 @@ pub struct Tables {
     /// The revision at which each VM that has had another tenant got its current one.
     #[serde(skip)]
     pub tenant_changes: OrdMap<Id, Revision>,
+    /// For each VM whose specification has changed at level 3: its version before the first such change.
+    #[serde(skip)]
+    pub first_spec_versions: OrdMap<Id, Revision>,
 }
 
 impl Tables {
@@ -177,6 +180,7 @@ impl Tables {
             had_dedicated_set: false,
             informed_host_count: 0,
             tenant_changes: OrdMap::new(),
+            first_spec_versions: OrdMap::new(),
         }
     }
 

@@ -60,6 +60,7 @@ pub(crate) enum Record {
     Release(Id, crate::Epoch),
     NicAnswers(Id, Vec<(Id, super::NicAnswers)>),
     InformedHostCount(HostIndex),
+    FirstSpecVersion(Id, Revision),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -106,6 +107,7 @@ impl Tables {
             .chain(self.placement_outcomes.tracked.map(Record::TrackedPlacements))
             .chain(self.placement_outcomes.releases.iter().map(|(id, &epoch)| Record::Release(id.clone(), epoch)))
             .chain((self.informed_host_count > 0).then_some(Record::InformedHostCount(self.informed_host_count)))
+            .chain(self.first_spec_versions.iter().map(|(id, &first)| Record::FirstSpecVersion(id.clone(), first)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -186,6 +188,7 @@ impl Tables {
                 Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),
                 Record::Release(id, epoch) => _ = self.placement_outcomes.releases.insert(id, epoch),
                 Record::InformedHostCount(count) => self.informed_host_count = count,
+                Record::FirstSpecVersion(id, version) => _ = self.first_spec_versions.insert(id, version),
                 Record::Header(_) | Record::End => {}
             }
         }

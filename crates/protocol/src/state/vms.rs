@@ -164,6 +164,9 @@ impl State {
         self.indexes.add_attachments(&vm);
         if let Some(old) = old {
             self.indexes.remove_vm(&id, &old);
+            if old.spec_version != vm.spec_version && self.feature_level >= LEVEL_3 {
+                self.tables.first_spec_versions.entry(id.clone()).or_insert(old.spec_version);
+            }
             if old.spec.tenant != vm.spec.tenant {
                 self.effects.tenant_vms.push((old.spec.tenant.clone(), id.clone()));
                 if self.feature_level >= LEVEL_3 {
@@ -181,6 +184,7 @@ impl State {
         if vm.is_deleted && vm.grants.is_empty() {
             self.tables.vms.remove(&id);
             self.tables.tenant_changes.remove(&id);
+            self.tables.first_spec_versions.remove(&id);
         } else {
             self.indexes.add_grants(&id, &vm);
             self.tables.vms.insert(id, Arc::new(vm));

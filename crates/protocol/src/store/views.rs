@@ -64,7 +64,7 @@ pub fn build_rule_changes<'a>(
         match state.vms.get(id).filter(is_held) {
             Some(vm) => {
                 policies.extend(list_policies(vm));
-                changes.vms.push((id.clone(), build_vm_view(state, host, vm)));
+                changes.vms.push((id.clone(), build_vm_view(state, host, id, vm)));
             }
             None => changes.removed_vms.push(id.clone()),
         }
@@ -120,7 +120,7 @@ pub fn build_body_key(tables: &Tables, id: &DependencyId, revision: Revision) ->
     BodyKey { id: id.clone(), revision, token: *digest.first_chunk().expect("a token is shorter than a digest") }
 }
 
-fn build_vm_view(tables: &Tables, host: HostIndex, vm: &Vm) -> VmView {
+fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) -> VmView {
     let build_grant_view = |grant: &Grant| {
         let holder = (grant.host != host).then(|| tables.get_host(grant.host));
         let peer =
@@ -128,7 +128,7 @@ fn build_vm_view(tables: &Tables, host: HostIndex, vm: &Vm) -> VmView {
         GrantView { epoch: grant.epoch, state: grant.state, peer }
     };
     VmView {
-        modified: vm.modified,
+        modified: tables.first_spec_versions.get(id).copied().unwrap_or(vm.spec_version),
         spec_version: vm.spec_version,
         tenant: vm.spec.tenant.clone(),
         policies: vm.spec.list_policies().cloned().collect(),

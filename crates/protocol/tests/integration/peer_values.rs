@@ -214,7 +214,12 @@ fn inconsistent_and_extreme_messages_cause_no_panic() {
         for revision in (2..20).chain(u64::MAX - 10..=u64::MAX) {
             send_effect(&mut agent, revision, generator.generate_effect());
             let (vm, version, epoch) = (generator.pick_id(), generator.pick_number(), generator.pick_number());
-            agent.handle_handoff(0, &generator.pick_id(), &Handoff { history: 1, vm: vm.clone(), epoch, version }, NOW);
+            agent.handle_handoff(
+                0,
+                &generator.pick_id(),
+                &Handoff { history: 1, vm: vm.clone(), epoch, version, caveats: Default::default() },
+                NOW,
+            );
             let epoch = generator.pick_number();
             agent.handle_peer_version(&vm, epoch, Some(generator.pick_number()));
             _ = agent.release_for_cutover(&vm, epoch, NOW);

@@ -10,7 +10,7 @@ use epochwall_protocol::agent::{
 use epochwall_protocol::command::SessionSecret;
 use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
-use epochwall_protocol::{Epoch, LinkId, Location, Time};
+use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
 
 use super::events::{Machine, STALL_POLL_INTERVAL};
@@ -42,6 +42,8 @@ struct AgentProcess {
     handoffs: Vec<(NodeId, Handoff, BTreeSet<Epoch>)>,
     /// The handoffs that are ahead of the agent's view.
     early_handoffs: Vec<usize>,
+    /// The versions of each [`AgentAction::AddEarlierRules`].
+    earlier_versions: BTreeMap<Id, Vec<Revision>>,
 }
 
 impl Cluster {
@@ -80,8 +82,8 @@ impl Cluster {
         if let Some(position) = position {
             agent.inherit_position(position);
         }
-        let (links, datagrams, handoffs, early_handoffs) = Default::default();
-        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
+        let (links, datagrams, handoffs, early_handoffs, earlier_versions) = Default::default();
+        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs, earlier_versions });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -112,6 +114,12 @@ impl Cluster {
     /// Returns the last label that the node's agent has given the table of `vm`.
     pub fn get_table_label(&self, node: NodeId, vm: &str) -> &TableLabel {
         &self.agents[&node].table_labels[vm]
+    }
+
+    /// Returns the earlier rule versions that the node's process has given the table of `vm`.
+    pub fn list_earlier_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
+        let process = self.agents[&node].process.as_ref();
+        process.and_then(|process| process.earlier_versions.get(vm)).cloned().unwrap_or_default()
     }
 
     /// Returns whether the host has no process, and no session that a successor could resume.
@@ -259,7 +267,10 @@ impl Cluster {
             AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
-            AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, label)),
+            AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
+            AgentAction::AddEarlierRules { vm, gate } => {
+                self.get_process(node).earlier_versions.entry(vm).or_default().push(gate.version);
+            }
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }

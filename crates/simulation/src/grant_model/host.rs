@@ -164,6 +164,7 @@ impl Host {
             AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link.az::<usize>())),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::LabelTable { .. }
+            | AgentAction::AddEarlierRules { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

@@ -7,6 +7,7 @@ mod fence_progress;
 mod grant_model;
 mod independence;
 mod known_faults;
+mod late_tables;
 mod lease_continuity;
 mod lease_model;
 mod leases;

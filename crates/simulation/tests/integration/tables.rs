@@ -35,6 +35,21 @@ fn source_that_restarts_while_staged_keeps_its_table_for_its_new_epoch() {
 }
 
 #[test]
+fn source_keeps_the_table_of_a_vm_that_is_edited_and_gets_a_new_epoch_while_it_is_stopped() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, epoch) = (scenario.source, scenario.target, get_epoch(scenario));
+        scenario.stage(target);
+        scenario.stop_nodes([target, source], Exit::Shutdown);
+        scenario.wait(millis(100));
+        scenario.accept(put_vm("vm", &["shared"]));
+        scenario.accept(put_vm("vm", &["web"]));
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE * 2, source);
+        assert!(get_epoch(scenario) > epoch && has_connections(scenario, source, epoch));
+    });
+}
+
+#[test]
 fn table_of_a_stopped_agent_does_not_reach_a_vm_that_reuses_the_id() {
     run_scenario(Config::default(), |scenario| {
         let (source, epoch) = (scenario.source, get_epoch(scenario));
@@ -184,9 +199,7 @@ fn target_that_restarts_between_the_release_and_an_abort_hands_its_connections_b
     }
 }
 
-/// A known issue: the first source delivers only to the host that it released to, which no longer admits the table.
 #[test]
-#[should_panic(expected = "the late table is lost")]
 fn late_table_follows_a_vm_that_has_migrated_again() {
     run_scenario(Config::default(), |scenario| {
         let (source, target, third) = (scenario.source, scenario.target, scenario.third);
@@ -198,9 +211,7 @@ fn late_table_follows_a_vm_that_has_migrated_again() {
     });
 }
 
-/// A known issue: the abort removes the grant of a target without a session, so its next one does not learn the successor.
 #[test]
-#[should_panic(expected = "the target's connections are lost")]
 fn target_that_is_down_at_an_abort_hands_its_connections_back() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);

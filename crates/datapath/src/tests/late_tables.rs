@@ -1,0 +1,143 @@
+//! What passes while entries are missing, and what stale entries admit.
+
+use std::time::Duration;
+
+use epochwall_policy::Direction::{Egress, Ingress};
+
+use super::fixture::{TestVm, allow_port};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::flow::tcp_flag::{ACK, RST, SYN};
+
+const IPV4: [&str; 2] = FAMILIES[0];
+
+/// Returns a VM whose table is late, and whose rule for ingress to port 53 has been removed.
+fn create_late_vm() -> TestVm {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let mut vm = TestVm::new(&rules);
+    vm.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    vm.gate.connections.add_earlier_rules(vm.gate.clone());
+    vm.set_rules(&rules[1..]);
+    vm
+}
+
+#[test]
+fn a_possible_reply_in_a_revoked_connection_is_dropped_until_the_table_arrives() {
+    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
+    let segment = Packet::create_tcp(IPV4, Egress, [53, 9], ACK);
+    let (mut vm, own_request) = (create_late_vm(), Packet::create_udp(IPV4, Egress, [54, 9], 0));
+    [&request.to_reply(), &segment].into_iter().for_each(|reply| vm.assert_dropped(reply, ConnectionRevoked));
+    vm.assert_dropped(&request, NoMatchingRule);
+    vm.connect(IPV4, Egress, [53, 10]);
+    [&own_request, &own_request.to_reply()].into_iter().for_each(|packet| vm.assert_forwarded(packet));
+    vm.gate.connections.set_delivery_deadline(None);
+    [&request.to_reply(), &request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
+}
+
+#[test]
+fn a_possible_reply_passes_once_the_missing_entry_would_have_expired() {
+    let (mut vm, reply) = (create_late_vm(), Packet::create_udp(IPV4, Egress, [53, 9], 0));
+    vm.gate.connections.set_fence_time(vm.pipeline.now);
+    vm.advance_seconds(180);
+    vm.assert_dropped(&reply, ConnectionRevoked);
+    vm.advance_seconds(2);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn a_late_table_does_not_revive_a_connection_that_has_closed() {
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
+    let [segment, reply] = source.connect(IPV4, Egress, [1, 443]);
+    target.import_chunks(&source.gate.connections.export_all());
+    let [_, late_reply] = source.connect(IPV4, Egress, [2, 443]);
+    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    // An import reads the clock, so the entry must have expired by that.
+    target.pipeline.now -= Duration::from_secs(61);
+    target.assert_forwarded(&segment.with_flags(RST));
+    target.advance_seconds(61);
+    target.import_chunks(&source.gate.connections.export_all());
+    target.assert_dropped(&reply, NoMatchingRule);
+    target.assert_forwarded(&late_reply);
+}
+
+#[test]
+fn a_moved_entry_admits_no_denied_connection_in_the_other_direction() {
+    for direction in [Egress, Ingress] {
+        let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&[allow_port(direction, 0)]));
+        let [_, reply] = source.connect(IPV4, direction, [1, 443]);
+        vm.import_chunks(&source.gate.connections.export_all());
+        vm.assert_dropped(&reply.with_flags(SYN), NoMatchingRule);
+        vm.assert_forwarded(&reply.with_flags(SYN | ACK));
+        vm.set_rules(&[allow_port(Egress, 0), allow_port(Ingress, 0)]);
+        vm.assert_forwarded(&reply.with_flags(SYN));
+    }
+}
+
+#[test]
+fn a_successor_removes_the_staged_copies_of_connections_that_ended_while_the_link_was_down() {
+    let rules = [allow_port(Egress, 0)];
+    let ([mut source, mut successor], mut target) =
+        ([(); 2].map(|()| TestVm::with_limit(&rules, 2)), TestVm::new(&rules));
+    let connections = [1, 2].map(|port| source.connect(IPV4, Egress, [port, 443]));
+    target.import_chunks(&source.gate.connections.export_all());
+    source.assert_forwarded(&connections[0][0].with_flags(RST));
+    source.connect(IPV4, Egress, [3, 443]);
+    successor.import_chunks(&source.gate.connections.export_all());
+    successor.gate.connections.mark_all_exported();
+    successor.assert_forwarded(&connections[1][0].with_flags(RST));
+    successor.connect(IPV4, Egress, [4, 443]);
+    target.import_chunks(&successor.gate.connections.export_all());
+    connections.iter().for_each(|[_, reply]| target.assert_dropped(reply, NoMatchingRule));
+}
+
+#[test]
+fn a_returned_table_replaces_the_entries_from_before_the_release_and_restarts_no_timeout() {
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
+    let [segment, reply] = source.connect(IPV4, Egress, [1, 443]);
+    let datagrams = [1, 2].map(|port| Packet::create_udp(IPV4, Egress, [port, 53], 0));
+    source.pipeline.now -= Duration::from_secs(20);
+    datagrams.iter().for_each(|datagram| source.assert_forwarded(datagram));
+    target.import_chunks(&source.gate.connections.export_all());
+    target.assert_forwarded(&segment.with_flags(RST));
+    source.gate.connections.mark_entries_outdated();
+    source.assert_forwarded(&datagrams[1]);
+    source.import_chunks(&target.gate.connections.export_all());
+    source.advance_seconds(35);
+    datagrams.iter().for_each(|datagram| source.assert_dropped(&datagram.to_reply(), NoMatchingRule));
+    source.advance_seconds(3600);
+    source.assert_dropped(&reply, NoMatchingRule);
+}
+
+#[test]
+fn a_query_finds_the_drops_that_an_uncertain_origin_causes() {
+    let (mut vm, port_53) = (create_late_vm(), Packet::create_udp(IPV4, Egress, [53, 9], 0));
+    let has_connection = |vm: &TestVm, origin, is_revoked| {
+        let addresses = IPV4.map(|address| crate::flow::to_bits(address.parse().unwrap()));
+        let header = crate::flow::FlowKey::new(Egress, false, 17, addresses, [53, 9]).to_header(origin);
+        vm.gate.connections.has_connection(origin, &header, is_revoked)
+    };
+    vm.assert_dropped(&port_53, ConnectionRevoked);
+    assert!(has_connection(&vm, Ingress, true));
+    vm.set_rules(&[allow_port(Ingress, 53), allow_port(Egress, 0)]);
+    vm.assert_forwarded(&port_53);
+    assert!(has_connection(&vm, Ingress, true) && !has_connection(&vm, Egress, false));
+}
+
+#[test]
+fn an_unused_table_that_awaits_entries_has_a_file() {
+    let (directory, vm) = (tempfile::tempdir().unwrap(), TestVm::new(&[]));
+    vm.gate.connections.set_file_path(Some(directory.path().join("table")));
+    vm.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    assert!(directory.path().join("table").exists());
+}
+
+#[test]
+fn a_notice_returns_its_payload_and_imports_as_nothing() {
+    let (mut vm, payload) = (TestVm::allow_everything(), std::array::from_fn(|index| u8::try_from(index).unwrap()));
+    let notice = crate::encode_notice(payload);
+    assert_eq!(crate::decode_notice(&notice), Some(payload));
+    vm.import_chunks(&[notice.into()]);
+    assert_eq!(vm.gate.connections.get_counters().connections, 0);
+    vm.connect(FAMILIES[1], Egress, [1, 443]);
+    assert_eq!(crate::decode_notice(&vm.gate.connections.export_all().concat()), None);
+}

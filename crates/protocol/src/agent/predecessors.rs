@@ -1,0 +1,58 @@
+//! What a VM's table lacks of the connections of its previous hosts.
+
+use std::collections::BTreeMap;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::TABLE_DELIVERY_TIMEOUT;
+use crate::messages::TableCaveats;
+use crate::{Epoch, Time};
+
+/// The hosts that held an older epoch than this host's newest, and have not delivered their whole table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Predecessors {
+    /// This host's newest epoch.
+    pub epoch: Epoch,
+    /// Once a host's grant is removed, it has the time until which its table is admitted.
+    pub hosts: BTreeMap<Id, Option<Time>>,
+    /// The epoch of the earliest live migration whose entries may be missing. `None` after a cold move.
+    pub staged_epoch: Option<Epoch>,
+    /// Set if a source was fenced during the staging. Its last entries never arrive, and count as late until then.
+    pub loss_deadline: Option<Time>,
+}
+
+impl Predecessors {
+    /// Returns the time until which the table counts as late, or `None` if it is complete.
+    pub fn get_delivery_deadline(&self) -> Option<Time> {
+        let deadlines = self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX));
+        deadlines.filter(|time| !time.is_zero()).chain(self.loss_deadline).max()
+    }
+
+    /// Whether `host` has lost its grant, and may still deliver its table.
+    pub fn is_awaited(&self, host: &Id, now: Time) -> bool {
+        self.hosts.get(host).copied().flatten().is_some_and(|deadline| now < deadline)
+    }
+
+    /// Whether a handoff for `epoch` passes only connections. An aborted target that missed the abort names the staged
+    /// epoch, and so does a host that passes a late table on.
+    pub fn is_earlier_epoch(&self, epoch: Epoch) -> bool {
+        self.staged_epoch == Some(epoch) && epoch < self.epoch
+    }
+
+    pub fn record_delivery(&mut self, sender: &Id, caveats: TableCaveats, now: Time) {
+        self.hosts.remove(sender);
+        if let Some((epoch, remaining_time)) = caveats.missing_entries {
+            self.hosts.insert(sender.clone(), Some(now + remaining_time.min(TABLE_DELIVERY_TIMEOUT)));
+            self.staged_epoch = Some(self.staged_epoch.map_or(epoch, |own| own.min(epoch)));
+        }
+    }
+
+    /// Returns what `receiver` must know of this host's table.
+    pub fn compute_caveats(&self, receiver: &Id, now: Time) -> TableCaveats {
+        let is_outdated = self.hosts.get(receiver) == Some(&Some(Time::ZERO));
+        let deadline = self.get_delivery_deadline().filter(|&deadline| now < deadline && !is_outdated);
+        let remaining_time = deadline.map(|deadline| (deadline - now).min(TABLE_DELIVERY_TIMEOUT));
+        TableCaveats { missing_entries: self.staged_epoch.zip(remaining_time), is_outdated }
+    }
+}
