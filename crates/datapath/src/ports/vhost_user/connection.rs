@@ -19,6 +19,7 @@ use vhost::vhost_user::BackendReqHandler;
 use vhost::vhost_user::message::{FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE};
 
 use super::backend::Backend;
+use super::descriptors::{FrontEndDescriptors, check_descriptor, check_eventfd, check_memory_file};
 use super::features::PROTOCOL_FEATURES;
 
 /// The request, the flags and the payload's length.
@@ -27,8 +28,8 @@ const PROTOCOL_VERSION: u32 = 1;
 const CONTROL_LENGTH: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES));
 
 pub(super) struct Connection {
-    /// Nonblocking. `handler` never gets it.
-    socket: OwnedFd,
+    /// The socket is nonblocking. `handler` never gets it.
+    descriptors: FrontEndDescriptors,
     handler: BackendReqHandler<Mutex<Backend>>,
     backend: Arc<Mutex<Backend>>,
 }
@@ -38,10 +39,12 @@ impl Connection {
     ///
     /// The library's handler keeps the negotiated features to itself, and refuses `SET_VRING_ENABLE` before
     /// `SET_FEATURES`, which is when QEMU sends it. So the handler first negotiates with this function.
-    pub fn new(socket: OwnedFd, backend: Backend) -> io::Result<Self> {
+    pub fn new(descriptors: FrontEndDescriptors, backend: Backend) -> io::Result<Self> {
+        // Otherwise a read would discard an out-of-band byte, and release its descriptors.
+        rustix::net::sockopt::set_socket_oobinline(descriptors.get_socket(), true)?;
         let shared_backend = Arc::default();
         let handler = BackendReqHandler::from_stream(UnixStream::pair()?.0, Arc::clone(&shared_backend));
-        let mut connection = Self { socket, handler, backend: shared_backend };
+        let mut connection = Self { descriptors, handler, backend: shared_backend };
         for (request, payload) in [
             (FrontendReq::GET_FEATURES, &[][..]),
             (FrontendReq::SET_PROTOCOL_FEATURES, &backend.protocol_features.to_ne_bytes()),
@@ -78,7 +81,11 @@ impl Connection {
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.descriptors.get_socket()
+    }
+
+    pub fn into_descriptors(self) -> FrontEndDescriptors {
+        self.descriptors
     }
 
     /// Only the thread that has the port takes this lock.
@@ -92,17 +99,17 @@ impl Connection {
     /// A partial request stays in the socket, where a successor finds it.
     pub fn has_request(&self) -> io::Result<bool> {
         let mut header = MessageHeader::default();
-        let header_length = match rustix::net::recv(&self.socket, bytemuck::bytes_of_mut(&mut header), RecvFlags::PEEK)
-        {
-            Ok((0, _)) | Err(Errno::CONNRESET) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Err(Errno::AGAIN) => return Ok(false),
-            result => result?.0,
-        };
+        let header_length =
+            match rustix::net::recv(self.get_socket(), bytemuck::bytes_of_mut(&mut header), RecvFlags::PEEK) {
+                Ok((0, _)) | Err(Errno::CONNRESET) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(Errno::AGAIN) => return Ok(false),
+                result => result?.0,
+            };
         let [.., payload_length] = header.map(|field| field as usize);
         if payload_length > MAX_MSG_SIZE {
             return Err(io::Error::other(format!("a request of {payload_length} bytes exceeds {MAX_MSG_SIZE}")));
         }
-        let mut descriptors = [PollFd::new(&self.socket, PollFlags::OUT | PollFlags::RDHUP)];
+        let mut descriptors = [PollFd::from_borrowed_fd(self.get_socket(), PollFlags::OUT | PollFlags::RDHUP)];
         poll(&mut descriptors, Some(&Timespec::default()))?;
         let events = descriptors[0].revents();
         if events.contains(PollFlags::RDHUP) {
@@ -110,19 +117,28 @@ impl Connection {
         } else if !events.contains(PollFlags::OUT) {
             return Err(io::Error::other("the front end does not read its replies"));
         }
-        let queued_length = rustix::io::ioctl_fionread(&self.socket)?.az::<usize>();
+        let queued_length = rustix::io::ioctl_fionread(self.get_socket())?.az::<usize>();
         Ok(header_length == size_of_val(&header) && queued_length >= header_length + payload_length)
     }
 
     /// Call this only after [`Self::has_request`].
     pub fn handle_request(&mut self) -> io::Result<()> {
-        let (mut header, mut descriptors, mut reply) = (MessageHeader::default(), Vec::new(), Vec::new());
-        self.receive_bytes(bytemuck::bytes_of_mut(&mut header), &mut descriptors)?;
+        let mut descriptors = Vec::new();
+        // After a success, each is an eventfd, or a file that the backend keeps.
+        self.serve_request(&mut descriptors).inspect_err(|_| self.descriptors.add_refused_descriptors(descriptors))
+    }
+
+    /// Appends the request's descriptors to `descriptors`.
+    fn serve_request(&mut self, descriptors: &mut Vec<OwnedFd>) -> io::Result<()> {
+        let (mut header, mut reply) = (MessageHeader::default(), Vec::new());
+        self.receive_bytes(bytemuck::bytes_of_mut(&mut header), descriptors)?;
         let mut payload = vec![0; (header[2] as usize).min(MAX_MSG_SIZE)];
-        self.receive_bytes(&mut payload, &mut descriptors)?;
-        let result = self.call_handler(&[bytemuck::bytes_of(&header), &payload].concat(), &descriptors, &mut reply);
+        self.receive_bytes(&mut payload, descriptors)?;
+        let has_memory = [FrontendReq::SET_MEM_TABLE, FrontendReq::SET_LOG_BASE].map(u32::from).contains(&header[0]);
+        descriptors.iter().try_for_each(if has_memory { check_memory_file } else { check_eventfd })?;
+        let result = self.call_handler(&[bytemuck::bytes_of(&header), &payload].concat(), descriptors, &mut reply);
         let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
-        if !reply.is_empty() && rustix::net::send(&self.socket, &reply, flags)? < reply.len() {
+        if !reply.is_empty() && rustix::net::send(self.get_socket(), &reply, flags)? < reply.len() {
             return Err(io::Error::other("the front end does not read its replies"));
         }
         result
@@ -131,25 +147,42 @@ impl Connection {
     /// Fills `output` from queued bytes, and appends their descriptors.
     fn receive_bytes(&self, mut output: &mut [u8], descriptors: &mut Vec<OwnedFd>) -> io::Result<()> {
         while !output.is_empty() {
-            let mut space = [MaybeUninit::uninit(); CONTROL_LENGTH];
-            let mut control = RecvAncillaryBuffer::new(&mut space);
-            let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-            let received = rustix::net::recvmsg(&self.socket, &mut [IoSliceMut::new(output)], &mut control, flags)?;
-            for message in control.drain() {
-                if let RecvAncillaryMessage::ScmRights(attached) = message {
-                    descriptors.extend(attached);
-                }
+            // A read releases the descriptors that it cannot return, so they are checked while they are still queued.
+            // A peek can also return those of a later request.
+            let received_count = descriptors.len();
+            self.receive_part(output, RecvFlags::PEEK, descriptors)?;
+            descriptors[received_count..].iter().try_for_each(check_descriptor)?;
+            descriptors.truncate(received_count);
+            let length = self.receive_part(output, RecvFlags::empty(), descriptors)?;
+            if descriptors.len() > MAX_ATTACHED_FD_ENTRIES {
+                return Err(describe_excess_descriptors());
             }
-            if received.flags.contains(ReturnFlags::CTRUNC) || descriptors.len() > MAX_ATTACHED_FD_ENTRIES {
-                return Err(io::Error::other(format!(
-                    "a request has more than {MAX_ATTACHED_FD_ENTRIES} descriptors, or the agent is at its limit of open files"
-                )));
-            }
-            if received.bytes == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            output = &mut output[received.bytes..];
+            output = &mut output[length..];
         }
         Ok(())
     }
+
+    /// Returns the number of bytes, which is at least 1. Appends their descriptors, also before an error.
+    fn receive_part(&self, output: &mut [u8], flags: RecvFlags, descriptors: &mut Vec<OwnedFd>) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); CONTROL_LENGTH];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = flags | RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
+        let received = rustix::net::recvmsg(self.get_socket(), &mut [IoSliceMut::new(output)], &mut control, flags)?;
+        for message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(attached) = message {
+                descriptors.extend(attached);
+            }
+        }
+        match received.bytes {
+            _ if received.flags.contains(ReturnFlags::CTRUNC) => Err(describe_excess_descriptors()),
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            length => Ok(length),
+        }
+    }
+}
+
+fn describe_excess_descriptors() -> io::Error {
+    io::Error::other(format!(
+        "a request has more than {MAX_ATTACHED_FD_ENTRIES} descriptors, or the agent is at its limit of open files"
+    ))
 }

@@ -13,6 +13,7 @@ use memmap2::{Advice, MmapOptions, MmapRaw};
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
 
+use super::descriptors::check_memory_file;
 use crate::memory::release_mappings;
 
 /// The bytes of guest memory that one bit of the log stands for.
@@ -39,11 +40,8 @@ pub(super) struct SharedMapping {
 }
 
 impl SharedMapping {
-    /// Accepts only a file in memory, because a page fault on any other could block the worker.
     pub fn new(file: File, extent: Extent) -> io::Result<Self> {
-        if rustix::fs::fcntl_get_seals(&file).is_err() {
-            return Err(io::Error::other("the shared memory is not a memfd, or a file of tmpfs or hugetlbfs"));
-        }
+        check_memory_file(&file)?;
         let (metadata, Extent { offset, size }) = (file.metadata()?, extent);
         if offset.checked_add(size).is_none_or(|end| end > metadata.len()) {
             let length = metadata.len();

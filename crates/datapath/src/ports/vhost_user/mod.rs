@@ -6,6 +6,7 @@
 mod backend;
 mod bus_error;
 mod connection;
+mod descriptors;
 mod features;
 mod frames;
 mod interrupt;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backend::{Backend, RECEIVE_QUEUE, SavedBackend, TRANSMIT_QUEUE};
 use self::connection::Connection;
+use self::descriptors::{FrontEndDescriptors, check_descriptor};
 use super::offloads::Offloads;
 use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
@@ -36,6 +38,8 @@ const MAX_REQUESTS_PER_TURN: usize = 8;
 pub struct VhostUserDevice {
     path: PathBuf,
     connection: Option<Connection>,
+    /// Those of the last connection. The next one waits for their close, so a front end can block only one thread.
+    closing_descriptors: Option<FrontEndDescriptors>,
     /// Present while a worker has the device.
     watcher: Option<Watcher>,
     may_have_requests: bool,
@@ -63,6 +67,7 @@ impl VhostUserDevice {
         Ok(Self {
             path,
             connection: None,
+            closing_descriptors: None,
             watcher: None,
             may_have_requests: true,
             next_connect_time: Duration::ZERO,
@@ -94,8 +99,16 @@ impl VhostUserDevice {
     ) -> io::Result<Self> {
         let mut device = Self::new(path)?;
         let Some(saved) = backend else { return Ok(device) };
-        let descriptors = (0..saved.count_descriptors()).map(|_| take_descriptor()).collect::<io::Result<_>>()?;
-        let socket = take_descriptor()?;
+        let descriptors: Vec<_> =
+            (0..saved.count_descriptors()).map(|_| take_descriptor()).collect::<io::Result<_>>()?;
+        let mut socket = FrontEndDescriptors::new(take_descriptor()?);
+        // Release 0.2 keeps any kind of descriptor as a kick or a call.
+        if let Err(error) = descriptors.iter().try_for_each(check_descriptor) {
+            socket.add_refused_descriptors(descriptors);
+            device.closing_descriptors = Some(socket);
+            device.disconnect(Duration::ZERO, &error);
+            return Ok(device);
+        }
         interrupt::get_context()?;
         match Backend::restore(saved, descriptors).and_then(|backend| Connection::new(socket, backend)) {
             Ok(connection) => device.connection = Some(connection),
@@ -139,7 +152,7 @@ impl VhostUserDevice {
     pub(super) fn serve_front_end(&mut self, now: Duration, has_event: bool) {
         self.may_have_requests |= has_event;
         let result = match &self.connection {
-            None if now >= self.next_connect_time => self.connect(),
+            None if now >= self.next_connect_time => self.connect(now),
             Some(connection) if connection.lock_backend().has_faulted => {
                 Err(io::Error::other("a page of the shared memory has been truncated or cannot be allocated"))
             }
@@ -152,11 +165,17 @@ impl VhostUserDevice {
     }
 
     #[cold]
-    fn connect(&mut self) -> io::Result<()> {
+    fn connect(&mut self, now: Duration) -> io::Result<()> {
+        self.closing_descriptors.take_if(|descriptors| descriptors.poll_close());
+        if self.closing_descriptors.is_some() {
+            self.last_error.get_or_insert_with(|| "a descriptor of the last connection is still closing".to_owned());
+            self.next_connect_time = now + CONNECT_INTERVAL;
+            return Ok(());
+        }
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
         rustix::net::connect(&socket, &SocketAddrUnix::new(&self.path)?)?;
-        self.connection = Some(Connection::new(socket, Backend::default())?);
+        self.connection = Some(Connection::new(FrontEndDescriptors::new(socket), Backend::default())?);
         self.watch_descriptors()
     }
 
@@ -178,7 +197,10 @@ impl VhostUserDevice {
     fn disconnect(&mut self, now: Duration, error: &io::Error) {
         use io::ErrorKind::{ConnectionRefused, NotFound, UnexpectedEof};
         self.unwatch_descriptors();
-        self.connection = None;
+        if let Some(connection) = self.connection.take() {
+            self.closing_descriptors = Some(connection.into_descriptors());
+        }
+        self.closing_descriptors.take_if(|descriptors| descriptors.poll_close());
         self.next_connect_time = now + CONNECT_INTERVAL;
         let error = (!matches!(error.kind(), NotFound | ConnectionRefused | UnexpectedEof)).then(|| error.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != self.last_error) {

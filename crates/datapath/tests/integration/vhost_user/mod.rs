@@ -1,6 +1,7 @@
 //! Ports with a vhost-user front end on both sides.
 
 mod backlogs;
+mod closing;
 mod front_end;
 mod invalid_input;
 
