@@ -42,8 +42,10 @@ const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still r
 pub struct MigrationReport {
     /// The epoch that is open on the target.
     pub epoch: u64,
-    /// The time from the end of QEMU's copy until the target ran. Null if an earlier run resumed the target.
+    /// The time from the end of QEMU's copy until the target ran. Null if this run did not resume the target.
     pub switchover_us: Option<u64>,
+    /// Whether the VM stays paused, because its owner paused it during the copy.
+    pub is_paused: bool,
 }
 
 pub struct Driver<F> {
@@ -117,6 +119,9 @@ impl<F: Firewall> Driver<F> {
         }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
+        }
+        if self.source.is_paused_by_owner {
+            return self.finish_migration(epoch, None).await;
         }
         self.target.resume_vm().await.context("the target QEMU did not confirm cont; repeat this command")?;
         self.finish_migration(epoch, Some(started_at.elapsed().as_micros().saturating_as::<u64>())).await
@@ -241,7 +246,7 @@ impl<F: Firewall> Driver<F> {
         if self.source.read_state_and_tag().await? == (Sent, Some(self.create_tag(epoch, Role::Source))) {
             self.source.quit_process().await?;
         }
-        Ok(MigrationReport { epoch: open_epoch, switchover_us })
+        Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused: self.source.is_paused_by_owner })
     }
 
     async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
@@ -290,7 +295,7 @@ impl<F: Firewall> Driver<F> {
                 let abort = self.firewall.abort_migration(epoch).await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
                 self.discard_target(epoch).await;
-                if source == Sent {
+                if source == Sent && !self.source.is_paused_by_owner {
                     self.source.resume_vm().await?;
                 }
             }

@@ -42,11 +42,13 @@ pub struct Qemu {
     monitor: Monitor,
     /// QEMU's reason for the failure of the last migration.
     pub last_failure: Option<String>,
+    /// Whether another client's `stop` was in effect when this QEMU was last seen to copy. Its later states hide that.
+    pub is_paused_by_owner: bool,
 }
 
 impl Qemu {
     pub fn new(qmp_socket: PathBuf) -> Self {
-        Self { monitor: Monitor::new(qmp_socket), last_failure: None }
+        Self { monitor: Monitor::new(qmp_socket), last_failure: None, is_paused_by_owner: false }
     }
 
     pub async fn read_state(&mut self) -> Result<CopyState> {
@@ -97,7 +99,12 @@ impl Qemu {
         self.last_failure = migration["error-desc"].as_str().map(str::to_owned);
         let migration_status = migration["status"].as_str().unwrap_or("none");
         let is_copying = !matches!(migration_status, "none" | "completed" | "failed" | "cancelled");
-        Ok(match (run_state["status"].as_str().unwrap_or_default(), migration_status) {
+        let run_status = run_state["status"].as_str().unwrap_or_default();
+        // QEMU's own pause for the last part of the copy is `finish-migrate`.
+        if is_copying && matches!(run_status, "paused" | "running") {
+            self.is_paused_by_owner = run_status == "paused";
+        }
+        Ok(match (run_status, migration_status) {
             ("inmigrate", "setup") => CopyState::Listening,
             _ if is_copying => CopyState::Copying,
             ("running", _) => CopyState::Running,

@@ -52,6 +52,7 @@ impl QemuArgs {
             return context.print(&context.client.get_vm(vm).await?, |_| format!("{vm}: running on its source"));
         }
         let report = driver.migrate_vm(&self.migration_uri, catch_interruption()?).await?;
-        context.print(&report, |report| format!("{vm}: running on {target} at epoch {}", report.epoch))
+        let run_state = if report.is_paused { "paused" } else { "running" };
+        context.print(&report, |report| format!("{vm}: {run_state} on {target} at epoch {}", report.epoch))
     }
 }

@@ -41,7 +41,7 @@ pub struct MockQemu {
     /// `exited` once the process is gone.
     pub run_state: &'static str,
     pub migration_status: &'static str,
-    starts_when_loaded: bool,
+    pub starts_when_loaded: bool,
     pub is_disconnected: bool,
     /// A fault, not the driver, ended the process.
     pub was_killed: bool,

@@ -205,3 +205,29 @@ fn first_run_rolls_back_if_the_port_of_the_target_is_dead_after_the_copy() {
         assert_eq!(get_run_states(&testbed), ["running", "exited"]);
     });
 }
+
+#[test]
+fn guest_that_its_owner_paused_during_the_copy_stays_paused() {
+    for (is_target_port_dead, expected) in [(false, ["exited", "paused"]), (true, ["postmigrate", "exited"])] {
+        run_test(async {
+            let testbed = start_after_copy();
+            {
+                let mut world = testbed.world.lock();
+                world.is_target_port_dead = is_target_port_dead;
+                world.copies[TARGET].starts_when_loaded = false;
+                for (copy, run_state) in world.copies.iter_mut().zip(["paused", "inmigrate"]) {
+                    (copy.run_state, copy.migration_status) = (run_state, "active");
+                }
+            }
+            let finish_copy = async {
+                // The driver's first requests read the source's state.
+                while testbed.world.lock().step_count < 8 {
+                    tokio::task::yield_now().await;
+                }
+                testbed.world.lock().copies[SOURCE].run_state = "finish-migrate";
+            };
+            let (result, ()) = tokio::join!(testbed.run_driver(), finish_copy);
+            assert_eq!((result.unwrap().is_err(), get_run_states(&testbed)), (is_target_port_dead, expected));
+        });
+    }
+}
