@@ -108,6 +108,7 @@ impl AgentNode {
         let datapath = Datapath::start_suspended(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint.clone(), agent, datapath, resources)?;
         node.import_tables(tables)?;
+        node.require_no_evictions()?;
         let deferred_actions = node.open_gates(policies, now);
         let spare_descriptors: io::Result<Vec<_>> =
             (0..SPARE_DESCRIPTOR_COUNT).map(|_| node.resources.lock.file.try_clone()).collect();
@@ -179,6 +180,16 @@ impl AgentNode {
             Ok((id, PortDevices { guest: receive_device(guest)?, uplink: receive_device(uplink)? }))
         });
         Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()?, backlogs: BTreeMap::new() })
+    }
+
+    /// An import into a full table evicts short flows without an error. Only the snapshot is sure to fit an unchanged
+    /// limit: a later change can arrive before the removal that made room for it.
+    fn require_no_evictions(&self) -> Result<()> {
+        self.core.lock().tables.iter().try_for_each(|(vm, table)| {
+            let count = table.get_counters().evicted_connections;
+            ensure!(count == 0, "cannot import the connections of VM {vm}: {count} exceed --max-connections");
+            Ok(())
+        })
     }
 
     /// Fails rather than lose a connection, as a lower `--max-connections` could.

@@ -63,6 +63,17 @@ fn successor_of_a_stopping_agent_opens_its_own_session_and_keeps_the_connections
     assert!(fixture.is_answer_forwarded("host-0", 4000));
 }
 
+#[test]
+fn successor_whose_table_would_evict_short_flows_is_refused() {
+    let fixture = Fixture::start();
+    (4000..4003).for_each(|port| fixture.send_query("host-0", port));
+    let start_with_limit =
+        |limit| Successor::start(&fixture, &["sh", "-c", &format!(r#"exec "$@" --max-connections={limit}"#), "sh"]);
+    assert!(start_with_limit(2).is_none());
+    let _successor = start_with_limit(3).unwrap();
+    assert!((4000..4003).all(|port| fixture.is_answer_forwarded("host-0", port)));
+}
+
 /// The limit rises until a takeover succeeds, so each step that needs a descriptor fails once.
 #[test]
 fn successor_without_enough_descriptors_fails_before_it_has_acted_or_else_serves() {
