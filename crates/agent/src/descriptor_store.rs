@@ -13,7 +13,7 @@ pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortD
     let name = port.to_string();
     remove_sockets(&name);
     let sockets = [guest, uplink].into_iter().filter_map(|device| match device {
-        PortDevice::Kernel(KernelDevice { kind: DeviceKind::PacketSocket, descriptor }) => Some(descriptor.as_fd()),
+        PortDevice::Kernel(KernelDevice { kind: DeviceKind::PacketSocket, descriptor, .. }) => Some(descriptor.as_fd()),
         _ => None,
     });
     // Otherwise systemd would drop a socket whose interface goes down.

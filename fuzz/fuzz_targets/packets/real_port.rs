@@ -29,7 +29,7 @@ impl RealPort {
             let (peer, device) = UnixDatagram::pair().unwrap();
             peer.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
             device.set_nonblocking(true).unwrap();
-            (peer, KernelDevice { kind: DeviceKind::PacketSocket, descriptor: device.into() }.into())
+            (peer, KernelDevice::new(DeviceKind::PacketSocket, device.into()).into())
         });
         let devices = PortDevices { guest: guest_device, uplink: uplink_device };
         datapath.attach_port(Id::new(vm).unwrap().into(), devices).unwrap();

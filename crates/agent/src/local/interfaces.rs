@@ -85,6 +85,14 @@ impl Interface {
         }
     }
 
+    /// The kernel gives every interface an IPv6 address of link scope, but none of IPv4.
+    pub fn require_no_ipv4_address(&self) -> Result<()> {
+        match self.addr_info.iter().find(|address| address.local.parse::<std::net::Ipv4Addr>().is_ok()) {
+            Some(address) => anyhow::bail!("interface {} has the host's address {}", self.ifname, address.local),
+            None => Ok(()),
+        }
+    }
+
     pub fn open_as_guest(&self) -> Result<KernelDevice> {
         let device = KernelDevice::open_interface(&self.ifname).map_err(describe_error)?;
         SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
@@ -97,13 +105,27 @@ impl Interface {
     }
 
     pub fn list_guest_filter_commands(&self) -> Vec<FilterCommand> {
-        // Returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
-        let program = format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2");
-        [self.list_ingress_commands(), vec![self.build_filter_command("egress", &program)]].concat()
+        [self.list_ingress_commands(), vec![self.build_filter_command("egress", &build_mark_program())]].concat()
     }
 
     pub fn list_uplink_filter_commands(&self) -> Vec<FilterCommand> {
         if self.is_tap() { Vec::new() } else { self.list_ingress_commands() }
+    }
+
+    /// Deletes the filters of an earlier port that would drop an uplink's frames, and no filter with another program.
+    ///
+    /// An uplink's frames cannot have [`AGENT_MARK`] instead: they would keep it on their way through the host.
+    pub async fn delete_stale_filters(&self) -> Result<()> {
+        let ingress_filter = self.is_tap().then(|| ("ingress", DROP_ALL_PROGRAM.to_owned()));
+        for (direction, program) in ingress_filter.into_iter().chain([("egress", build_mark_program())]) {
+            let location = ["dev", &self.ifname, direction, "pref", "1"];
+            let filters = run_program("tc", &[&["filter", "show"], &location[..]].concat()).await?;
+            let is_own_filter = |line: &str| line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"));
+            if String::from_utf8_lossy(&filters).lines().any(is_own_filter) {
+                run_program("tc", &[&["filter", "delete"], &location[..], &["handle", "1", "bpf"]].concat()).await?;
+            }
+        }
+        Ok(())
     }
 
     fn list_ingress_commands(&self) -> Vec<FilterCommand> {
@@ -115,6 +137,11 @@ impl Interface {
         let location = ["filter", "replace", "dev", &self.ifname, direction, "pref", "1", "handle", "1"];
         location.into_iter().chain(["bpf", "direct-action", "bytecode", program]).map(str::to_owned).collect()
     }
+}
+
+/// The program returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
+fn build_mark_program() -> String {
+    format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")
 }
 
 /// The arguments of one run of `tc`.
@@ -151,6 +178,49 @@ async fn run_program(program: &str, arguments: &[&str]) -> Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_ipv6_address_of_link_scope_is_not_the_hosts() {
+        let is_accepted = |address: &str| {
+            let addresses = serde_json::json!([{"local": address, "scope": "link"}]);
+            let fields = serde_json::json!({"ifname": "a", "ifindex": 2, "link_type": "ether", "addr_info": addresses});
+            serde_json::from_value::<Interface>(fields).unwrap().require_no_ipv4_address().is_ok()
+        };
+        assert_eq!(["fe80::1", "169.254.0.1"].map(is_accepted), [true, false]);
+    }
+
+    /// Runs itself again in a network namespace of its own.
+    #[tokio::test]
+    async fn an_uplink_loses_the_filters_of_a_guest_side_and_keeps_any_other() {
+        const NAMESPACE_VARIABLE: &str = "EPOCHWALL_TEST_IN_NAMESPACE";
+        let run_command = async |line: &str| run_program("sh", &["-c", line]).await.map(String::from_utf8);
+        if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
+            if run_command("unshare -rn sh -c 'ip tuntap add a mode tap && tc qdisc add dev a clsact'").await.is_err() {
+                return eprintln!("skipped: this user cannot create a TAP with filters in a network namespace");
+            }
+            let mut command = Command::new("unshare");
+            command.arg("-rn").arg(std::env::current_exe().unwrap()).arg("an_uplink_loses_the_filters");
+            return assert!(command.env(NAMESPACE_VARIABLE, "1").status().await.unwrap().success());
+        }
+        run_command("ip tuntap add tap0 mode tap && ip link add veth0 type veth peer name veth1")
+            .await
+            .unwrap()
+            .unwrap();
+        for (name, is_guest_side, expected) in
+            [("tap0", true, [0, 0]), ("veth0", true, [1, 0]), ("veth1", false, [1, 1])]
+        {
+            let interface = Interface::inspect(name, &[]).await.unwrap();
+            run_filter_batch(&interface.list_guest_filter_commands()).await.unwrap();
+            if !is_guest_side {
+                run_filter_command(&interface.build_filter_command("egress", "1,6 0 0 0")).await.unwrap();
+            }
+            interface.delete_stale_filters().await.unwrap();
+            for (direction, expected_count) in ["ingress", "egress"].into_iter().zip(expected) {
+                let filters = run_command(&format!("tc filter show dev {name} {direction}")).await.unwrap().unwrap();
+                assert_eq!(filters.matches("bytecode").count(), expected_count, "{name} {direction}");
+            }
+        }
+    }
 
     #[test]
     fn only_an_index_without_an_interface_is_deleted() {

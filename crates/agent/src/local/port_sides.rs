@@ -1,5 +1,7 @@
 //! Resolves the two sides of a port's specification, and opens their devices.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,6 +9,9 @@ use epochwall_client::local::PortSpec;
 use epochwall_datapath::{KernelDevice, PortDevice, PortDevices, VhostUserDevice};
 
 use super::interfaces::{FilterCommand, Interface, run_filter_command};
+
+/// As many as the kernel follows.
+const MAX_SYMBOLIC_LINKS: usize = 40;
 
 #[derive(Clone)]
 enum Side {
@@ -59,7 +64,8 @@ impl PortSides {
         if let [Some(tap_index), Some(uplink_index)] = sides.get_interface_indexes() {
             ensure!(tap_index != uplink_index, "tap and uplink are both {}", tap.unwrap_or_default());
         }
-        if let Some(path) = guest_socket.filter(|&path| uplink_socket == Some(path)) {
+        if let Some(path) = guest_socket.filter(|&path| uplink_socket.is_some_and(|other| is_same_socket(path, other)))
+        {
             bail!("vhost_user and uplink_vhost_user are both {}", path.display());
         }
         if let Some(tap) = sides.guest.get_interface() {
@@ -69,6 +75,12 @@ impl PortSides {
             uplink.require_unused().context("an uplink serves one VM alone")?;
         }
         Ok(sides)
+    }
+
+    /// Only for a new port: an address of link scope that a DHCP client assigns later must not keep a port from returning.
+    pub fn require_no_ipv4_address(&self) -> Result<()> {
+        let uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
+        self.guest.get_interface().into_iter().chain(uplink).try_for_each(Interface::require_no_ipv4_address)
     }
 
     pub fn get_interface_indexes(&self) -> [Option<u32>; 2] {
@@ -95,6 +107,51 @@ impl PortSides {
         for command in self.list_filter_commands() {
             run_filter_command(&command).await?;
         }
+        if let Some(uplink) = self.uplink.get_interface() {
+            uplink.delete_stale_filters().await?;
+        }
         Ok(())
+    }
+}
+
+/// Whether two paths lead to one socket, which need not exist yet.
+pub(super) fn is_same_socket(first: &Path, second: &Path) -> bool {
+    let [first_inode, second_inode] =
+        [first, second].map(|path| fs::metadata(path).map(|file| (file.dev(), file.ino())));
+    match (first_inode, second_inode) {
+        (Ok(first_inode), Ok(second_inode)) => first == second || first_inode == second_inode,
+        _ => resolve_links(first) == resolve_links(second),
+    }
+}
+
+/// Unlike `fs::canonicalize`, this accepts a path whose last target is missing.
+fn resolve_links(path: &Path) -> PathBuf {
+    let follow_link = |path: &PathBuf| Some(path.parent()?.join(fs::read_link(path).ok()?));
+    let targets = std::iter::successors(Some(path.to_owned()), follow_link);
+    let target = targets.take(MAX_SYMBOLIC_LINKS).last().unwrap_or_default();
+    let resolve_directory = || Some(target.parent()?.canonicalize().ok()?.join(target.file_name()?));
+    resolve_directory().unwrap_or(target)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_socket_is_refused_as_both_sides_through_any_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        symlink("socket", get_path("alias")).unwrap();
+        symlink(".", get_path("directory")).unwrap();
+        let is_refused = async |name| {
+            let spec = serde_json::json!({"vhost_user": get_path("socket"), "uplink_vhost_user": get_path(name)});
+            PortSides::inspect(&serde_json::from_value(spec).unwrap(), &[]).await.is_err()
+        };
+        assert!(is_refused("alias").await && is_refused("directory/socket").await && !is_refused("other").await);
+        ["socket", "other"].into_iter().for_each(|name| fs::write(get_path(name), []).unwrap());
+        fs::hard_link(get_path("socket"), get_path("copy")).unwrap();
+        assert!(is_refused("alias").await && is_refused("copy").await && !is_refused("other").await);
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::Mutex;
 
 use super::NodeState;
 use super::interfaces::is_deleted;
-use super::port_sides::PortSides;
+use super::port_sides::{PortSides, is_same_socket};
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
@@ -45,7 +45,7 @@ impl PortRecord {
 
     fn shares_side_with(&self, other: &Self) -> bool {
         self.interface_indexes.iter().any(|index| index.is_some() && other.interface_indexes.contains(index))
-            || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| other_path == path))
+            || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| is_same_socket(other_path, path)))
     }
 
     /// Describes each interface that was deleted, or replaced by another of its name, since the attachment.
@@ -125,7 +125,7 @@ impl PortRegistry {
             // QEMU creates its TAP anew each time that it starts.
             Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id).await?,
             Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
-            None => {}
+            None => sides.require_no_ipv4_address()?,
         }
         connect_sides(datapath, id, &sides).await?;
         let result = self.write_record(&mut file, id, Some(record));
@@ -284,7 +284,7 @@ mod tests {
         socket2::SockRef::from(&socket).set_linger(Some(Duration::from_secs(30))).unwrap();
         let [guest, uplink] = [socket.into(), UnixDatagram::unbound().unwrap().into()].map(|descriptor| {
             rustix::io::ioctl_fionbio(&descriptor, true).unwrap();
-            KernelDevice { kind: DeviceKind::PacketSocket, descriptor }.into()
+            KernelDevice::new(DeviceKind::PacketSocket, descriptor).into()
         });
         let (datapath, id) = (Datapath::start(&DatapathConfig::default()).unwrap(), "vm".parse::<Id>().unwrap().into());
         attach_devices(&datapath, &id, PortDevices { guest, uplink }).unwrap();

@@ -1,6 +1,7 @@
 //! Parses Ethernet frames. Nothing here has state, and no input panics.
 
 pub(crate) mod control;
+pub(crate) mod fragmentation;
 mod network;
 pub(crate) mod segmentation;
 mod transport;

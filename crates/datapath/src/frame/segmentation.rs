@@ -193,6 +193,6 @@ fn update_ip_header(packet: &mut [u8], datagram: &Datagram<'_>, segment_index: u
     write_u16(header, 10, Sum16BitWords::new().add_slice(header).ones_complement().to_be());
 }
 
-fn write_u16(bytes: &mut [u8], offset: usize, value: u16) {
+pub(super) fn write_u16(bytes: &mut [u8], offset: usize, value: u16) {
     bytes[offset..offset + 2].copy_from_slice(&value.to_be_bytes());
 }

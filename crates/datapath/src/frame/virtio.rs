@@ -16,8 +16,11 @@ pub(crate) const HAD_VLAN_TAG: u8 = 0x80;
 /// The kinds of segmentation, in the header's second byte.
 pub(crate) const NO_SEGMENTATION: u8 = 0;
 pub(crate) const TCP_IPV4: u8 = 1;
+pub(crate) const UDP_FRAGMENTS: u8 = 3;
 pub(crate) const TCP_IPV6: u8 = 4;
 const UDP_SEGMENTS: u8 = 5;
+/// Not a virtio kind. A port sets it on a frame that it must fragment before the filter, and never transmits it.
+pub(crate) const NEEDS_FRAGMENTATION: u8 = 0x7f;
 pub(crate) const ECN: u8 = 0x80;
 /// The most packets that one frame may stand for: 64 KiB in segments of 64 bytes. The kernel segments a frame within
 /// the worker's system call.

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 
 use crate::filter::BATCH_SIZE;
-use crate::frame::virtio::{MAX_FRAME_SEGMENTS, count_segments};
+use crate::frame::fragmentation::create_fragments;
+use crate::frame::virtio::{self, MAX_FRAME_SEGMENTS, count_segments};
 
 /// In each direction. Any one frame fits.
 const MAX_TURN_SEGMENTS: usize = MAX_FRAME_SEGMENTS;
 
-/// The received frames of one direction that did not fit their turn: at most one batch. They have not been filtered.
+/// The received frames of one direction that did not fit their turn: at most one batch, and the fragments of one
+/// frame. They have not been filtered.
 pub(super) struct DeferredFrames {
     frames: VecDeque<Vec<u8>>,
     frame_limit: usize,
@@ -47,16 +49,35 @@ impl DeferredFrames {
     /// Removes the frames of one turn, at most `frame_limit`.
     #[inline]
     pub fn take_turn(&mut self, frame_limit: usize) -> Vec<Vec<u8>> {
+        if self.frames.front().is_some_and(|frame| needs_fragmentation(frame)) {
+            self.fragment_first_frame();
+        }
         let (frame_count, _) = measure_turn(self.frames.iter().take(frame_limit).map(Vec::as_slice));
         self.frames.drain(..frame_count).collect()
     }
+
+    /// A frame that cannot be fragmented keeps an offload that the filter drops.
+    #[cold]
+    fn fragment_first_frame(&mut self) {
+        let Some(fragments) = create_fragments(&self.frames[0]) else {
+            self.frames[0][1] = virtio::UDP_FRAGMENTS;
+            return;
+        };
+        self.frames.pop_front();
+        fragments.into_iter().rev().for_each(|fragment| self.frames.push_front(fragment));
+    }
 }
 
-/// Returns how many of the first `frames` fit one turn, and their segments.
+#[inline(always)]
+fn needs_fragmentation(frame: &[u8]) -> bool {
+    frame.get(1) == Some(&virtio::NEEDS_FRAGMENTATION)
+}
+
+/// Returns how many of the first `frames` fit one turn, and their segments. A frame to be fragmented starts a new turn.
 #[inline]
 fn measure_turn<'a>(frames: impl Iterator<Item = &'a [u8]>) -> (usize, usize) {
     let (mut frame_count, mut segment_count) = (0, 0);
-    for frame_segments in frames.map(count_segments) {
+    for frame_segments in frames.take_while(|frame| !needs_fragmentation(frame)).map(count_segments) {
         if segment_count + frame_segments > MAX_TURN_SEGMENTS {
             break;
         }

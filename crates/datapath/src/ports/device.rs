@@ -44,7 +44,7 @@ impl PortDevice {
     /// Returns what another process needs to continue with this device. Only one of the two may be attached afterwards.
     pub fn save(&self) -> io::Result<(SavedDevice, Vec<OwnedFd>)> {
         match self {
-            Self::Kernel(KernelDevice { kind, descriptor }) => {
+            Self::Kernel(KernelDevice { kind, descriptor, .. }) => {
                 let saved = if *kind == DeviceKind::Tap { SavedDevice::Tap } else { SavedDevice::PacketSocket };
                 Ok((saved, vec![descriptor.try_clone()?]))
             }
@@ -61,7 +61,7 @@ impl PortDevice {
             SavedDevice::Tap => DeviceKind::Tap,
             SavedDevice::VhostUser(saved) => return VhostUserDevice::restore(*saved, take_descriptor).map(Self::from),
         };
-        Ok(KernelDevice { kind, descriptor: take_descriptor()? }.into())
+        Ok(KernelDevice::new(kind, take_descriptor()?).into())
     }
 
     #[inline]

@@ -62,6 +62,11 @@ impl<C> HeldFrames<C> {
         });
     }
 
+    /// Returns the frames with their contexts, oldest first.
+    pub fn iter_frames(&self) -> impl Iterator<Item = (&C, &[u8])> {
+        self.frames.iter().map(|held| (&held.context, held.frame.as_slice()))
+    }
+
     pub fn get_next_turn(&self) -> NextPoll {
         self.frames.front().map_or(NextPoll::Never, |held| NextPoll::At(held.deadline))
     }

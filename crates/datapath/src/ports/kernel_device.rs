@@ -13,6 +13,7 @@ use libc::c_int;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, sockopt};
 
+use super::tap_receiver::TapReceiver;
 use super::{FRAME_CAPACITY, FrameBuffers};
 use crate::filter::BATCH_SIZE;
 use crate::frame::virtio;
@@ -35,6 +36,8 @@ pub enum DeviceKind {
 pub struct KernelDevice {
     pub kind: DeviceKind,
     pub descriptor: OwnedFd,
+    /// Present for a packet socket on a TAP.
+    tap_receiver: Option<TapReceiver>,
 }
 
 /// The control message of one received frame.
@@ -45,6 +48,10 @@ struct AuxiliaryMessage {
 }
 
 impl KernelDevice {
+    pub fn new(kind: DeviceKind, descriptor: OwnedFd) -> Self {
+        Self { kind, tap_receiver: TapReceiver::detect_tap(&descriptor), descriptor }
+    }
+
     /// Opens an AF_PACKET socket on an existing interface, such as a hypervisor's TAP or a veth. Needs `CAP_NET_RAW`.
     ///
     /// The socket gets a copy of each frame. The caller must keep the host's own stack from acting on the original.
@@ -66,7 +73,7 @@ impl KernelDevice {
             sockopt::set_socket_send_buffer_size_force(&descriptor, SOCKET_BUFFER_SIZE)
                 .or_else(|_| sockopt::set_socket_send_buffer_size(&descriptor, SOCKET_BUFFER_SIZE))?;
             bind_to_interface(&descriptor, interface_index)?;
-            Ok(Self { kind: DeviceKind::PacketSocket, descriptor })
+            Ok(Self::new(DeviceKind::PacketSocket, descriptor))
         };
         open().map_err(|error: io::Error| {
             io::Error::new(error.kind(), format!("cannot open interface {name:?}: {error}"))
@@ -110,7 +117,7 @@ impl KernelDevice {
                 check_result(libc::ioctl(descriptor.as_raw_fd(), libc::TUNSETOFFLOAD, offloads))?;
             }
             rustix::io::ioctl_fionbio(&descriptor, true)?;
-            Ok(Self { kind: DeviceKind::Tap, descriptor })
+            Ok(Self::new(DeviceKind::Tap, descriptor))
         };
         open().map_err(|error| io::Error::new(error.kind(), format!("cannot open TAP {name:?}: {error}")))
     }
@@ -118,7 +125,7 @@ impl KernelDevice {
     /// Receives up to `frame_limit` frames, at most one batch. Returns `None` if the queue is empty or the device is
     /// gone, and otherwise must be called again. Adds a frame that the kernel could not deliver to `error_count`.
     pub(super) fn receive_frames<'a>(
-        &self,
+        &mut self,
         buffers: &'a mut FrameBuffers,
         frame_limit: usize,
         error_count: &mut u64,
@@ -126,7 +133,10 @@ impl KernelDevice {
         let buffers = &mut buffers[..frame_limit * FRAME_CAPACITY];
         let mut lengths = ArrayVec::<usize, BATCH_SIZE>::new();
         let result = match self.kind {
-            DeviceKind::PacketSocket => self.receive_messages(buffers, &mut lengths),
+            DeviceKind::PacketSocket => match &mut self.tap_receiver {
+                Some(receiver) => receiver.receive_messages(&self.descriptor, buffers, &mut lengths),
+                None => receive_messages(&self.descriptor, buffers, 0, &mut lengths),
+            },
             DeviceKind::Tap => buffers.chunks_exact_mut(FRAME_CAPACITY).try_for_each(|buffer| {
                 rustix::io::read(&self.descriptor, buffer).map(|length| lengths.push(length.min(FRAME_CAPACITY)))
             }),
@@ -136,38 +146,6 @@ impl KernelDevice {
             return None;
         }
         Some(buffers.chunks_exact(FRAME_CAPACITY).zip(lengths).map(|(buffer, length)| &buffer[..length]).collect())
-    }
-
-    fn receive_messages(&self, buffers: &mut [u8], lengths: &mut ArrayVec<usize, BATCH_SIZE>) -> Result<(), Errno> {
-        // SAFETY: all zeros is valid for these C structures.
-        let (mut messages, mut vectors, mut controls): (
-            [libc::mmsghdr; BATCH_SIZE],
-            [libc::iovec; BATCH_SIZE],
-            [AuxiliaryMessage; BATCH_SIZE],
-        ) = unsafe { zeroed() };
-        let capacity = (buffers.len() / FRAME_CAPACITY).min(BATCH_SIZE);
-        let parts = vectors.iter_mut().zip(&mut controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
-        for (message, ((vector, control), buffer)) in messages.iter_mut().zip(parts) {
-            *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-            message.msg_hdr.msg_iov = vector;
-            message.msg_hdr.msg_iovlen = 1;
-            message.msg_hdr.msg_controllen = size_of_val(control) as _;
-            message.msg_hdr.msg_control = ptr::from_mut(control).cast();
-        }
-        // SAFETY: every pointer in the first `capacity` messages refers to live, exclusively borrowed memory of the
-        // stated length.
-        let count = check_result(unsafe {
-            libc::recvmmsg(self.descriptor.as_raw_fd(), messages.as_mut_ptr(), capacity.az(), 0, ptr::null_mut())
-        })?;
-        let received = messages[..count].iter().zip(&controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
-        for ((message, control), buffer) in received {
-            // The kernel removes a VLAN tag before a socket sees the frame, and reports it only here.
-            if control.data.tp_status & libc::TP_STATUS_VLAN_VALID != 0 {
-                buffer[0] |= virtio::HAD_VLAN_TAG;
-            }
-            lengths.push(message.msg_len as usize);
-        }
-        Ok(())
     }
 
     /// Returns the number of frames that found a packet socket's queue full since the last call. A TAP counts them in
@@ -225,17 +203,55 @@ impl KernelDevice {
     }
 }
 
+/// Receives one frame into each [`FRAME_CAPACITY`] bytes of `buffers`, after the first `offset` bytes.
+pub(super) fn receive_messages(
+    socket: &OwnedFd,
+    buffers: &mut [u8],
+    offset: usize,
+    lengths: &mut ArrayVec<usize, BATCH_SIZE>,
+) -> Result<(), Errno> {
+    // SAFETY: all zeros is valid for these C structures.
+    let (mut messages, mut vectors, mut controls): (
+        [libc::mmsghdr; BATCH_SIZE],
+        [libc::iovec; BATCH_SIZE],
+        [AuxiliaryMessage; BATCH_SIZE],
+    ) = unsafe { zeroed() };
+    let capacity = (buffers.len() / FRAME_CAPACITY).min(BATCH_SIZE);
+    let parts = vectors.iter_mut().zip(&mut controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
+    for (message, ((vector, control), buffer)) in messages.iter_mut().zip(parts) {
+        *vector = libc::iovec { iov_base: buffer[offset..].as_mut_ptr().cast(), iov_len: buffer.len() - offset };
+        message.msg_hdr.msg_iov = vector;
+        message.msg_hdr.msg_iovlen = 1;
+        message.msg_hdr.msg_controllen = size_of_val(control) as _;
+        message.msg_hdr.msg_control = ptr::from_mut(control).cast();
+    }
+    // SAFETY: every pointer in the first `capacity` messages refers to live, exclusively borrowed memory of the
+    // stated length.
+    let count = check_result(unsafe {
+        libc::recvmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), capacity.az(), 0, ptr::null_mut())
+    })?;
+    let received = messages[..count].iter().zip(&controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
+    for ((message, control), buffer) in received {
+        // The kernel removes a VLAN tag before a socket sees the frame, and reports it only here.
+        if control.data.tp_status & libc::TP_STATUS_VLAN_VALID != 0 {
+            buffer[0] |= virtio::HAD_VLAN_TAG;
+        }
+        lengths.push(offset + message.msg_len as usize);
+    }
+    Ok(())
+}
+
 /// Whether frames may be queued behind `error`. A socket reports once that its interface went down, and reports
 /// `EINVAL` for a frame whose offloads a virtio header cannot express.
 fn is_transient(error: Errno) -> bool {
     matches!(error, Errno::INTR | Errno::NETDOWN | Errno::INVAL)
 }
 
-fn check_result(result: c_int) -> Result<usize, Errno> {
+pub(super) fn check_result(result: c_int) -> Result<usize, Errno> {
     usize::try_from(result).map_err(|_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO))
 }
 
-fn set_packet_option<T>(socket: &OwnedFd, option: c_int, value: &T) -> Result<usize, Errno> {
+pub(super) fn set_packet_option<T>(socket: &OwnedFd, option: c_int, value: &T) -> Result<usize, Errno> {
     // SAFETY: the kernel reads at most the stated length from `value`.
     check_result(unsafe {
         libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, option, ptr::from_ref(value).cast(), size_of::<T>().az())

@@ -14,6 +14,7 @@ pub(crate) mod replay;
 pub(crate) mod stream;
 #[cfg(feature = "test-tools")]
 pub(crate) mod synthetic;
+mod tap_receiver;
 pub(crate) mod vhost_user;
 pub(crate) mod vm_port;
 

@@ -110,11 +110,15 @@ impl VmPort {
         PortStatus { counters: self.counters, disconnections }
     }
 
-    /// Stops filtering. The unfiltered frames, and all later ones, go to `backlogs`.
+    /// Stops filtering. The held and the unfiltered frames, and all later ones, go to `backlogs`.
     pub fn start_buffering(&mut self, backlogs: [Backlog; 2]) {
         self.is_buffering = true;
-        for ((mut next, current), deferred) in backlogs.into_iter().zip(&mut self.backlogs).zip(&mut self.deferred) {
+        let held = std::mem::replace(&mut self.held, HeldFrames::new());
+        for (index, mut next) in backlogs.into_iter().enumerate() {
+            let (current, deferred) = (&mut self.backlogs[index], &mut self.deferred[index]);
             let mut push_frame = |frame: &[u8]| self.counters.receive_errors += u64::from(!next.push_frame(frame));
+            let held_frames = held.iter_frames().filter(|(direction, _)| **direction as usize == index);
+            held_frames.for_each(|(_, frame)| push_frame(frame));
             deferred.take_frames().iter().for_each(|frame| push_frame(frame));
             current.iter_mut().for_each(|current| current.drain_frames(&mut push_frame));
             *current = Some(next);
@@ -260,7 +264,7 @@ mod tests {
         let [(guest_peer, guest), (uplink_peer, uplink)] = [(); 2].map(|()| {
             let (peer, device) = UnixDatagram::pair().unwrap();
             [&peer, &device].into_iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
-            (peer, KernelDevice { kind: DeviceKind::PacketSocket, descriptor: device.into() }.into())
+            (peer, KernelDevice::new(DeviceKind::PacketSocket, device.into()).into())
         });
         let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default());
         let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());

@@ -23,7 +23,7 @@ impl Peer {
         let (peer, device) = UnixDatagram::pair().unwrap();
         peer.set_read_timeout(Some(TIMEOUT)).unwrap();
         device.set_nonblocking(true).unwrap();
-        (Self(peer), KernelDevice { kind, descriptor: device.into() }.into())
+        (Self(peer), KernelDevice::new(kind, device.into()).into())
     }
 
     fn send_frame(&self, frame: &[u8]) {
@@ -118,6 +118,69 @@ fn an_offloaded_tunnel_frame_crosses_as_segments_in_order_or_is_counted() {
     guest.assert_next_frame(&plain);
     let counters = read_port_counters(&datapath);
     assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 4, 1));
+}
+
+#[test]
+fn a_fragment_that_is_held_at_a_takeover_follows_its_first_fragment() {
+    let predecessor = start_with_open_gate();
+    let (guest, uplink) = attach_port(&predecessor, DeviceKind::PacketSocket);
+    let [first, last] = build_fragments(53, 1);
+    uplink.send_frame(&last);
+    wait_until(|| read_port_counters(&predecessor).received == 1);
+    predecessor.start_buffering().unwrap();
+    uplink.send_frame(&first);
+
+    let successor = Datapath::start_suspended(&DatapathConfig::default()).unwrap();
+    successor.publish(VALID_LEASE, vec![create_gate(&successor, "a", 1, 53)]);
+    successor.resume(predecessor.suspend()).unwrap();
+    guest.assert_next_frame(&first);
+    guest.assert_next_frame(&last);
+}
+
+/// The header of a frame that a packet socket on a TAP has delivered without its own.
+const FRAGMENTATION_HEADER: [u8; 10] = [0, 0x7f, 0, 0, 0, 0, 0, 0, 0, 0];
+
+#[test]
+fn a_datagram_with_fragmentation_offload_is_filtered_and_crosses_as_fragments_in_order() {
+    let datapath = start_with_open_gate();
+    let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    let plain = build_frame(Ingress, 53, &[]);
+    for length in [1473, 4000, 65_507] {
+        let data: Vec<_> = (0..=250).cycle().take(length).collect();
+        let [denied, permitted] = [22, 53].map(|port| build_frame(Ingress, port, &data));
+        let mut deferred_checksum = permitted.clone();
+        deferred_checksum[40] ^= 1;
+        uplink.send_frame(&plain);
+        for frame in [&denied, &deferred_checksum] {
+            uplink.0.send(&[&FRAGMENTATION_HEADER, &frame[..]].concat()).unwrap();
+        }
+        uplink.send_frame(&plain);
+        guest.assert_next_frame(&plain);
+        let mut payload = Vec::new();
+        while payload.len() < 8 + length {
+            let message = guest.receive_message();
+            let (header, data) = etherparse::Ipv4Header::from_slice(&message[24..]).unwrap();
+            assert_eq!((&message[..10], header.header_checksum), (&[0; 10][..], header.calc_header_checksum()));
+            assert_eq!(usize::from(header.total_len), 20 + data.len());
+            assert_eq!(usize::from(header.fragment_offset.value()) * 8, payload.len());
+            payload.extend_from_slice(data);
+            assert!(header.total_len <= 1280 && header.more_fragments == (payload.len() < 8 + length));
+        }
+        assert!(payload == permitted[34..], "the fragments of {length} bytes differ from the datagram");
+        guest.assert_next_frame(&plain);
+    }
+}
+
+#[test]
+fn fragmentation_offload_on_a_fragment_is_dropped() {
+    let datapath = start_with_open_gate();
+    let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    for fragment in build_fragments(53, 1) {
+        uplink.0.send(&[&FRAGMENTATION_HEADER, &fragment[..]].concat()).unwrap();
+    }
+    uplink.send_frame(&build_frame(Ingress, 53, &[]));
+    guest.assert_next_frame(&build_frame(Ingress, 53, &[]));
+    assert_eq!(datapath.get_counters().get_drop_count(DropReason::InvalidOffload), 2);
 }
 
 #[test]
