@@ -214,3 +214,16 @@ fn a_disputed_reset_of_an_idle_connection_keeps_neither_its_ports_nor_its_room()
         assert_eq!(vm.send_packet(&reply) == Verdict::Forward, expected);
     }
 }
+
+#[test]
+fn a_segment_of_the_vm_crosses_a_reset_for_less_than_a_second() {
+    for (delay_ms, expected) in [(999, false), (1000, true)] {
+        let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+        OUTBOUND.into_iter().for_each(|segment| vm.assert_forwarded(&create_segment(segment)));
+        vm.assert_forwarded(&create_segment((Ingress, RST, 1, 0, 0)));
+        vm.pipeline.now += std::time::Duration::from_millis(delay_ms);
+        vm.assert_forwarded(&create_segment(OUTBOUND[2]));
+        vm.advance_seconds(60);
+        assert_eq!(vm.send_packet(&create_segment(INBOUND[2])) == Verdict::Forward, expected, "{delay_ms} ms");
+    }
+}

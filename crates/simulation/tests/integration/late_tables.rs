@@ -90,3 +90,17 @@ fn table_stays_incomplete_on_the_next_host_until_the_late_entries_follow() {
         });
     }
 }
+
+#[test]
+fn late_table_keeps_its_deadline_through_an_abort_of_the_next_migration() {
+    run_scenario(Config::default(), |scenario| {
+        let (target, third) = (scenario.target, scenario.third);
+        cut_over_without_handoff(scenario, |_| ());
+        let deadline = scenario.get_table_label(target, "vm").get_delivery_deadline().unwrap();
+        assert!(deadline < epochwall_protocol::Time::MAX);
+        let epoch = scenario.stage(third);
+        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.wait(LEASE * 10);
+        assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), Some(deadline));
+    });
+}
