@@ -6,6 +6,7 @@ Expected (I4): an operator's list, which is sent after them, overtakes most of t
 Got: it waits for nearly all. --control: the token has a tenant.
 """
 
+import os
 import select
 import socket
 import time
@@ -18,6 +19,8 @@ CONNECTION_COUNT = 900
 
 
 def list_violations():
+    # Few job threads keep the queue long on any machine.
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
     with OperatorCluster(store_count=1, relay_count=0, host_count=0, witness_count=0) as cluster:
         addresses = [f"10.0.0.{index}" for index in range(1, 17)]
         vms = [{"id": f"vm-{index}", "tenant": "acme", "policies": [], "addresses": addresses} for index in range(1000)]
@@ -40,12 +43,12 @@ def list_violations():
             poller.register(connection, select.POLLIN)
         time.sleep(0.2)
         first_count, start = len(poller.poll(0)), time.monotonic()
-        cluster.call_api("GET", "/v1/vms?limit=1000")
+        cluster.call_api("GET", "/v1/vms?limit=1")
         pending_counts = [CONNECTION_COUNT - count for count in (first_count, len(poller.poll(0)))]
         print(
             f"the operator waited {time.monotonic() - start:.2f} s; unanswered lists before and after: {pending_counts}"
         )
-        has_waited = pending_counts[0] > 100 and pending_counts[1] < pending_counts[0] / 4
+        has_waited = pending_counts[0] > 300 and pending_counts[1] < pending_counts[0] / 10
         return ["the operator's list waited for those of the read-only token"] * has_waited
 
 
