@@ -56,6 +56,18 @@ def attach_ring_port(testbed):
     return guest, switch, frame
 
 
+def attach_idle_port(testbed, index):
+    """Returns the two front ends, which must be kept open."""
+    vm = f"idle-{index}"
+    testbed.create_vm(vm, "host-0", [packet_driver.EGRESS_RULE], mac=f"02:00:00:00:01:{index:02x}")
+    paths = [testbed.directory / f"{vm}-{side}.vhost" for side in ("guest", "uplink")]
+    devices = [RingDevice(path) for path in paths]
+    testbed.run_local_command("host-0", "port", "attach", vm, "--vhost-user", paths[0], "--uplink-vhost-user", paths[1])
+    for device in devices:
+        device.start_device(VIRTIO_F_VERSION_1)
+    return devices
+
+
 def wait_for_delivery(guest, switch):
     """Returns once a frame has crossed, and no other is in flight."""
 

@@ -14,7 +14,7 @@ import subprocess
 import time
 
 import migration_driver as driver
-from ring_driver import BUFFER_BYTES, attach_ring_port
+from ring_driver import BUFFER_BYTES, attach_idle_port, attach_ring_port
 
 FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 14
 
@@ -33,6 +33,7 @@ def count_lost_frames(guest, switch, is_finished):
 
 def run_case(testbed, arguments):
     guest, switch, frame = attach_ring_port(testbed)
+    _idle_devices = [attach_idle_port(testbed, index) for index in range(arguments.idle_ports)]
 
     def send_for(seconds):
         deadline = time.monotonic() + seconds
@@ -63,4 +64,8 @@ def run_case(testbed, arguments):
     )
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1)
+def add_arguments(parser):
+    parser.add_argument("--idle-ports", type=int, default=0, help="further vhost-user ports on the host")
+
+
+driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)
