@@ -18,4 +18,8 @@ The changes come from `epochwall bench fleet --scenario production --hosts 200 -
 come from `epochwall bench pipeline --worker-cpus 4 --duration-ms 2000 --repeats 1` with `--scenario steady` and `new-connections`; their runs vary by more than the builds differ.
 
 The median p99 of a narrow change is 18% higher, and the CPU time 26%. The CPU time was not traced to a fix. Each agent now writes its position for each change, which is the first suspect.
+
+At 6142dff, without LTO and with `--repeats 3`, the medians of three alternating runs were 8.5, 8.3 and 8.1M packets/s for established connections (c273afd: 7.9, 8.3, 7.9), and 2.9, 2.7 and 2.9M for
+new ones (2.6, 2.7, 2.6).
+
 Real ports, restarts and large fleets were not measured again.

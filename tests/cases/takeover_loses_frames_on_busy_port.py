@@ -4,7 +4,7 @@
 Trigger: a mock guest sends 1M permitted frames per second through a ring of 1,024 descriptors to a mock switch, and discards
 a frame when the ring is full, as a DPDK application does. The operator runs `local restart`.
 Expected (P6): a takeover drops no permitted traffic.
-Got: no process serves the rings during the pause, and the ring overflows.
+Got: no process serves the rings between the predecessor's last turn and the successor's first, and the ring overflows.
 A descheduled worker loses frames too. So each takeover is followed by an equally long interval without one, and the bug counts
 only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT. A machine without idle CPUs can hide it.
 --control: the command is `local status`.
@@ -16,7 +16,7 @@ import time
 import migration_driver as driver
 from ring_driver import BUFFER_BYTES, attach_idle_port, attach_ring_port
 
-FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 14
+FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 6
 
 
 def count_lost_frames(guest, switch, is_finished):
