@@ -364,6 +364,11 @@ pub enum Command {
     RecordInformedHosts {
         count: HostIndex,
     },
+    /// Advances the revision beyond every one that was issued before `era` began. Void after the era's first skip.
+    SkipRevisions {
+        era: Era,
+        unix_time_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

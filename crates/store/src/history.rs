@@ -22,7 +22,7 @@ const _: () = assert!(epochwall_consensus::TERMS_PER_ERA == epochwall_protocol::
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-fn read_unix_time_us() -> u64 {
+pub(crate) fn read_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().saturating_as::<u64>()
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
 use epochwall_policy::Id;
-use epochwall_protocol::command::{FEATURE_LEVEL, Outcome, Refusal, Request};
+use epochwall_protocol::command::{Command, FEATURE_LEVEL, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
 use epochwall_protocol::lease::StoreToWitness;
 use epochwall_protocol::messages::StoreToRelay;
@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::api_certificates::is_worse_successor;
+use crate::history::read_unix_time_us;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 
 /// The number of threads that encode and encrypt rule bodies.
@@ -146,6 +147,10 @@ impl Machine {
                 if let Some(consensus) = self.consensus.get() {
                     consensus.propose_detached(Request::from(command).encode());
                 }
+            }
+            StoreAction::ProposeSkip(era) => {
+                let command = Command::SkipRevisions { era, unix_time_us: read_unix_time_us() };
+                self.start_action(core, StoreAction::Propose(command));
             }
             StoreAction::Resolve(watch, resolution) => {
                 if let Some(watcher) = core.watchers.remove(&watch) {

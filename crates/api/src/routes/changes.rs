@@ -37,6 +37,9 @@ pub async fn get_change(
             let detail =
                 format!("revision {revision} precedes a restore, which may have discarded it; read the policy or VM");
             Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
+        } else if state.is_skipped(revision) {
+            let detail = format!("a recovery of the store may have lost revision {revision}; read the policy or VM");
+            Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
         } else {
             Ok(())
         }

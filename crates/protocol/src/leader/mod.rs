@@ -92,6 +92,7 @@ pub struct Leader {
     host_quorum: HostQuorum,
     pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
+    skip_timer: ProposalTimer,
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
@@ -126,6 +127,7 @@ impl Leader {
             host_quorum: HostQuorum::default(),
             verification: Verification::new(state, &Acknowledgements::default(), now),
             secret_timer: ProposalTimer::default(),
+            skip_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
             backlog_limit: BacklogLimit::new(now),
@@ -393,6 +395,9 @@ impl Leader {
     fn make_proposals(&mut self, state: &State, now: Time) {
         self.open_timers.remove_expired(now);
         self.retirement_timers.remove_expired(now);
+        if state.is_skip_due() && self.skip_timer.claim_proposal(now) {
+            self.actions.push_back(StoreAction::ProposeSkip(state.lineage.get_era()));
+        }
         if !state.leases.has_secret() && self.secret_timer.claim_proposal(now) {
             self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
         }

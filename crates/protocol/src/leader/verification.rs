@@ -288,7 +288,7 @@ impl Verification {
         if let Some((relay, _)) = self.earlier_store.as_ref().filter(|(_, lease_end)| now < *lease_end) {
             return Some(Suspension::EarlierStore(relay.clone()));
         }
-        let mut is_waiting = now < self.lease_end || state.leases.has_leases_of_other_history();
+        let mut is_waiting = now < self.lease_end || state.leases.has_leases_of_other_history() || state.is_skip_due();
         if *continuity != Continuity::Verified {
             let missing = self.list_missing_witnesses(state, now);
             if !missing.is_empty() {

@@ -26,6 +26,7 @@ mod request_clock;
 mod requests;
 mod restore;
 mod sessions;
+mod skipped_revisions;
 mod snapshot;
 mod uploads;
 mod validation;
@@ -35,6 +36,7 @@ mod vms;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,6 +143,9 @@ pub struct Tables {
     /// For each VM whose specification has changed at level 3: its version before the first such change.
     #[serde(skip)]
     pub first_spec_versions: OrdMap<Id, Revision>,
+    /// The revisions that the recoveries of this history may have lost, oldest first. Empty below feature level 3.
+    #[serde(skip)]
+    skipped_revisions: Vector<Range<Revision>>,
 }
 
 impl Tables {
@@ -181,6 +186,7 @@ impl Tables {
             informed_host_count: 0,
             tenant_changes: OrdMap::new(),
             first_spec_versions: OrdMap::new(),
+            skipped_revisions: Vector::new(),
         }
     }
 
@@ -386,6 +392,7 @@ impl State {
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::RestartHistory { history } => return self.restart_history(term, history),
+            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us),
             Command::InformHosts => return self.inform_hosts(),
             Command::RecordInformedHosts { count } => return self.record_informed_hosts(count),
             Command::StopHistory { proof } => return self.stop_history(proof),

@@ -61,6 +61,7 @@ pub(crate) enum Record {
     NicAnswers(Id, Vec<(Id, super::NicAnswers)>),
     InformedHostCount(HostIndex),
     FirstSpecVersion(Id, Revision),
+    SkippedRevisions(std::ops::Range<Revision>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +109,7 @@ impl Tables {
             .chain(self.placement_outcomes.releases.iter().map(|(id, &epoch)| Record::Release(id.clone(), epoch)))
             .chain((self.informed_host_count > 0).then_some(Record::InformedHostCount(self.informed_host_count)))
             .chain(self.first_spec_versions.iter().map(|(id, &first)| Record::FirstSpecVersion(id.clone(), first)))
+            .chain(self.skipped_revisions.iter().cloned().map(Record::SkippedRevisions))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -189,6 +191,7 @@ impl Tables {
                 Record::Release(id, epoch) => _ = self.placement_outcomes.releases.insert(id, epoch),
                 Record::InformedHostCount(count) => self.informed_host_count = count,
                 Record::FirstSpecVersion(id, version) => _ = self.first_spec_versions.insert(id, version),
+                Record::SkippedRevisions(range) => self.skipped_revisions.push_back(range),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -57,6 +57,8 @@ pub enum StoreAction {
     Propose(Command),
     /// The watched condition holds, or never will.
     Resolve(WatchId, Resolution),
+    /// Propose [`Command::SkipRevisions`] for this era, with the time of the wall clock.
+    ProposeSkip(crate::lineage::Era),
     /// No watch of this node will be resolved any more.
     CancelWatches,
     /// Ask Raft to make this voter the leader.

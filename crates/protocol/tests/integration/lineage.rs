@@ -2,6 +2,7 @@
 
 mod lost_sessions;
 mod restores;
+mod skips;
 mod tails;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ struct World {
     connected_count: usize,
     /// Otherwise proposals are lost.
     is_committing: bool,
+    is_skip_committing: bool,
     now: Time,
     is_watch_resolved: bool,
 }
@@ -51,6 +53,7 @@ impl World {
             witnesses: (0..3).map(create_witness).collect(),
             connected_count: 3,
             is_committing: true,
+            is_skip_committing: true,
             now: Time::ZERO,
             is_watch_resolved: false,
         };
@@ -160,6 +163,10 @@ impl World {
             while let Some(action) = self.node.poll_action(now) {
                 match action {
                     StoreAction::Propose(command) if self.is_committing => self.commit(command),
+                    StoreAction::ProposeSkip(era) if self.is_committing && self.is_skip_committing => {
+                        let unix_time_us = self.get_state().history + now.as_micros().az::<u64>();
+                        self.commit(Command::SkipRevisions { era, unix_time_us });
+                    }
                     StoreAction::SendToWitness(link, message) => {
                         if let Some(reply) = self.witnesses[link.az::<usize>()].handle_message(&message, now) {
                             self.node.handle_witness_message(link, &reply, now);

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::Term;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Suspension;
 use epochwall_protocol::lease::LeaseCommand;
 use epochwall_protocol::lineage::{Continuity, Position, TERMS_PER_ERA, get_era};
 use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::{Revision, Term};
 
 use super::raft::Raft;
 use super::stores::Store;
@@ -73,7 +73,7 @@ impl Cluster {
     }
 
     fn start_history(&mut self, Backup(tables, oracle, _): Backup, lease: Duration, is_attested: bool) {
-        let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
+        let history = (self.get_highest_revision() / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let mut tables = State::from(tables).start_history(history);
         tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
@@ -136,11 +136,17 @@ impl Cluster {
         matches!(self.get_state().lineage.continuity, Continuity::Stopped(_))
     }
 
+    fn get_highest_revision(&self) -> Revision {
+        self.get_state().revision.max(self.raft.replaced_revision)
+    }
+
     fn replace_log(&mut self, tables: &Tables, term: Term, exit: Exit) {
+        let replaced_revision = self.get_highest_revision();
         let stores = self.list_stores();
         self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
         stores.clone().for_each(|node| self.inject(Fault::Stopped(node, exit)));
         self.raft = Raft::new(tables, term, self.now);
+        self.raft.replaced_revision = replaced_revision;
         self.stores.fill_with(|| Store::new(tables.clone()));
         self.api.cancel_watches();
         stores.for_each(|node| self.repair(Fault::Stopped(node, exit)));

@@ -1,11 +1,10 @@
 //! Raft as its guarantees: one committed log, terms, and an uncommitted tail of which any prefix survives an election.
 //! A deposed leader keeps running until it hears of its successor, and can lead again in a later term.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use az::Az;
-use epochwall_protocol::command::Request;
+use epochwall_protocol::command::{Command, Request};
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::StoreNode;
 use epochwall_protocol::{Revision, Term, Time};
@@ -29,9 +28,9 @@ pub(super) struct Raft {
     /// The result of the committed entries.
     pub state: State,
     pub supervise_at: Time,
-    /// The revision before the first entry.
-    base_revision: Revision,
-    committed: Vec<Entry>,
+    /// The highest revision of any log that this one has replaced.
+    pub replaced_revision: Revision,
+    committed: BTreeMap<Revision, Entry>,
     tail: VecDeque<Entry>,
     pub term: Term,
     leader: Option<NodeId>,
@@ -44,8 +43,8 @@ impl Raft {
         Self {
             state: tables.clone().into(),
             supervise_at: now,
-            base_revision: tables.revision,
-            committed: Vec::new(),
+            replaced_revision: 0,
+            committed: BTreeMap::new(),
             tail: VecDeque::new(),
             term,
             leader: None,
@@ -53,8 +52,17 @@ impl Raft {
         }
     }
 
-    pub fn get_entry(&self, revision: Revision) -> &Entry {
-        &self.committed[(revision - self.base_revision - 1).az::<usize>()]
+    fn check_revision_unused(&self) -> Result<(), String> {
+        let (revision, replaced) = (self.state.revision, self.replaced_revision);
+        if revision > replaced {
+            return Ok(());
+        }
+        Err(format!("the log serves from revision {revision}, and a lost log has issued revisions through {replaced}"))
+    }
+
+    /// Returns the committed entries after revision `applied` through revision `last`.
+    pub fn list_entries(&self, applied: Revision, last: Revision) -> impl Iterator<Item = &Entry> {
+        self.committed.range(applied + 1..=last).map(|(_, entry)| entry)
     }
 }
 
@@ -127,8 +135,11 @@ impl Cluster {
             let request = entry.request.clone();
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
-            self.raft.committed.push(entry);
+            self.raft.committed.insert(self.raft.state.revision, entry);
             if let Some(request) = request {
+                if matches!(request.command, Command::VerifyHistory { .. }) && result.is_ok() {
+                    self.oracle.record_result(self.raft.check_revision_unused());
+                }
                 self.record_commit(&request, &result);
             }
         }

@@ -89,14 +89,16 @@ impl Cluster {
             return;
         }
         let is_follower = self.get_leader().is_some_and(|leader| leader != node);
-        if is_follower && applied + SNAPSHOT_LAG < self.stores[node].commit_revision && self.random.random_bool(0.3) {
+        let commit_revision = self.stores[node].commit_revision;
+        let lag = self.raft.list_entries(applied, commit_revision).count() as u64;
+        if is_follower && lag > SNAPSHOT_LAG && self.random.random_bool(0.3) {
             self.set_elected_term(node, None);
             self.stores[node].snapshot = Tables::clone(self.get_state());
             self.count("snapshot loads");
             return self.load_snapshot(node);
         }
-        let last = self.random.random_range(applied + 1..=self.stores[node].commit_revision);
-        let entries: Vec<_> = (applied + 1..=last).map(|revision| self.raft.get_entry(revision).clone()).collect();
+        let count = self.random.random_range(1..=lag);
+        let entries: Vec<_> = self.raft.list_entries(applied, commit_revision).take(az::cast(count)).cloned().collect();
         if self.stores[node].term.is_some_and(|own| entries.iter().any(|entry| own < entry.term)) {
             self.set_elected_term(node, None);
         }
@@ -108,7 +110,7 @@ impl Cluster {
         if self.random.random_bool(0.2) {
             store.snapshot = Tables::clone(store.get_machine().get_state().expect("a running store has a state"));
         }
-        if last < store.commit_revision {
+        if count < lag {
             self.schedule_soon(node, Input::Apply);
         }
     }
@@ -148,6 +150,11 @@ impl Cluster {
                     _ => {}
                 }
                 self.propose(node, command.into());
+            }
+            StoreAction::ProposeSkip(era) => {
+                self.count("skip proposals");
+                let unix_time_us = self.get_state().history + az::cast::<_, u64>(self.now.as_micros());
+                self.propose(node, Command::SkipRevisions { era, unix_time_us }.into());
             }
             StoreAction::Resolve(watch, resolution) => self.resolve_watch(node, watch, resolution.is_met),
             StoreAction::TransferLeadership(voters) if self.get_leader() == Some(node) => {

@@ -1,0 +1,60 @@
+//! Keeps a recovery from issuing the revisions of lost entries again, because clients hold them as changes, versions and epochs.
+//!
+//! A skip has the effect of that many empty entries, so the eras' ends still decide which positions are lost.
+
+use std::ops::Range;
+
+use super::{State, Tables};
+use crate::Revision;
+use crate::command::{LEVEL_3, Outcome, Refusal};
+use crate::lineage::{Continuity, Era, choose_later_history};
+
+/// No history commits entries this fast on average. As this exceeds 1, revisions stay behind the id of a later restore.
+const MICROSECONDS_PER_REVISION: u64 = 2;
+
+impl Tables {
+    /// Returns whether the leader must skip revisions before it verifies the current era.
+    pub fn is_skip_due(&self) -> bool {
+        self.feature_level >= LEVEL_3
+            && self.lineage.continuity == Continuity::Recovered
+            && !self.has_skipped(self.lineage.get_era())
+    }
+
+    /// Returns whether `era` or a later one has skipped revisions.
+    pub fn has_skipped(&self, era: Era) -> bool {
+        self.find_last_skipped_era().is_some_and(|last| last >= era)
+    }
+
+    fn find_last_skipped_era(&self) -> Option<Era> {
+        self.skipped_revisions.last().map(|range| self.lineage.find_era(range.end))
+    }
+
+    /// Returns whether `revision` may have been issued to a write that a recovery lost.
+    pub fn is_skipped(&self, revision: Revision) -> bool {
+        self.skipped_revisions.iter().any(|range| range.contains(&revision))
+    }
+
+    /// Returns the revision to which the entry at `revision` skips.
+    ///
+    /// It follows the history's age, so that it also exceeds an earlier skip that was lost with the same disks.
+    pub fn choose_skip_target(&self, revision: Revision, unix_time_us: u64) -> Revision {
+        let start = if self.revision >= self.history { self.history } else { 0 };
+        let target = start + unix_time_us.saturating_sub(self.history) / MICROSECONDS_PER_REVISION;
+        if target > revision { target } else { choose_later_history(revision, unix_time_us) }
+    }
+}
+
+impl State {
+    pub(super) fn skip_revisions(&mut self, era: Era, unix_time_us: u64) -> Result<Outcome, Refusal> {
+        if !self.is_skip_due() || era != self.lineage.get_era() {
+            return Err(Refusal::Void);
+        }
+        // The entries of each era that has neither served nor skipped may already have the revisions of lost ones.
+        let last_era = self.find_last_skipped_era().unwrap_or(0).max(self.lineage.get_serving_era());
+        let start = self.lineage.find_era_end(last_era).map_or(self.revision, |last| last + 1);
+        let end = self.choose_skip_target(self.revision, unix_time_us);
+        self.tables.skipped_revisions.push_back(Range { start, end });
+        self.tables.revision = end;
+        self.accept()
+    }
+}
