@@ -17,5 +17,12 @@ applies to the last version of the caller's token, and the command refuses if th
 token. Test: `repeated_rollback_does_not_undo_the_write_of_another_token`. Case: `repeated_rollback_undoes_other_write`. Cost: one more
 request, and `--to` in those situations.
 
-Two sequences cannot be told from a first run that is meant, because the store has the same history for both: the write in between
-is made with the same token, or the first run never committed. The command shows the difference; only `--to` is exact.
+**With the same token, or a first run that never committed.** The store then has the same history as for a rollback that is meant: the
+second sequence is the tutorial's own. So no rule that reads only the store can refuse the repeat and keep the documented use. The command
+now records its versions in the user's state directory before it writes, and removes the record when a rollback succeeds. While the record
+names another version than the current one, it needs `--to`. Test: `repeat_of_an_uncommitted_rollback_does_not_undo_a_later_write_of_the_same_token`,
+and the control of the case below. Cost: a file, and `--to` once after a failed rollback that was never repeated.
+
+**Open.** A repeat on another machine, or without a writable state directory, has no record: `rollback_repeated_elsewhere_undoes_write`. Only
+requiring `--to` closes that, and breaks the command that 0.2 documents. A run that fails before it has read the history chooses no version,
+and records nothing.

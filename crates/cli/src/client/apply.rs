@@ -14,6 +14,7 @@ use super::Context;
 use super::exit_code::UsageError;
 use super::output::{format_optional, format_quantity, format_table, format_time, print_line};
 use super::progress::{WaitArgs, format_change, retry_while_limited};
+use super::rollback_record::{PendingRollback, RollbackRecord};
 
 /// The number of difference lines that are shown without `--full-diff`.
 const DIFF_LINE_LIMIT: usize = 40;
@@ -96,14 +97,31 @@ impl ApplyArgs {
 
     pub async fn roll_back<C: Content>(&self, context: &Context, id: &Id, version: Option<u64>) -> Result<()> {
         let current = fetch_version::<C>(context, id, None).await?;
+        let record = RollbackRecord::new(&context.token, C::NAME, id);
         let version = match version {
             Some(version) => version,
-            None => find_previous_version(context, id, &current).await?,
+            None => {
+                let previous = find_previous_version(context, id, &current).await?;
+                let pending = PendingRollback { undone_version: current.version, restored_version: previous };
+                check_repeat::<C>(&record, id, &pending)?;
+                if !self.dry_run
+                    && let Err(error) = record.write_pending(&pending)
+                {
+                    eprintln!("warning: {error:#}; if this rollback fails, repeat it with `--to {previous}`");
+                }
+                previous
+            }
         };
         let plan = fetch_version::<C>(context, id, Some(version)).await?.content.plan_change(id, &current);
         let write =
             async |_: &C::Plan, options: &WriteOptions| C::roll_back(&context.client, id, version, options).await;
-        self.apply_plan::<C>(context, id, plan, current.version, write).await
+        self.apply_plan::<C>(context, id, plan, current.version, write).await?;
+        if !self.dry_run
+            && let Err(error) = record.remove_pending()
+        {
+            eprintln!("warning: cannot remove the record of this rollback: {error}; the next one needs --to");
+        }
+        Ok(())
     }
 
     pub async fn apply_content<C: Content>(
@@ -154,6 +172,19 @@ impl ApplyArgs {
             None => format!("{id}: dry run, nothing changed"),
         })
     }
+}
+
+/// Refuses `planned` if an earlier run that did not succeed was meant to undo another version.
+fn check_repeat<C: Content>(record: &RollbackRecord, id: &Id, planned: &PendingRollback) -> Result<()> {
+    let earlier = record.read_pending()?.filter(|earlier| earlier.undone_version != planned.undone_version);
+    let Some(PendingRollback { undone_version, restored_version }) = earlier else { return Ok(()) };
+    let (name, current, previous) = (C::NAME, planned.undone_version, planned.restored_version);
+    Err(UsageError(format!(
+        "this command may be a repeat: a rollback of {name} {id} from version {undone_version} to version \
+         {restored_version} was not confirmed, and version {current} has been written since; read the history, and \
+         name the version to restore: `--to {previous}` undoes version {current}"
+    ))
+    .into())
 }
 
 /// Returns the version before `current`, unless the command may be the repeat of a rollback whose result was not confirmed.

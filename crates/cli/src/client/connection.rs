@@ -53,6 +53,7 @@ pub struct Context {
     pub client: Client,
     pub timeout: Duration,
     pub is_json: bool,
+    pub token: String,
 }
 
 impl ContextArgs {
@@ -76,7 +77,7 @@ impl ContextArgs {
         let token = token.ok_or_else(|| require("the token", "--token-file or EPOCHWALL_TOKEN"))?;
         let timeout = Duration::from_millis(self.timeout_ms);
         let client = Client::new(urls, ca_file, &token)?.with_timeout(timeout).with_connect_timeout(CONNECT_TIMEOUT);
-        Ok(Context { client, timeout, is_json: self.json })
+        Ok(Context { client, timeout, is_json: self.json, token })
     }
 
     /// Either flag overrides both variables, so that `--token-file` never acts with an exported operator's token.

@@ -20,6 +20,7 @@ mod output;
 mod policy;
 mod progress;
 mod reconcile;
+mod rollback_record;
 mod rules;
 mod status;
 mod traffic;

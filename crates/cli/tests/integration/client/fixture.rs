@@ -165,6 +165,7 @@ impl User<'_> {
     pub fn run_with_input(&self, arguments: &str, input: &str) -> Run {
         let mut command = Command::new(BINARY);
         command.current_dir(self.cluster.get_directory()).env("EPOCHWALL_DIR", ".").env("EPOCHWALL_TOKEN", &self.token);
+        command.env("XDG_STATE_HOME", self.cluster.get_directory());
         run_command(command, arguments, input)
     }
 }
