@@ -8,4 +8,4 @@
 - **Rejected.** Inferring the distance from the delays of changes: a host that stalls at each change looks the same.
 - **Tests.** The simulation's `distant_hosts`, and `late_replies_count_only_if_the_host_was_running`. Case: `distant_host_cannot_hold_lease`.
 - **Cost.** A distant host sends twice the datagrams, and a stalling one of those delays a change by four round trips. A witness of 0.2 counts the new datagram as ignored.
-- **Open.** A host that is near its witnesses and far from its relays still counts as stalling.
+- **Later.** A host that is near its witnesses and far from its relays was [fixed next](bug-host-far-from-relays.md).

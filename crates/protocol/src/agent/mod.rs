@@ -32,6 +32,8 @@ pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
 pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
+#[cfg(debug_assertions)]
+pub use self::report::LISTED_STATUS_COUNT;
 pub use self::restart::{SavedAdditions, SavedAgent};
 pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use crate::command::SessionSecret;
@@ -290,7 +292,10 @@ impl<I: RuleIndex> Agent<I> {
                     }
                 }
             }
-            RelayToAgent::Pong => self.record_relay_contact(),
+            RelayToAgent::Pong => {
+                self.uplinks.record_pong(link, now);
+                self.record_relay_contact();
+            }
             RelayToAgent::AvoidRelay(_) if self.session.is_none() => self.uplinks.record_refusal(link, now),
             RelayToAgent::AvoidRelay(address) => {
                 self.uplinks.avoid_relay(&address, now);
@@ -333,6 +338,7 @@ impl<I: RuleIndex> Agent<I> {
         );
         self.uplinks.check_session(self.has_session(), now);
         self.uplinks.select_links(now, &mut self.actions);
+        self.uplinks.sample_round_trips(now, &mut self.actions);
         self.send_reports(now);
         self.send_session_request(now);
         self.renew_lease(now);

@@ -46,6 +46,12 @@ impl OutageMeter {
     }
 }
 
+#[cfg(debug_assertions)]
+thread_local! {
+    /// The statuses that this thread has listed. A scan allocates nothing, so tests of other crates count it here.
+    pub static LISTED_STATUS_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 impl<I: RuleIndex> Agent<I> {
     pub fn get_session_key(&self) -> Option<SessionKey> {
         self.session.as_ref().map(|session| session.key)
@@ -77,7 +83,11 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn list_vm_statuses(&self, now: Time) -> impl Iterator<Item = VmStatus> {
         let has_lease = self.has_lease(now);
-        self.vms.iter().map(move |(id, vm)| vm.build_status(id, has_lease))
+        self.vms.iter().map(move |(id, vm)| {
+            #[cfg(debug_assertions)]
+            LISTED_STATUS_COUNT.set(LISTED_STATUS_COUNT.get() + 1);
+            vm.build_status(id, has_lease)
+        })
     }
 
     pub fn find_vm_status(&self, vm: &Id, now: Time) -> Option<VmStatus> {

@@ -226,6 +226,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
             renewer.set_term(session.term);
+            renewer.set_relay_round_trip(self.uplinks.get_round_trip(now));
             renewer.handle_timeout(report.get_enforced_revision(), now);
             if renewer.needs_relay_contact(session.received) {
                 for link in Vec::from_iter(self.uplinks.list_ready_links()) {

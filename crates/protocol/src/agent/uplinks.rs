@@ -11,7 +11,7 @@ use epochwall_policy::Id;
 
 use super::relay_ranking::{compute_score, rank_relays};
 use super::{AgentAction, AgentConfig};
-use crate::lease::{SetKind, WitnessView};
+use crate::lease::{PingMeter, SetKind, WitnessView};
 use crate::messages::{AgentToRelay, Directory};
 use crate::timing::{
     AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
@@ -36,6 +36,7 @@ struct Uplink {
     heard_at: Option<Time>,
     /// Set until the relay sends anything.
     pinged_at: Option<Time>,
+    pings: PingMeter,
     /// Until this time, or its next update, the relay is taken to be cut off from the leader.
     suspect_until: Time,
     /// Until this time, fetches prefer another link, because the leader has seen the relay stall.
@@ -141,7 +142,8 @@ impl Uplinks {
 
     pub fn get_next_deadline(&self) -> Time {
         let deadline = self.deadline + if self.is_deadline_routine { AGENT_PING_INTERVAL } else { Duration::ZERO };
-        self.suspect_at.map_or(deadline, |time| time.min(deadline))
+        let poll_times = self.links.iter().filter_map(|link| link.pings.get_poll_deadline());
+        poll_times.chain(self.suspect_at).fold(deadline, Time::min)
     }
 
     /// Call this for every message. Returns whether it is the link's first.
@@ -301,9 +303,28 @@ impl Uplinks {
 
     /// Returns `None` if a ping is already unanswered.
     pub fn start_ping<I>(&mut self, id: LinkId, now: Time) -> Option<AgentAction<I>> {
-        self.links.iter_mut().find(|link| link.id == id && link.pinged_at.is_none())?.pinged_at = Some(now);
+        let link = self.links.iter_mut().find(|link| link.id == id && link.pinged_at.is_none())?;
+        link.pinged_at = Some(now);
+        link.pings.record_ping(now);
         self.deadline = self.deadline.min(now + AGENT_PING_TIMEOUT);
         Some(AgentAction::Send(id, AgentToRelay::Ping))
+    }
+
+    pub fn record_pong(&mut self, id: LinkId, now: Time) {
+        self.links.iter_mut().filter(|link| link.id == id).for_each(|link| link.pings.record_pong(now));
+    }
+
+    /// Pings the relays whose last ping was slow. An idle or late host pings them all, which gives the first sample.
+    pub fn sample_round_trips<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+        self.links.iter_mut().for_each(|link| link.pings.record_poll(now));
+        for id in Vec::from_iter(self.links.iter().filter(|link| link.pings.needs_sample(now)).map(|link| link.id)) {
+            actions.extend(self.start_ping(id, now));
+        }
+    }
+
+    /// Returns the round trip to the nearest working relay, or `None` if that is short or unknown.
+    pub fn get_round_trip(&self, now: Time) -> Option<Duration> {
+        self.links.iter().filter(|link| link.is_working(now)).map(|link| link.pings.get_stated_round_trip()).min()?
     }
 
     /// Tests, opens and closes links as the ranking and the failures require.
@@ -410,6 +431,7 @@ impl Uplinks {
             address,
             heard_at: None,
             pinged_at: None,
+            pings: PingMeter::default(),
             suspect_until: Time::ZERO,
             avoided_until: Time::ZERO,
             refused_until: Time::ZERO,

@@ -17,6 +17,7 @@ mod table;
 mod timing;
 mod witness;
 
+pub(crate) use self::round_trip::PingMeter;
 pub use datagram::{DATAGRAM_BYTES, Datagram, SessionTerms};
 pub use feed::{
     ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus, WitnessToStore,

@@ -44,6 +44,9 @@ struct Target {
     is_awaited: bool,
     /// It has let an attempt time out, and has not replied since.
     is_suspect: bool,
+    /// When the latest request that it has answered was sent.
+    #[serde(skip)]
+    answered_request_at: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +84,8 @@ pub struct Renewer {
     read_at: Option<Time>,
     #[serde(skip)]
     round_trip: RoundTripMeter,
+    #[serde(skip)]
+    relay_round_trip: Option<Duration>,
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
@@ -108,6 +113,7 @@ impl Renewer {
             next_attempt_at: Time::ZERO,
             read_at: None,
             round_trip: RoundTripMeter::default(),
+            relay_round_trip: None,
             grant_count: 0,
             claimed: 0,
             era: 0,
@@ -133,6 +139,7 @@ impl Renewer {
                     address: member.address.as_str().into(),
                     is_awaited: false,
                     is_suspect: false,
+                    answered_request_at: Time::ZERO,
                 })
                 .collect();
             targets.rotate_left((self.terms.host as usize).checked_rem(set.members.len()).unwrap_or(0));
@@ -154,6 +161,14 @@ impl Renewer {
     /// Must be called before the host claims a revision of `term`.
     pub fn set_term(&mut self, term: Term) {
         self.term = term;
+    }
+
+    /// Sets the round trip to the nearest relay. Requests state it if it exceeds the round trip to the witnesses.
+    pub fn set_relay_round_trip(&mut self, round_trip: Option<Duration>) {
+        if self.relay_round_trip.is_none() && round_trip.is_some() {
+            self.next_attempt_at = Time::ZERO;
+        }
+        self.relay_round_trip = round_trip;
     }
 
     /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
@@ -199,7 +214,9 @@ impl Renewer {
         let Some(target) = set.targets.iter_mut().find(|target| target.tag == request.member) else { return };
         target.is_awaited = false;
         target.is_suspect = false;
+        target.answered_request_at = target.answered_request_at.max(request.sent_at);
         let majority = set.majority;
+        let reply_count = set.targets.iter().filter(|target| target.answered_request_at >= request.sent_at).count();
         match verdict {
             // A change is acknowledged without a host only once its lease has ended.
             Verdict::Approved { is_extension: true, .. } if now >= self.deadline => {}
@@ -220,7 +237,8 @@ impl Renewer {
             Verdict::Refused { .. } => {}
         }
         // The witnesses learn at once that the host has become distant, before it counts as stalling.
-        if self.round_trip.record_reply(request.sent_at, now) {
+        // A renewal takes as long as the reply that completes a majority.
+        if reply_count >= majority && self.round_trip.record_reply(request.sent_at, now) {
             self.next_attempt_at = Time::ZERO;
         }
     }
@@ -297,7 +315,7 @@ impl Renewer {
         let signer = self.terms.key.create_signer();
         let (claim, era, term, contact_revision) = (self.get_claim(), self.era, self.term, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
-        let round_trip = self.round_trip.get_stated_round_trip();
+        let round_trip = self.round_trip.get_stated_round_trip().max(self.relay_round_trip);
         for set in &mut self.sets {
             let is_responsive = set.is_responsive();
             let mut quota = if is_responsive { set.majority } else { 0 };
@@ -361,5 +379,50 @@ impl Renewer {
         let random = u32::from(compute_digest(seed.as_flattened())[0]);
         let interval = self.lease / RENEWALS_PER_LEASE;
         interval - interval * random / if self.grant_count == 1 { 256 } else { 2560 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lease::{LeaseCommand, LeaseTable, Member, SetKind};
+
+    const LEASE: Duration = Duration::from_secs(2);
+    const SESSION: u64 = 1;
+
+    #[test]
+    fn one_near_witness_does_not_hide_the_round_trip_to_a_majority() {
+        let (mut table, delay) = (LeaseTable::new(1, LEASE), Duration::from_millis(200));
+        let create_member =
+            |id: &str| Member { id: id.parse().unwrap(), address: id.to_owned(), failure_domain: id.to_owned() };
+        let members = Vec::from(["near", "far-0", "far-1"].map(create_member));
+        let registrations = members.iter().map(|member| LeaseCommand::RegisterWitness {
+            id: member.id.clone(),
+            nonce: 1,
+            replaces: None,
+        });
+        let installation = LeaseCommand::InstallSet { id: 4, kind: SetKind::Store, members: members.clone() };
+        for command in [LeaseCommand::InstallSecret([1; 32])].into_iter().chain(registrations).chain([installation]) {
+            table.apply(table.get_revision() + 1, &command);
+        }
+        let terms = table.get_session_terms(0, SESSION).unwrap();
+        let signer = terms.key.create_signer();
+        let mut renewer = Renewer::new(terms, table.get_witness_view(), Time::ZERO);
+        let (mut replies, mut stated_round_trip) = (Vec::<(Time, Datagram)>::new(), None);
+        for now in (1..5_000).map(Time::from_millis) {
+            replies
+                .extract_if(.., |(time, _)| now >= *time)
+                .for_each(|(_, reply)| renewer.handle_datagram(&reply, now));
+            renewer.handle_timeout(SESSION, now);
+            while let Some(action) = renewer.poll_action() {
+                let RenewerAction::Send { address, datagram } = action else { continue };
+                let (request, _) = Datagram::parse(&datagram).unwrap();
+                stated_round_trip = stated_round_trip.or(request.round_trip);
+                let verdict = Verdict::Approved { lease: LEASE, floor_revision: 0, is_extension: false };
+                let arrival = if &*address == "near" { now } else { now + delay };
+                replies.push((arrival, signer.sign_datagram(&Request { round_trip: None, ..request }, Some(verdict))));
+            }
+        }
+        assert_eq!(stated_round_trip, Some(delay));
     }
 }

@@ -1,9 +1,13 @@
-//! Measures a host's round trip to the witnesses, and does not mistake a stall of its own process for one.
+//! Measures a host's round trip to the witnesses and to each relay, and does not mistake a stall of its own process for one.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::timing::{MIN_STATED_ROUND_TRIP, REPLY_READ_DELAY};
 use crate::Time;
+
+/// A relay whose last ping was slow is pinged again this long after the reply, so that its round trip can also fall.
+const RESAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct RoundTripMeter {
@@ -13,7 +17,7 @@ pub(super) struct RoundTripMeter {
     active_at: Time,
     /// When its last stall ended. The reply to an earlier request may have waited unread.
     resumed_at: Time,
-    /// When the last sampled request was sent, and when its first reply was read.
+    /// When the last sampled request was sent, and when its reply was read.
     last_exchange: (Time, Time),
     /// Oldest first. A reply that had arrived when the host first looked counts as zero.
     samples: [Duration; 2],
@@ -55,6 +59,52 @@ impl RoundTripMeter {
     }
 }
 
+/// Samples the pings of one link, which its relay answers in order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PingMeter {
+    meter: RoundTripMeter,
+    /// The send times of the unanswered pings, oldest first.
+    ping_times: VecDeque<Time>,
+}
+
+impl PingMeter {
+    pub fn record_poll(&mut self, now: Time) {
+        self.record_activity(now);
+        self.meter.record_poll(now);
+    }
+
+    pub fn record_ping(&mut self, now: Time) {
+        self.ping_times.push_back(now);
+    }
+
+    pub fn record_pong(&mut self, now: Time) {
+        self.record_activity(now);
+        // Pings that wait out one outage together give one sample.
+        if let Some(sent_at) = self.ping_times.pop_front().filter(|&time| time >= self.meter.last_exchange.1) {
+            self.meter.record_reply(sent_at, now);
+        }
+    }
+
+    fn record_activity(&mut self, now: Time) {
+        self.meter.record_activity(self.get_poll_deadline().unwrap_or(Time::MAX), now);
+    }
+
+    /// Returns whether a slow sample has to be confirmed or refreshed.
+    pub fn needs_sample(&self, now: Time) -> bool {
+        let is_due = self.get_stated_round_trip().is_none() || now >= self.meter.last_exchange.1 + RESAMPLE_INTERVAL;
+        self.ping_times.is_empty() && self.meter.samples[1] >= MIN_STATED_ROUND_TRIP && is_due
+    }
+
+    /// Returns when the host must poll to find the oldest ping unanswered.
+    pub fn get_poll_deadline(&self) -> Option<Time> {
+        self.ping_times.front().filter(|&&time| !self.meter.is_reply_late(time)).map(|&time| time + REPLY_READ_DELAY)
+    }
+
+    pub fn get_stated_round_trip(&self) -> Option<Duration> {
+        self.meter.get_stated_round_trip()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -80,6 +130,32 @@ mod tests {
             for sent_at in (1..4).map(Time::from_secs) {
                 meter.record_poll(if is_running { sent_at + REPLY_READ_DELAY } else { sent_at });
                 meter.record_reply(sent_at, sent_at + delay);
+            }
+            assert_eq!(meter.get_stated_round_trip(), is_running.then_some(delay));
+        }
+    }
+
+    #[test]
+    fn pings_that_wait_out_one_outage_state_no_round_trip() {
+        let (mut meter, end_at) = (PingMeter::default(), Time::from_secs(5));
+        (1..4).map(Time::from_secs).for_each(|time| meter.record_ping(time));
+        for time in [Time::from_secs(1) + REPLY_READ_DELAY, Time::from_secs(4)] {
+            meter.record_poll(time);
+        }
+        (1..4).for_each(|_| meter.record_pong(end_at));
+        assert_eq!(meter.get_stated_round_trip(), None);
+        assert!(meter.needs_sample(end_at));
+    }
+
+    #[test]
+    fn late_pongs_count_only_if_the_host_was_running() {
+        let delay = Duration::from_millis(500);
+        for is_running in [false, true] {
+            let mut meter = PingMeter::default();
+            for sent_at in (1..4).map(Time::from_secs) {
+                meter.record_ping(sent_at);
+                meter.record_poll(sent_at + if is_running { REPLY_READ_DELAY } else { delay });
+                meter.record_pong(sent_at + delay);
             }
             assert_eq!(meter.get_stated_round_trip(), is_running.then_some(delay));
         }

@@ -235,7 +235,9 @@ impl Witness {
         let minimum_lease = stated_round_trip.map_or(Duration::ZERO, |(time, _)| *time * ROUND_TRIPS_PER_LEASE);
         let record = self.get_record_mut(host)?;
         // A replay must not make a host seem alive, or prolong the wait for it.
-        if (claim, sent_at) <= record.newest_request {
+        // A notice of a round trip can be overtaken by the request that is sent with it.
+        let is_overtaken_notice = round_trip.is_some() && (claim, sent_at) == record.newest_request;
+        if (claim, sent_at) <= record.newest_request && !is_overtaken_notice {
             return None;
         }
         if let Some(round_trip) = round_trip {

@@ -53,3 +53,23 @@ fn distant_host_on_probation_gets_a_lease_that_it_can_renew() {
         assert!(scenario.find_agent(source).unwrap().get_lease_deadline() < scenario.read_clock(source) + LEASE / 2);
     });
 }
+
+#[test]
+fn host_that_is_distant_only_from_its_relays_keeps_its_lease_under_continuous_changes() {
+    for (delay_ms, is_sudden) in [160, 250, 400].into_iter().flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)])
+    {
+        run_scenario(Config::default(), |scenario| {
+            scenario.require_full_availability();
+            let source = scenario.source;
+            scenario.inject(Fault::Delayed(source, delay_ms));
+            if !is_sudden {
+                scenario.wait(LEASE * 2);
+            }
+            for _ in 0..40 {
+                scenario.enforce_change("web", LEASE);
+            }
+            // The delays before the first two samples can lead to probation, whose lease then lasts four round trips.
+            assert!(is_sudden || scenario.get_state().leases.list_probation_hosts().count() == 0);
+        });
+    }
+}

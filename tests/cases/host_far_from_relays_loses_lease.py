@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""A healthy host that is near its witnesses and 500 ms from the relays and store nodes loses its lease.
+
+Trigger: that round trip, without loss or stalls, while the rules of the host's VM change continuously.
+Expected (P6): changes take longer, and the host drops no permitted traffic.
+Got: the agent measures only its round trip to the witnesses, so each change counts as a delay, and it goes on probation.
+--control: the round trip is 50 ms.
+"""
+
+import itertools
+import threading
+import time
+
+from delay_driver import DelayNetwork
+from fault_driver import build_rule
+from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+
+ROUND_TRIP, CONTROL_ROUND_TRIP = 0.5, 0.05
+PROBE_SECONDS = 25
+
+
+def run_changes(cluster, stop_event):
+    for port in itertools.count(2000):
+        if stop_event.wait(0.05):
+            return
+        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
+
+
+def check_lease(is_control):
+    network = DelayNetwork()
+    with WitnessCluster() as cluster:
+        cluster.create_vm("vm", "host-0", [ALLOW_RULE])
+        round_trip = CONTROL_ROUND_TRIP if is_control else ROUND_TRIP
+        network.set_round_trip(["host-0"], [*cluster.stores, *cluster.relays], round_trip)
+        stop_event = threading.Event()
+        writer = threading.Thread(target=run_changes, args=(cluster, stop_event), daemon=True)
+        writer.start()
+        prober = Prober(cluster, "host-0", "vm", interval=0.005)
+        time.sleep(PROBE_SECONDS)
+        prober.stop()
+        stop_event.set()
+        writer.join()
+        drop_count, is_on_probation = len(prober.list_drop_times()), cluster.get_host("host-0")["is_on_probation"]
+        return (
+            drop_count > 0,
+            f"probation: {is_on_probation}; {drop_count} of {len(prober.samples)} packets were dropped",
+        )
+
+
+run_scenario(check_lease)
