@@ -18,6 +18,8 @@ mod relay_links;
 mod saved_tables;
 mod table_files;
 mod takeover;
+#[cfg(all(test, debug_assertions))]
+mod tests;
 mod traffic;
 mod transfer_source;
 mod transfer_target;
@@ -246,6 +248,7 @@ impl AgentNode {
         // A target refuses the table once this session has ended.
         self.flush_transfers().await;
         self.update(Agent::shut_down);
+        self.resources.lock.flush_secrets();
         self.core.lock().save_tables();
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {

@@ -4,9 +4,11 @@ use std::fs::{self, File, TryLockError};
 use std::io::Read;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use epochwall_protocol::command::SessionSecret;
+use epochwall_transport::WriteQueue;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const FILE_NAME: &str = "agent.lock";
@@ -23,8 +25,9 @@ struct LockIdentity {
 }
 
 pub struct DirectoryLock {
-    pub(crate) file: File,
+    pub(crate) file: Arc<File>,
     identity: LockIdentity,
+    writes: WriteQueue<Vec<u8>>,
 }
 
 impl DirectoryLock {
@@ -48,7 +51,15 @@ impl DirectoryLock {
         let metadata = file.metadata()?;
         let identity =
             LockIdentity { format_version: FORMAT_VERSION, boot_id, device: metadata.dev(), inode: metadata.ino() };
-        Ok(Self { file, identity })
+        // The thread's reference must not keep the lock after `self` is dropped.
+        let file = Arc::new(file);
+        let weak_file = Arc::downgrade(&file);
+        let write_record = move |bytes: Vec<u8>, _| {
+            if let Some(Err(error)) = weak_file.upgrade().map(|file| file.write_all_at(&bytes, 0)) {
+                tracing::warn!(%error, "cannot write {FILE_NAME}; after a crash, the next agent will wait for one lease");
+            }
+        };
+        Ok(Self { file, identity, writes: WriteQueue::start("secret-writer", 1, write_record)? })
     }
 
     pub(crate) fn get_boot_id(&self) -> &str {
@@ -63,17 +74,21 @@ impl DirectoryLock {
     /// Returns the secrets that an earlier holder of this very lock wrote.
     pub(crate) fn read_secrets(&self) -> Vec<SessionSecret> {
         let mut bytes = Vec::new();
-        let record = (&self.file).read_to_end(&mut bytes).ok().and_then(|_| postcard::from_bytes(&bytes).ok());
+        let record = (&*self.file).read_to_end(&mut bytes).ok().and_then(|_| postcard::from_bytes(&bytes).ok());
         record
             .filter(|(identity, _): &(LockIdentity, _)| *identity == self.identity)
             .map_or_else(Vec::new, |(_, list)| list)
     }
 
-    /// The secrets are of no use after a reboot, so they are not synced.
+    /// The secrets are of no use after a reboot, so they are not synced. A stalled disk does not delay the session: if
+    /// the agent crashes before the write, its successor waits for one lease.
     pub(crate) fn write_secrets(&self, secrets: Vec<SessionSecret>) {
         let bytes = postcard::to_stdvec(&(&self.identity, secrets)).expect("the record has no unserializable field");
-        if let Err(error) = self.file.write_all_at(&bytes, 0) {
-            tracing::warn!(%error, "cannot write {FILE_NAME}; after a crash, the next agent will wait for one lease");
-        }
+        self.writes.write_item(bytes);
+    }
+
+    /// Waits until the file has the last secrets.
+    pub(crate) fn flush_secrets(&self) {
+        self.writes.flush();
     }
 }

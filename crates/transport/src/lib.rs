@@ -25,7 +25,9 @@ mod session;
 mod socket;
 mod timer;
 mod verifier;
+mod write_queue;
 
+pub use self::write_queue::WriteQueue;
 pub use backoff::Backoff;
 pub use descriptors::reserve_file_descriptors;
 pub use endpoint::{Endpoint, Service, TransportConfig};

@@ -1,0 +1,45 @@
+//! Writes the log to stderr. A reader that stalls, such as the journal on a stalled disk, does not stop the node.
+
+use std::io::{self, Write};
+
+use epochwall_transport::WriteQueue;
+
+use super::LogFormat;
+
+/// While stderr is blocked, only this many of the newest lines are kept.
+const LINE_LIMIT: usize = 10_000;
+
+/// Each call of `write` must pass one whole line, as the subscriber does.
+pub(super) struct LogOutput(Option<WriteQueue<Vec<u8>>>);
+
+impl LogOutput {
+    /// Writes directly if no thread can be started.
+    pub fn start(format: LogFormat) -> Self {
+        let write_line = move |line: Vec<u8>, dropped_count| {
+            if dropped_count > 0 {
+                let message = format!("dropped {dropped_count} log lines while stderr was blocked");
+                let notice = match format {
+                    LogFormat::Json => serde_json::json!({ "level": "WARN", "message": message }).to_string(),
+                    LogFormat::Text => format!("WARN {message}"),
+                };
+                let _ = writeln!(io::stderr(), "{notice}");
+            }
+            let _ = io::stderr().write_all(&line);
+        };
+        Self(WriteQueue::start("log-writer", LINE_LIMIT, write_line).ok())
+    }
+}
+
+impl Write for &LogOutput {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        match &self.0 {
+            Some(queue) => queue.write_item(line.to_vec()),
+            None => io::stderr().write_all(line)?,
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
