@@ -99,8 +99,11 @@ impl<F: Firewall> Driver<F> {
             }
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
+                // The first run has checked that the target had each of the source's ports.
+                let source_ports = self.firewall.read_network().await.unwrap_or_default().source_ports;
+                let port_count = source_ports.iter().filter(|(owner, _)| *owner == self.vm).count();
                 let copy = self.wait_for_copy(cancellation).await.map(|()| epoch);
-                if *placement == Staged(epoch) { self.check_target_ports(copy, 0).await } else { copy }
+                if *placement == Staged(epoch) { self.check_target_ports(copy, port_count).await } else { copy }
             }
             _ => Err(anyhow!("{pair}")),
         };
@@ -246,11 +249,17 @@ impl<F: Firewall> Driver<F> {
         if self.source.read_state_and_tag().await? == (Sent, Some(self.create_tag(epoch, Role::Source))) {
             self.source.quit_process().await?;
         }
-        Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused: self.source.is_paused_by_owner })
+        // A repeat has not seen the owner pause the source.
+        let is_paused = self.source.is_paused_by_owner
+            || switchover_us.is_none() && matches!(self.target.read_state().await, Ok(Loaded | CopyState::Other(_)));
+        Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused })
     }
 
     async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
         match self.roll_back_migration().await {
+            Ok(()) if self.source.is_paused_by_owner => {
+                convert_aborted_error(error).context("the VM stays paused on its source")
+            }
             Ok(()) => convert_aborted_error(error).context("the VM runs on its source"),
             Err(failure) => {
                 error.context(format!("the rollback is incomplete until this command is repeated ({failure:#})"))

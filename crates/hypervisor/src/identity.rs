@@ -47,7 +47,30 @@ pub fn check_identity(vm: &Id, network: &VmNetwork, source: &Devices, target: &D
     }
     check_process("source", vm, &network.macs, &network.source_ports, source)?;
     // The target has the source's arguments, and lacks an address that the guest has set.
-    check_process("target", vm, &(&network.macs | &source.macs), &network.target_ports, target)
+    check_process("target", vm, &(&network.macs | &source.macs), &network.target_ports, target)?;
+    check_target_taps(vm, network, source, target)
+}
+
+/// QEMU creates a TAP whose name is mistyped. A QEMU that got a TAP as a file descriptor does not name it, so the target
+/// is judged only if it names as many as the source, and the source names all of its ports.
+fn check_target_taps(vm: &Id, network: &VmNetwork, source: &Devices, target: &Devices) -> Result<()> {
+    let is_tap = |backend: &&Backend| matches!(backend, Backend::Tap(_));
+    let list_taps = |ports: &[(Id, Backend)]| {
+        Vec::from_iter(
+            ports.iter().filter(|(owner, _)| owner == vm).map(|(_, backend)| backend).filter(is_tap).cloned(),
+        )
+    };
+    let (source_taps, target_taps) = (list_taps(&network.source_ports), list_taps(&network.target_ports));
+    let count_taps = |devices: &Devices| devices.backends.iter().filter(is_tap).count();
+    let is_comparable =
+        source_taps.iter().all(|tap| source.backends.contains(tap)) && count_taps(target) >= count_taps(source);
+    let used_count = target_taps.iter().filter(|tap| target.backends.contains(tap)).count();
+    ensure!(
+        !is_comparable || used_count >= source_taps.len().min(target_taps.len()),
+        "the target QEMU uses {:?}, and the ports of VM {vm} on the target are {target_taps:?}; check its `ifname`",
+        target.backends
+    );
+    Ok(())
 }
 
 /// A MAC address can be reused on one host, and the name of a back end on several, so both are compared.

@@ -25,6 +25,8 @@ use super::output::{format_count, format_optional, format_quantity, format_table
 use super::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a new leader may take to hear from the witnesses. One that does not reach them never does.
+const HOST_STATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct EvacuateArgs {
@@ -82,6 +84,7 @@ struct Report {
 impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
         require_level_3(&context.client, "`host evacuate`").await?;
+        wait_for_host_states(&context.client).await?;
         let sources = self.fetch_sources(context).await?;
         let mut moves = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
@@ -248,6 +251,18 @@ impl EvacuateArgs {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Just after an election, a dead host that still has its route cannot be told from a live one.
+async fn wait_for_host_states(client: &Client) -> Result<()> {
+    let filter = HostFilter { state: Some(HostState::Unknown), ..HostFilter::default() };
+    let mut deadline = None;
+    while !client.list_all_hosts(&filter).await?.is_empty()
+        && Instant::now() < *deadline.get_or_insert_with(|| Instant::now() + HOST_STATE_TIMEOUT)
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Succeeds once no source can forward or receive a VM, and the gate of every VM that has left one has opened.

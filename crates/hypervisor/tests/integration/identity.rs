@@ -88,3 +88,13 @@ fn qemu_without_a_nic_needs_a_vm_without_a_port_and_the_same_disks() {
         world.network.source_ports.push(("vm".parse().unwrap(), Backend::Tap("tap0".to_owned())));
     });
 }
+
+#[test]
+fn target_qemu_on_another_tap_than_its_port_is_refused() {
+    for (target_tap, expected_error) in [("tap0", None), ("tap2", Some("check its `ifname`"))] {
+        check_migration(expected_error, |world| {
+            world.network.source_ports.push(("vm".parse().unwrap(), Backend::Tap("tap0".to_owned())));
+            world.network.target_ports.push(("vm".parse().unwrap(), Backend::Tap(target_tap.to_owned())));
+        });
+    }
+}

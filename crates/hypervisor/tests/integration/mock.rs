@@ -349,8 +349,10 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
-    async fn find_dead_target_port(&self, _port_count: usize) -> Option<String> {
-        self.world.lock().is_target_port_dead.then(|| "the port is disconnected".to_owned())
+    async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {
+        let world = self.world.lock();
+        (world.is_target_port_dead || world.network.target_ports.len() < port_count)
+            .then(|| "the port is disconnected".to_owned())
     }
 
     async fn check_source_agent(&self) -> Result<()> {

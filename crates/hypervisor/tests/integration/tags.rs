@@ -1,6 +1,6 @@
 //! QEMU processes that belong to another migration, and targets that cannot take the VM.
 
-use epochwall_hypervisor::Placement;
+use epochwall_hypervisor::{Backend, Placement};
 use serde_json::{Value, json};
 
 use crate::faults::run_test;
@@ -228,6 +228,33 @@ fn guest_that_its_owner_paused_during_the_copy_stays_paused() {
             };
             let (result, ()) = tokio::join!(testbed.run_driver(), finish_copy);
             assert_eq!((result.unwrap().is_err(), get_run_states(&testbed)), (is_target_port_dead, expected));
+        });
+    }
+}
+
+#[test]
+fn repeat_rolls_back_if_the_port_of_the_target_was_detached() {
+    run_test(async {
+        let testbed = start_after_copy();
+        testbed.world.lock().network.source_ports.push(("vm".parse().unwrap(), Backend::Tap("tap0".to_owned())));
+        testbed.run_driver().await.unwrap().unwrap_err();
+        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+    });
+}
+
+#[test]
+fn repeat_reports_the_run_state_of_the_target() {
+    for run_state in ["paused", "running"] {
+        run_test(async {
+            let testbed = start_after_copy();
+            {
+                let mut world = testbed.world.lock();
+                (world.copies[SOURCE].run_state, world.open_gate) = ("exited", Some(TARGET));
+                (world.copies[TARGET].run_state, world.copies[TARGET].tag) =
+                    (run_state, create_tag("vm", EPOCH, "resumed"));
+            }
+            let report = testbed.create_driver().migrate_vm("tcp:192.0.2.1:4444", std::future::pending()).await;
+            assert_eq!(report.unwrap().is_paused, run_state == "paused");
         });
     }
 }

@@ -55,6 +55,8 @@ fn hosts_whose_witnesses_the_leader_does_not_reach_are_evacuated_but_not_cold() 
     let _partition = cluster.partition_links(&witnesses, &["store-0"], PartitionDirection::Both).unwrap();
     wait_until("both hosts are unknown", || operator.get("/v1/cluster")["unknown_host_count"] == 2);
     operator.run("host evacuate host-0 --cold --timeout-ms 2000").expect(1, "nothing was changed");
+    let started_at = std::time::Instant::now();
     operator.run("host evacuate host-0 --hook true --timeout-ms 10000").expect(0, "host-1");
+    assert!(started_at.elapsed().as_secs() >= 2, "the command did not wait for the states of the hosts");
     assert!(cluster.is_forwarded("host-1", "acme-vm", 80));
 }
