@@ -158,6 +158,9 @@ impl Machine {
                     let _ = watcher.send(resolution);
                 }
             }
+            StoreAction::LogWithheldState { host, size_bytes } => {
+                tracing::error!(%host, size_bytes, "the host's state exceeds 1 GiB and is not sent; move VMs off the host");
+            }
             StoreAction::CancelWatches => core.watchers.clear(),
             StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {

@@ -148,6 +148,12 @@ impl DependencyGraph {
         })
     }
 
+    /// Returns an upper bound of the number of dependencies of `view`, without visiting its references.
+    pub fn estimate_dependency_count(&self, view: &VmView) -> usize {
+        let count_ids = |policy| 1 + self.references.get(policy).map_or(0, Vec::len);
+        view.policies.iter().chain(&self.fleet.policies).map(count_ids).sum()
+    }
+
     pub fn resolve_dependencies(&self, view: &VmView) -> Dependencies {
         let policies = self.fleet.policies.iter().chain(&view.policies);
         let mut references: Vec<_> =

@@ -35,9 +35,14 @@ pub(super) struct HostedVm<I> {
 }
 
 impl<I: RuleIndex> HostedVm<I> {
+    /// Returns the cost of the next version, which replaces the present dependencies by those of the view.
+    fn count_dependencies(&self, graph: &DependencyGraph) -> usize {
+        self.dependencies.ids.len().max(graph.estimate_dependency_count(&self.view))
+    }
+
     /// Whether the VM may stay outdated between events: its gate is costly to build, and no migration or takeover waits for it.
-    fn is_deferrable(&self) -> bool {
-        self.dependencies.ids.len() > EAGER_DEPENDENCY_LIMIT
+    fn is_deferrable(&self, graph: &DependencyGraph) -> bool {
+        self.count_dependencies(graph) > EAGER_DEPENDENCY_LIMIT
             && matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active)
             && !self.is_inherited
     }
@@ -185,7 +190,7 @@ impl<I: RuleIndex> HostedVms<I> {
         if self.outdated_revisions.is_empty() {
             return;
         }
-        let deferrable_ids = self.outdated_revisions.keys().filter(|id| self.vms[*id].is_deferrable());
+        let deferrable_ids = self.outdated_revisions.keys().filter(|id| self.vms[*id].is_deferrable(&self.graph));
         let (earlier_ids, later_ids): (Vec<_>, Vec<_>) =
             deferrable_ids.partition(|id| Some(*id) <= self.last_updated_id.as_ref());
         let (mut selected_ids, mut dependency_count) = (BTreeSet::new(), 0);
@@ -193,11 +198,11 @@ impl<I: RuleIndex> HostedVms<I> {
             if dependency_count >= EVENT_DEPENDENCY_LIMIT {
                 break;
             }
-            dependency_count += self.vms[id].dependencies.ids.len();
+            dependency_count += self.vms[id].count_dependencies(&self.graph);
             selected_ids.insert(id.clone());
             self.last_updated_id = Some(id.clone());
         }
-        self.add_selected_versions(cache, |id, vm| !vm.is_deferrable() || selected_ids.contains(id));
+        self.add_selected_versions(cache, |id, vm, graph| !vm.is_deferrable(graph) || selected_ids.contains(id));
     }
 
     /// Discards the versions of each deferrable VM that waits for its turn and lacks a change through `required`. Returns
@@ -206,7 +211,7 @@ impl<I: RuleIndex> HostedVms<I> {
         let mut closed_ids = Vec::new();
         for (id, &revision) in &self.outdated_revisions {
             let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
-            if vm.is_deferrable() && vm.versions.get_lag().unwrap_or(revision) < required {
+            if vm.is_deferrable(&self.graph) && vm.versions.get_lag().unwrap_or(revision) < required {
                 vm.versions = RuleVersions::default();
                 closed_ids.extend(vm.open_epoch.take().map(|_| id.clone()));
             }
@@ -218,16 +223,21 @@ impl<I: RuleIndex> HostedVms<I> {
     /// edit of an open gate.
     pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
         let changed_ids = BTreeSet::from_iter(changes.vms.iter().map(|(id, _)| id));
-        let is_eager = |id: &Id, vm: &HostedVm<I>| {
-            vm.dependencies.ids.len() <= EAGER_DEPENDENCY_LIMIT || changed_ids.contains(id) && !vm.is_active_and_open()
+        let is_eager = |id: &Id, vm: &HostedVm<I>, graph: &DependencyGraph| {
+            vm.count_dependencies(graph) <= EAGER_DEPENDENCY_LIMIT
+                || changed_ids.contains(id) && !vm.is_active_and_open()
         };
         self.add_selected_versions(cache, is_eager);
     }
 
-    fn add_selected_versions(&mut self, cache: &DependencyCache<I>, is_selected: impl Fn(&Id, &HostedVm<I>) -> bool) {
+    fn add_selected_versions(
+        &mut self,
+        cache: &DependencyCache<I>,
+        is_selected: impl Fn(&Id, &HostedVm<I>, &DependencyGraph) -> bool,
+    ) {
         self.outdated_revisions.retain(|id, previous_revision| {
             let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
-            if !is_selected(id, vm) {
+            if !is_selected(id, vm, &self.graph) {
                 return true;
             }
             vm.dependencies = self.graph.resolve_dependencies(&vm.view);
@@ -248,7 +258,7 @@ impl<I: RuleIndex> HostedVms<I> {
         self.unsettled_ids.extend(self.list_distinct_users(dependency));
         for id in &self.unsettled_ids {
             let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
-            if vm.versions.supply_index(dependency, version, index) && vm.is_deferrable() {
+            if vm.versions.supply_index(dependency, version, index) && vm.is_deferrable(&self.graph) {
                 self.outdated_revisions.entry(id.clone()).or_insert(revision);
             }
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use az::Az;
 use epochwall_pacing::RateLimiter;
+use epochwall_policy::Id;
 
 use super::hedging::HedgeDelays;
 use super::large_states::{LARGE_STATE_BYTES, LargeStates, estimate_transfer_time};
@@ -65,6 +66,8 @@ pub(super) struct Deliveries {
     state_queue: VecDeque<HostIndex>,
     /// The hosts from `state_queue` whose state is large.
     large_states: LargeStates,
+    /// Each host whose state exceeded [`MAX_EFFECT_BYTES`], with that size, until it is logged.
+    pub withheld_states: VecDeque<(Id, usize)>,
     /// What has gathered for each relay.
     batches: Vec<Vec<Delivery>>,
     /// The relays whose batch is not empty.
@@ -325,10 +328,18 @@ impl Deliveries {
                 let key = (replica.get_session_id(host), effect.era);
                 due_at = self.large_states.record_sent(host, key, effect.revision, size_bytes, now);
             }
-            host_routes.for_each(|route| self.add_target(route, 0, &effect));
+            self.add_state(&replica.get_host(host).id, host_routes, &effect, size_bytes);
             self.state_count += 1;
         }
         self.start_timer(host, due_at);
+    }
+
+    fn add_state(&mut self, host: &Id, routes: impl Iterator<Item = Route>, effect: &Arc<Effect>, size_bytes: usize) {
+        if size_bytes > MAX_EFFECT_BYTES {
+            self.withheld_states.push_back((host.clone(), size_bytes));
+        } else {
+            routes.for_each(|route| self.add_target(route, 0, effect));
+        }
     }
 
     fn start_timer(&mut self, host: HostIndex, due_at: Time) {
@@ -369,6 +380,8 @@ fn pop_due<T: Ord>(timers: &mut Timers<T>, now: Time) -> Option<(Time, T)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::messages::{GrantView, Peer, VmView};
+    use crate::state::GrantState;
 
     #[test]
     fn held_large_state_sets_no_deadline() {
@@ -377,5 +390,40 @@ mod tests {
         assert_eq!(deliveries.get_next_deadline(), Some(Time::ZERO));
         deliveries.are_states_held = true;
         assert_eq!(deliveries.get_next_deadline(), None);
+    }
+
+    /// Adds a state that a peer's address of zeroed pages makes larger than `MAX_EFFECT_BYTES`.
+    fn add_oversized_state() -> Deliveries {
+        let id: Id = "host".parse().unwrap();
+        let peer = Peer { host: id.clone(), handoff_address: String::from_utf8(vec![0; MAX_EFFECT_BYTES]).unwrap() };
+        let view = VmView {
+            modified: 1,
+            spec_version: 1,
+            tenant: id.clone(),
+            policies: Vec::new(),
+            operator_policy_count: 0,
+            identity: Default::default(),
+            grants: vec![GrantView { epoch: 1, state: GrantState::Staged, peer: Some(peer) }],
+        };
+        let rules = RuleChanges { vms: vec![(id.clone(), view)], ..RuleChanges::default() };
+        let kind = EffectKind::Host(Box::new(HostState { session: None, rules, lineage: Default::default() }));
+        let effect = Arc::new(Effect { history: 1, era: 0, revision: 1, kind });
+        let mut deliveries = Deliveries::default();
+        deliveries.add_state(&id, [Route { relay: 0, slot: 0 }].into_iter(), &effect, effect.estimate_size_bytes());
+        deliveries
+    }
+
+    #[test]
+    fn withheld_state_is_reported_with_its_host_and_size() {
+        let states = Vec::from(add_oversized_state().withheld_states);
+        assert!(matches!(&states[..], [(host, size)] if host.as_str() == "host" && *size > MAX_EFFECT_BYTES));
+    }
+
+    /// A known issue: a whole state is one message.
+    #[test]
+    #[should_panic(expected = "the state is withheld")]
+    fn state_over_the_message_limit_reaches_its_host() {
+        let batch = add_oversized_state().take_batch(Time::ZERO);
+        assert!(batch.is_some_and(|(_, deliveries)| !deliveries.is_empty()), "the state is withheld");
     }
 }

@@ -228,6 +228,9 @@ impl Leader {
         if let Some((watch, resolution)) = self.watches.poll_resolution() {
             return Some(StoreAction::Resolve(watch, resolution));
         }
+        if let Some((host, size_bytes)) = self.deliveries.withheld_states.pop_front() {
+            return Some(StoreAction::LogWithheldState { host, size_bytes });
+        }
         self.actions.pop_front().or_else(|| {
             let (relay, batch) = self.deliveries.take_batch(now)?;
             Some(StoreAction::SendToRelay(self.routes.get_link(relay), StoreToRelay::Deliver(batch)))

@@ -117,7 +117,6 @@ impl Leader {
         let vm = state.vms.get(id)?;
         let source = vm.find_grant(GrantState::Active)?;
         let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
-        state.get_session_id(target)?;
         let source_report = self.reports.find_live_report(state, source.host);
         let may_source_forward = source_report.is_none_or(|report| report.shows_open_gate(id, source.epoch))
             && !matches!(self.get_liveness(state, source.host, now), Liveness::Silent | Liveness::Down);

@@ -64,6 +64,11 @@ pub enum StoreAction {
     /// Ask Raft to make this voter the leader.
     /// The first of these nodes that can lead is the successor.
     TransferLeadership(Vec<Id>),
+    /// The host's whole state is too large for a message, so the host cannot open a session or catch up.
+    LogWithheldState {
+        host: Id,
+        size_bytes: usize,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -160,3 +160,14 @@ fn applied_revision_does_not_decrease_while_a_host_lags_or_after_an_election() {
     fixture.report(PRIMARY, 0, revision);
     assert_eq!(get_applied_revision(&fixture, 0), Some(fixture.get_state().revision));
 }
+
+#[test]
+fn target_without_a_session_lags_while_the_source_may_forward() {
+    let mut fixture = LeaderFixture::new();
+    let epoch = fixture.commit(prepare_migration("vm", 1));
+    report_staged_target(&mut fixture, epoch, epoch);
+    let session = fixture.get_state().get_session_id(1).unwrap();
+    fixture.commit(Command::EndSession { host: 1, session });
+    let (leader, replica) = fixture.get_leader();
+    assert_eq!(leader.find_lagging_target(replica, &parse_id("vm"), (epoch, epoch), fixture.now), Some(1));
+}

@@ -165,7 +165,7 @@ impl Cluster {
                 }
             }
             // Each caller waits on every later leader too.
-            StoreAction::CancelWatches | StoreAction::TransferLeadership(_) => {}
+            StoreAction::CancelWatches | StoreAction::TransferLeadership(_) | StoreAction::LogWithheldState { .. } => {}
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::{Content, DependencyId};
+use epochwall_protocol::state::{Content, DependencyId, GrantState};
 
 use super::agent::{append_reference_edit, list_references, load_named_vms};
 use super::count_allocated_bytes;
@@ -182,4 +182,42 @@ fn loading_vms_takes_linear_work() {
         })
     });
     assert!(large < 5 * small, "{small} bytes for 500 VMs, and {large} for 2,000");
+}
+
+#[test]
+fn work_of_a_policy_that_gains_its_sets_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        // This VM keeps the sets in use.
+        let mut changes = fixture.describe_vm("other", &["acme.other"]);
+        changes.references = vec![(parse_id("acme.other"), list_references(SET_COUNT).remove(0).1)];
+        fixture.send_changes(changes);
+        fixture.supply_rules(&[1]);
+        let effect = append_reference_edit(&mut fixture, 2, 10);
+        fixture.send_effect(effect);
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        let effect = append_reference_edit(&mut fixture, 3, SET_COUNT);
+        let size_bytes = count_allocated_bytes(|| fixture.send_effect(effect));
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        assert_eq!(fixture.get_report().get_enforced_revision(), fixture.revision);
+        assert_eq!(fixture.gates.values().filter(|(version, _)| *version == fixture.revision).count(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+/// A known issue: the gate of a migrating VM takes no turns.
+#[test]
+#[should_panic(expected = "staged VMs")]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let mut view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
+        let peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "target:7400".to_owned() });
+        view.grants.push(GrantView { epoch: fixture.revision + 1, state: GrantState::Staged, peer });
+        let vms = fixture.gates.keys().map(|id| (id.clone(), view.clone())).collect();
+        fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
+        count_allocated_bytes(|| remove_reference(&mut fixture, 2))
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 staged VMs, and {many} for 80");
 }

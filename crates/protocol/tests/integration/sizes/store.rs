@@ -180,3 +180,17 @@ fn tenant_cannot_grow_its_rules_beyond_the_bytes_of_its_quota_but_can_shrink_the
     apply_as_tenant(put_policy("acme.p0", [1])).unwrap();
     apply_as_tenant(put_rules(accepted_count)).unwrap();
 }
+
+/// A known issue: the event holds the lock that every write needs.
+#[test]
+#[should_panic(expected = "one event builds the whole state")]
+fn large_state_is_built_in_bounded_steps() {
+    let count_event_bytes = |vm_count| {
+        let mut fixture = LeaderFixture::new();
+        fixture.commit(load_large_vms(vm_count));
+        fixture.commit(open_session(0, 1, &[0]));
+        (0..10).map(|_| count_allocated_bytes(|| fixture.run_for(1))).max().unwrap()
+    };
+    let (small_bytes, large_bytes) = (count_event_bytes(100), count_event_bytes(400));
+    assert!(large_bytes < 2 * small_bytes, "one event builds the whole state: {small_bytes}, then {large_bytes} bytes");
+}

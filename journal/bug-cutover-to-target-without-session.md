@@ -1,0 +1,8 @@
+# A cutover did not wait for a target whose agent was stopped
+
+- **Found by** an independent tester, a model, by reading. A developer reproduced it.
+- **Symptom.** The cutover got 504, but was committed. No host forwarded, and the migration could not be aborted.
+- **Cause.** The [wait for the target's rules](bug-088-api-cutover-closes-both-gates.md) exempted a target without a session.
+- **Fix.** Such a target lags like any other, while the source may forward.
+- **Tests.** `target_without_a_session_lags_while_the_source_may_forward`. Case: `cutover_to_target_without_session`.
+- **Cost.** A cutover that times out on a stopped target must be repeated, even with `wait=false`. Before, it took effect when the agent returned.
