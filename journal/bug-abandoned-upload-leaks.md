@@ -7,6 +7,7 @@
   timeout, and the leader steps down only somewhat later. If the majority returns in between, the term continues.
 - **Fix.** The leader repeats the proposal every second, until the upload is gone or it no longer leads.
 - **Tried.** Pauses of 1.5 s do not show it: the leader steps down, and the new term frees every upload.
-- **Test.** `upload_that_is_abandoned_while_the_leader_has_no_majority_is_freed`. Without the fix it fails only if a write ends within
-  such a gap. Case: `abandoned_upload_leaks`.
+- **Tests.** `a_refused_proposal_is_repeated_exactly_until_it_takes_effect` fails in every run without the repetition.
+  `upload_that_is_abandoned_while_the_leader_has_no_majority_is_freed` uses real processes, and fails without it only if a write ends
+  within such a gap. Case: `abandoned_upload_leaks`.
 - **Cost.** None.

@@ -160,13 +160,20 @@ impl Drop for UploadGuard {
     fn drop(&mut self) {
         let (store, upload) = (self.store.clone(), self.upload);
         let Some(runtime) = store.find_upload(upload).and(tokio::runtime::Handle::try_current().ok()) else { return };
-        // A leader refuses proposals while it has not heard from a majority, and may then continue its term.
         runtime.spawn(async move {
-            while store.find_upload(upload).is_some() && store.get_consensus().watch_status().borrow().is_leader {
-                store.get_consensus().propose_detached(Request::from(Command::FreeUpload { upload }).encode());
-                tokio::time::sleep(FREE_RETRY_INTERVAL).await;
-            }
+            let consensus = store.get_consensus();
+            let is_pending = || store.find_upload(upload).is_some() && consensus.watch_status().borrow().is_leader;
+            let propose = || consensus.propose_detached(Request::from(Command::FreeUpload { upload }).encode());
+            repeat_proposal(is_pending, propose, FREE_RETRY_INTERVAL).await;
         });
+    }
+}
+
+/// A leader refuses proposals while it has not heard from a majority, and may then continue its term.
+async fn repeat_proposal(is_pending: impl Fn() -> bool, propose: impl Fn(), interval: Duration) {
+    while is_pending() {
+        propose();
+        tokio::time::sleep(interval).await;
     }
 }
 
@@ -187,5 +194,21 @@ impl<K: Clone + Eq + Hash> KeyedLocks<K> {
         let lock = Arc::default();
         locks.insert(key.clone(), Arc::downgrade(&lock));
         lock
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refused_proposal_is_repeated_exactly_until_it_takes_effect() {
+        for expected_count in [0, 1, 5] {
+            let count = Cell::new(0);
+            repeat_proposal(|| count.get() < expected_count, || count.set(count.get() + 1), Duration::ZERO).await;
+            assert_eq!(count.get(), expected_count);
+        }
     }
 }
