@@ -7,7 +7,7 @@ use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Reques
 use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
 use epochwall_protocol::lease::{LeaseCommand, SetStatus};
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::state::{Decision, PlacementOutcome};
+use epochwall_protocol::state::PlacementOutcome;
 use epochwall_protocol::{Revision, Term};
 
 use super::staging::StagedWrites;
@@ -143,18 +143,19 @@ impl Cluster {
             self.api.results.extend(request.idempotency.map(|idempotency| (idempotency.key, result.clone())));
         }
         self.continue_staged_write(request, result);
+        match (&request.command, result) {
+            (Command::CutOverAtVersion { .. }, Ok(_)) => self.count("cutovers at a version"),
+            (Command::CutOverAtVersion { .. }, Err(Refusal::RulesChanged(_))) => self.count("outdated cutovers"),
+            (Command::PrepareMigrationAtEpoch { .. }, Ok(_)) => self.count("stagings at an epoch"),
+            (Command::PrepareMigrationAtEpoch { .. }, Err(Refusal::EpochMismatch { .. })) => {
+                self.count("outdated stagings")
+            }
+            _ => {}
+        }
         let outcome = match result {
             Ok(outcome) => *outcome,
             Err(Refusal::Recorded(_)) => return self.count("late attempts at refused requests"),
             Err(refusal) => return self.oracle.ledger.record_refusal(request, refusal),
-        };
-        // The oracle derives versions by itself, so both forms of a cutover are the same to it.
-        let request = &match request.command.clone() {
-            Command::CutOverAtVersion { id, epoch, .. } => Request {
-                command: Command::FinishMigration { id, epoch, decision: Decision::Cutover },
-                ..request.clone()
-            },
-            _ => request.clone(),
         };
         self.oracle.record_accepted(revision, request, outcome, self.now);
         if let Some(record) = self.get_state().placement_outcomes.pending.get(&revision) {
@@ -162,8 +163,15 @@ impl Cluster {
         }
         let acknowledged = Condition::Acknowledged(outcome.revision);
         let conditions = match (request.command.clone(), outcome.epoch) {
-            (Command::PrepareMigration { id, .. }, Some(epoch)) => vec![Condition::Staged { vm: id, epoch }],
-            (Command::PlaceVm { id, .. } | Command::FinishMigration { id, .. }, Some(epoch)) => {
+            (Command::PrepareMigration { id, .. } | Command::PrepareMigrationAtEpoch { id, .. }, Some(epoch)) => {
+                vec![Condition::Staged { vm: id, epoch }]
+            }
+            (
+                Command::PlaceVm { id, .. }
+                | Command::FinishMigration { id, .. }
+                | Command::CutOverAtVersion { id, .. },
+                Some(epoch),
+            ) => {
                 vec![acknowledged, Condition::Open { vm: id.clone(), epoch }, Condition::Settled { vm: id }]
             }
             (Command::PutPolicy { .. } | Command::PatchPolicy { .. } | Command::DeletePolicy { .. }, _) => {
@@ -175,6 +183,10 @@ impl Cluster {
             }
             (Command::PutAddressSet { .. } | Command::PatchAddressSet { .. }, _) => {
                 self.count("address set writes");
+                vec![acknowledged]
+            }
+            (Command::EditNics { .. }, _) => {
+                self.count("NIC edits");
                 vec![acknowledged]
             }
             (Command::SetFleetPolicies { .. }, _) => {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::{Id, NicIdentity, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, Outcome, Refusal, Request};
 use epochwall_protocol::state::{
-    Content, Decision, DependencyId, GrantState, Tables, UploadPlan, Uploadable, VmSpec, Write,
+    Content, Decision, DependencyId, GrantState, NicEdit, Tables, UploadPlan, Uploadable, VmSpec, Write,
 };
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 
@@ -161,6 +161,7 @@ impl Ledger {
                 self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
             }
             Command::PutVm { id, spec } => self.put_vm(revision, id, spec),
+            Command::EditNics { id, edit } => self.edit_nics(revision, id, edit)?,
             Command::BulkLoad { policies, vms } => {
                 policies.iter().for_each(|(id, rules)| self.put_policy(revision, id, rules));
                 for BulkVm { id, spec, host } in vms {
@@ -197,7 +198,12 @@ impl Ledger {
                 self.place_vm(revision, id, source, outcome)?;
                 self.get_vm(id).interrupted = Some(staged);
             }
-            Command::PrepareMigration { id, target } => {
+            Command::PrepareMigrationAtEpoch { id, expected_epoch, .. }
+                if self.vms[id].get_latest_epoch() != *expected_epoch =>
+            {
+                return Err(format!("a staging of {id} with the stale expected_epoch {expected_epoch} was accepted"));
+            }
+            Command::PrepareMigration { id, target } | Command::PrepareMigrationAtEpoch { id, target, .. } => {
                 self.get_vm(id).interrupted = None;
                 self.get_vm(id).staged = Some((self.issue_epoch(id, target, outcome)?, target.clone()));
             }
@@ -210,17 +216,16 @@ impl Ledger {
                 return self.place_vm(revision, id, host.clone(), outcome);
             }
             Command::FinishMigration { id, epoch, decision } => {
-                let vm = self.get_vm(id);
-                if let Some(&first) = vm.decisions.get(epoch) {
-                    self.repeat_obligations(revision, first);
-                    return Ok(());
+                return self.finish_migration(revision, id, *epoch, *decision, outcome);
+            }
+            Command::CutOverAtVersion { id, epoch, version } => {
+                let vm = &self.vms[id];
+                if vm.staged.as_ref().is_some_and(|(staged, _)| staged == epoch)
+                    && vm.get_version_at(revision) != *version
+                {
+                    return Err(format!("a cutover of {id} at the outdated version {version} was accepted"));
                 }
-                let target = vm.get_undecided_migration().filter(|(staged, _)| staged == epoch);
-                let grant =
-                    if *decision == Decision::Cutover { target } else { target.and(vm.placement.as_ref()) }.cloned();
-                let (_, host) =
-                    grant.ok_or(format!("{decision} of {id} at the unstaged epoch {epoch} was accepted"))?;
-                return self.place_vm(revision, id, host, outcome);
+                return self.finish_migration(revision, id, *epoch, Decision::Cutover, outcome);
             }
             Command::OpenSession { host, .. } => drop(self.sessions.insert(host.clone(), revision)),
             Command::EndSession { session, .. } => self.sessions.retain(|_, live| live != session),
@@ -280,6 +285,47 @@ impl Ledger {
         vm.spec_version = revision;
         let old = vm.spec.replace(spec.clone());
         self.record_member_obligations(revision, old.as_ref(), Some(spec));
+    }
+
+    /// The simulation edits only the addresses of a NIC.
+    fn edit_nics(&mut self, revision: Revision, id: &Id, edit: &NicEdit) -> Result<(), String> {
+        let mut spec = self.vms[id].spec.clone().ok_or(format!("an edit of the deleted {id} was accepted"))?;
+        let mut nics = std::mem::take(&mut spec.identity.additional_nics);
+        let find_index = |nics: &[(Id, NicIdentity)], nic: &Id| nics.iter().position(|(other, _)| other == nic);
+        for nic in &edit.removed {
+            nics.remove(find_index(&nics, nic).ok_or(format!("a removal of the missing {nic} of {id} was accepted"))?);
+        }
+        let identity = match &edit.nic {
+            Some(nic) => {
+                let index = find_index(&nics, nic).unwrap_or(nics.len());
+                nics.extend((index == nics.len()).then(|| (nic.clone(), NicIdentity::default())));
+                &mut nics[index].1
+            }
+            None => &mut spec.identity.primary_nic,
+        };
+        edit.fields.addresses.iter().for_each(|addresses| identity.addresses.clone_from(addresses));
+        spec.identity.additional_nics = nics;
+        self.put_vm(revision, id, &spec);
+        Ok(())
+    }
+
+    fn finish_migration(
+        &mut self,
+        revision: Revision,
+        id: &Id,
+        epoch: Epoch,
+        decision: Decision,
+        outcome: Outcome,
+    ) -> Result<(), String> {
+        let vm = self.get_vm(id);
+        if let Some(&first) = vm.decisions.get(&epoch) {
+            self.repeat_obligations(revision, first);
+            return Ok(());
+        }
+        let target = vm.get_undecided_migration().filter(|(staged, _)| *staged == epoch);
+        let grant = if decision == Decision::Cutover { target } else { target.and(vm.placement.as_ref()) }.cloned();
+        let (_, host) = grant.ok_or(format!("{decision} of {id} at the unstaged epoch {epoch} was accepted"))?;
+        self.place_vm(revision, id, host, outcome)
     }
 
     fn place_vm(&mut self, revision: Revision, id: &Id, host: Id, outcome: Outcome) -> Result<(), String> {

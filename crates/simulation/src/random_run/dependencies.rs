@@ -2,7 +2,7 @@
 
 use epochwall_policy::{Action, AddressDelta, Reference};
 use epochwall_protocol::command::Command;
-use epochwall_protocol::state::BulkEdit;
+use epochwall_protocol::state::{BulkEdit, NicEdit, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -15,6 +15,7 @@ use crate::workload::{
 };
 
 const SETS: [&str; 2] = ["set-0", "set-1"];
+const NICS: [&str; 2] = ["nic-0", "nic-1"];
 const PREFIXES: [&str; 5] = ["10.0.0.0/31", "10.0.0.1/32", "10.0.0.2/32", "10.0.0.3/32", "fd00::1/128"];
 
 fn choose_some<'a>(random: &mut SmallRng, values: &[&'a str]) -> Vec<&'a str> {
@@ -52,6 +53,16 @@ impl Run {
             }),
             _ => command,
         }
+    }
+
+    /// Adds, changes or removes NICs, whose addresses are members of the VM's groups.
+    pub(super) fn choose_nic_edit(&mut self, vm: &str) -> Command {
+        let random = &mut self.cluster.random;
+        let removed = Vec::from_iter(random.random_bool(0.3).then(|| parse_id(choose(random, &NICS))));
+        let nic = random.random_bool(0.8).then(|| parse_id(choose(random, &NICS)));
+        let addresses = random.random_bool(0.8).then(|| parse_prefixes(&choose_some(random, &PREFIXES)));
+        let fields = VmEdit { addresses, ..VmEdit::default() };
+        Command::EditNics { id: parse_id(vm), edit: Box::new(NicEdit { removed, nic, fields }) }
     }
 
     /// Returns `None` for an upload, which it starts.

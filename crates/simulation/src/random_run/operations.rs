@@ -1,5 +1,6 @@
 //! The tenants, the orchestrator and the hypervisors.
 
+use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Idempotency, Request};
 use epochwall_protocol::state::Decision;
 use rand::Rng;
@@ -68,7 +69,7 @@ impl Run {
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
         let is_dependency_operation = random.random_bool(self.reference_probability / 3.0);
-        let command = match random.random_range(0..23) {
+        let command = match random.random_range(0..25) {
             _ if is_dependency_operation => match self.choose_dependency_command(author) {
                 Some(command) => command,
                 None => return,
@@ -84,6 +85,7 @@ impl Run {
                 let command = self.vary_command(put_vm(vm, &policies));
                 return self.cluster.start_attachment(command, author);
             }
+            23 | 24 => self.choose_nic_edit(vm),
             7 if random.random_bool(0.4) => Command::DeletePolicy { id: parse_id(policy) },
             7 => Command::DeleteVm { id: parse_id(vm) },
             8 | 9 => return self.repeat_request(),
@@ -129,9 +131,17 @@ impl Run {
                 (hosts.start..cluster.list_nodes().end).for_each(|node| _ = cluster.release_vm(node, &id, *epoch));
                 None
             }
-            (_, Some(&(epoch, _)), 4..7) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),
+            (_, Some(&(epoch, _)), 4 | 5) => {
+                // The target may have confirmed its version as early as the staging.
+                let version = record.get_version_at(choose(&mut cluster.random, &[epoch, Revision::MAX]));
+                Some(Command::CutOverAtVersion { id, epoch, version })
+            }
+            (_, Some(&(epoch, _)), 6) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),
             (_, Some(&(epoch, _)), 7..9) => Some(Command::FinishMigration { id, epoch, decision: Decision::Abort }),
-            (Some(_), None, 0..8) => Some(Command::PrepareMigration { id, target: host }),
+            (Some(_), None, 0..4) => {
+                Some(Command::PrepareMigrationAtEpoch { id, target: host, expected_epoch: record.get_latest_epoch() })
+            }
+            (Some(_), None, 4..8) => Some(Command::PrepareMigration { id, target: host }),
             _ => Some(Command::PlaceVm { id, host, expected_epoch: record.get_latest_epoch() }),
         }
     }

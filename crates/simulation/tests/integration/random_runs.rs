@@ -14,10 +14,14 @@ fn random_runs_keep_every_promise_and_recover() {
         "aggregated confirmations",
         "bodies from followers",
         "committed uploads",
+        "cutovers at a version",
         "expiries",
         "fleet policy lists",
         "handovers",
         "late attempts at refused requests",
+        "NIC edits",
+        "outdated cutovers",
+        "outdated stagings",
         "preparations",
         "probations",
         "refused handoffs",
@@ -26,6 +30,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "restores",
         "retransmissions",
         "source recoveries",
+        "stagings at an epoch",
         "witness retirements",
     ];
     for path in paths {

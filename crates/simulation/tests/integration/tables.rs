@@ -172,9 +172,11 @@ fn table_that_never_arrives_is_never_labeled_complete() {
         let target = scenario.target;
         lose_handoff(scenario);
         scenario.wait(TABLE_DELIVERY_TIMEOUT - LEASE * 5);
-        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
+        let deadline = scenario.get_table_label(target, "vm").get_delivery_deadline().unwrap();
+        assert!(scenario.read_clock(target) < deadline);
         scenario.wait(LEASE * 10);
-        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
+        assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), Some(deadline));
+        assert!(deadline < scenario.read_clock(target));
     });
 }
 
