@@ -209,7 +209,7 @@ impl ConnectionStore {
     #[inline(always)]
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
         let entry = &mut self.entries[index as usize];
-        let previous_sequence = entry.next_sequence;
+        let (previous_sequence, previous_acknowledged) = (entry.next_sequence, entry.acknowledged);
         let flags = entry.advance_state(flow, direction, now, &self.timeouts);
         if flags != entry.flags {
             self.change_flags(index, flags, now);
@@ -225,6 +225,9 @@ impl ConnectionStore {
             } else if entry.next_sequence == previous_sequence || entry.key.get_protocol() != protocol::TCP {
                 return;
             }
+            self.refreshed.set(index, true);
+        } else if flags & EXPORTED != 0 && entry.acknowledged != previous_acknowledged {
+            // A further RST has changed which segments of the VM restore the entry.
             self.refreshed.set(index, true);
         }
     }

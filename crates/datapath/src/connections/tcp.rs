@@ -3,7 +3,7 @@
 //! The VM is trusted about its own socket. A remote segment changes the state only with a sequence or acknowledgement
 //! number that a blind sender does not know.
 
-use az::WrappingAs;
+use az::{SaturatingAs, WrappingAs};
 use epochwall_policy::{Direction, protocol};
 
 use super::entry::{
@@ -140,6 +140,17 @@ impl Entry {
     pub(super) fn get_early_data_length(&self) -> u16 {
         let is_handshake = self.flags & (ESTABLISHED | HAS_NIC) == HAS_NIC && self.key.get_protocol() == protocol::TCP;
         if is_handshake { (self.acknowledged >> 16).wrapping_as() } else { 0 }
+    }
+
+    /// Returns what a record needs besides `next_sequence`: how far `acknowledged` is behind it in an established entry
+    /// that is reset, and otherwise [`Self::get_early_data_length`].
+    #[inline]
+    pub(super) fn get_sequence_offset(&self) -> u16 {
+        if self.flags & (ESTABLISHED | RESET) == ESTABLISHED | RESET && self.key.get_protocol() == protocol::TCP {
+            self.next_sequence.wrapping_sub(self.acknowledged).cast_signed().saturating_as()
+        } else {
+            self.get_early_data_length()
+        }
     }
 
     /// During the handshake, `acknowledged` has `early_data_length` and the low half of the next remote number.

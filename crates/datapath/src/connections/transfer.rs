@@ -5,7 +5,7 @@
 //! entry), and the local and remote addresses (32 or 128 each).
 //!
 //! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
-//! sequence number, their [`Entry::get_early_data_length`] as its local address, and the flags [`KNOWN_NIC`],
+//! sequence number, their [`Entry::get_sequence_offset`] as its local address, and the flags [`KNOWN_NIC`],
 //! [`UNCERTAIN_ORIGIN`] and [`INHERITED_UNCERTAINTY`]. Release 0.2 writes none, and reads one as the removal of an entry
 //! that cannot exist.
 
@@ -60,7 +60,7 @@ pub(super) struct Record {
     next_sequence: u32,
     remaining_time: u32,
     origin_certainty: OriginCertainty,
-    early_data_length: u16,
+    sequence_offset: u16,
 }
 
 impl Record {
@@ -71,7 +71,7 @@ impl Record {
             next_sequence: 0,
             remaining_time: 0,
             origin_certainty: OriginCertainty::Certain,
-            early_data_length: 0,
+            sequence_offset: 0,
         }
     }
 
@@ -80,8 +80,8 @@ impl Record {
         let Entry { key, flags, next_sequence, .. } = *entry;
         let origin_certainty =
             if flags & HAS_NIC == 0 { OriginCertainty::Certain } else { entry.get_origin_certainty() };
-        let early_data_length = entry.get_early_data_length();
-        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, origin_certainty, early_data_length }
+        let sequence_offset = entry.get_sequence_offset();
+        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, origin_certainty, sequence_offset }
     }
 
     /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
@@ -98,7 +98,7 @@ impl Record {
         }
     }
 
-    /// `context` is the tag, the flags and the early data length of the last context record in `chunk`, or zeros.
+    /// `context` is the tag, the flags and the sequence offset of the last context record in `chunk`, or zeros.
     #[inline]
     fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u16)) {
         let flags = u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC
@@ -108,9 +108,9 @@ impl Record {
                 OriginCertainty::Inherited => UNCERTAIN_ORIGIN | INHERITED_UNCERTAINTY,
             };
         let nic_tag = self.key.get_nic_tag();
-        let own_context = (nic_tag, flags, self.early_data_length);
+        let own_context = (nic_tag, flags, self.sequence_offset);
         if std::mem::replace(context, own_context) != own_context {
-            let key = FlowKey { local: [self.early_data_length.into(), 0], ..CONTEXT_KEY };
+            let key = FlowKey { local: [self.sequence_offset.into(), 0], ..CONTEXT_KEY };
             Self { flags, next_sequence: nic_tag, ..Self::create_removal(key) }.encode(chunk);
         }
         Self { key: self.key.with_nic_tag(0), flags: self.flags & STATE_FLAGS, ..*self }.encode(chunk);
@@ -168,12 +168,12 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
-    let (mut nic_tag, mut context_flags, mut early_data_length) = (0, 0, 0);
+    let (mut nic_tag, mut context_flags, mut sequence_offset) = (0, 0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
         let record = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
         if record.key.transport == CONTEXT_KEY.transport {
-            early_data_length = record.key.local[0].wrapping_as();
+            sequence_offset = record.key.local[0].wrapping_as();
             (nic_tag, context_flags) = (record.next_sequence, record.flags);
         } else {
             records.push(Record {
@@ -184,7 +184,7 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
                     UNCERTAIN_ORIGIN => OriginCertainty::Pending,
                     _ => OriginCertainty::Inherited,
                 },
-                early_data_length,
+                sequence_offset,
                 ..record
             });
         }
@@ -315,7 +315,9 @@ impl ConnectionStore {
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
         imported.acknowledged = if is_tcp { record.next_sequence } else { record.origin_certainty as u32 };
         if is_tcp && record.flags & ESTABLISHED == 0 {
-            imported.set_handshake_numbers(record.early_data_length, record.next_sequence);
+            imported.set_handshake_numbers(record.sequence_offset, record.next_sequence);
+        } else if is_tcp && record.flags & RESET != 0 {
+            imported.acknowledged = record.next_sequence.wrapping_sub(record.sequence_offset.into());
         }
         self.has_uncertain_origins |= record.origin_certainty == OriginCertainty::Pending;
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);

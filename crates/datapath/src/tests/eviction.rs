@@ -147,3 +147,15 @@ fn inbound_streams_leave_half_of_the_room_to_new_connections_and_displace_no_old
         replies.iter().for_each(|reply| vm.assert_forwarded(reply));
     }
 }
+
+#[test]
+fn a_protected_stream_stays_protected_when_its_record_arrives_in_a_full_table() {
+    let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0)], 100);
+    (0..10).for_each(|port| drop(exchange_datagrams(&mut vm, port, 1)));
+    vm.advance_seconds(2);
+    let replies: Vec<_> = (0..10).map(|port| exchange_datagrams(&mut vm, port, 1)).collect();
+    (0..90).for_each(|port| drop(vm.connect(IPV4, Ingress, [port, 22])));
+    vm.import_chunks(&vm.gate.connections.export_all());
+    vm.send_packet(&Packet::create_tcp(IPV4, Ingress, [1000, 22], SYN));
+    replies.iter().for_each(|reply| vm.assert_forwarded(reply));
+}

@@ -141,3 +141,17 @@ fn a_notice_returns_its_payload_and_imports_as_nothing() {
     vm.connect(FAMILIES[1], Egress, [1, 443]);
     assert_eq!(crate::decode_notice(&vm.gate.connections.export_all().concat()), None);
 }
+
+#[test]
+fn only_a_flow_that_starts_before_the_delivery_deadline_needs_both_rules() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let mut vm = TestVm::new(&rules);
+    let [early_reply, late_reply] = [9, 10].map(|port| Packet::create_udp(IPV4, Egress, [53, port], 0));
+    vm.gate.connections.set_delivery_deadline(Some(vm.pipeline.now + Duration::from_secs(1)));
+    vm.assert_forwarded(&early_reply);
+    vm.advance_seconds(2);
+    vm.assert_forwarded(&late_reply);
+    vm.apply_delta(0, &rules[..1], &[]);
+    vm.assert_dropped(&early_reply, ConnectionRevoked);
+    vm.assert_forwarded(&late_reply);
+}

@@ -154,7 +154,7 @@ fn a_prompt_segment_of_the_vm_undoes_a_reset_that_it_cannot_have_crossed() {
         (&[reset(1), acknowledge(1)], false),
     ] {
         for handshake in [OUTBOUND, INBOUND] {
-            assert_eq!(is_established(&[&handshake[..], ending].concat(), None), expected, "{ending:?}");
+            assert_established_with_any_move(&[&handshake[..], ending].concat(), expected);
         }
     }
 }
@@ -226,4 +226,18 @@ fn a_segment_of_the_vm_crosses_a_reset_for_less_than_a_second() {
         vm.advance_seconds(60);
         assert_eq!(vm.send_packet(&create_segment(INBOUND[2])) == Verdict::Forward, expected, "{delay_ms} ms");
     }
+}
+
+#[test]
+fn a_reset_that_follows_an_export_of_the_first_one_reaches_the_target() {
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
+    for segment in
+        OUTBOUND.into_iter().chain([(Ingress, ACK, 1, 1, 100), (Ingress, RST, 1, 0, 0), (Ingress, RST, 101, 0, 0)])
+    {
+        source.assert_forwarded(&create_segment(segment));
+        target.import_chunks(&source.gate.connections.export_changes());
+    }
+    target.assert_forwarded(&create_segment((Egress, ACK, 1, 101, 0)));
+    target.advance_seconds(3600);
+    assert_ne!(target.send_packet(&create_segment(INBOUND[2])), Verdict::Forward);
 }
