@@ -63,6 +63,8 @@ struct Api {
     metrics: metrics::Metrics,
     operations: openapi::Operations,
     openapi_json: Bytes,
+    /// Held from the check of a token's revocation until its result.
+    token_revocation_lock: tokio::sync::Mutex<()>,
 }
 
 /// Serves the API until the future is dropped. `ca_file` verifies the leader when a request is forwarded.
@@ -87,6 +89,7 @@ pub async fn serve(
         clock_id: rand::random(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),
+        token_revocation_lock: Default::default(),
         metrics,
         store,
     });

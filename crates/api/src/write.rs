@@ -191,6 +191,12 @@ impl Call {
                 None => {
                     self.charge_index_work(&std::mem::take(&mut work))?;
                     // A restarted node without a leader honours each revocation in its log, even a refused one.
+                    let _guard = match command {
+                        Command::RevokeToken { .. } => {
+                            Some(attempt.run_until_deadline(self.api.token_revocation_lock.lock()).await?)
+                        }
+                        _ => None,
+                    };
                     if let Command::RevokeToken { id } = &command
                         && self.is_level_3()
                         && self.read_state(|state| Ok(state.is_last_operator_token(id))).await?

@@ -85,7 +85,8 @@ impl VmSpec {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmPatch {
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
     pub tenant: Option<Id>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_POLICIES_PER_VM>")]
@@ -104,7 +105,8 @@ pub struct VmPatch {
     #[schema(value_type = Option<Vec<String>>, nullable = false, max_items = 256)]
     pub addresses: Option<Vec<IpNet>>,
     /// False lets a router VM send from any address.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
     pub source_check: Option<bool>,
     /// MAC addresses that the VM may use besides `mac`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -117,10 +119,12 @@ pub struct VmPatch {
     #[schema(value_type = Option<Vec<String>>, nullable = false, max_items = 16)]
     pub dhcp_servers: Option<Vec<IpAddr>>,
     /// True lets the VM send DHCP replies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
     pub serves_dhcp: Option<bool>,
     /// True lets the VM send router advertisements.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
     pub advertises_routers: Option<bool>,
     /// The NICs besides the primary one, which the fields above describe.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_patch_nics")]

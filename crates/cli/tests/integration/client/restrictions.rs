@@ -59,6 +59,9 @@ fn write_that_follows_a_stale_list_restores_no_policy_and_no_vm() {
     for field in ["policies", "operator_policies", "addresses", "additional_macs", "dhcp_servers", "additional_nics"] {
         operator.send("PATCH /v1/vms/stale-vm", json!({field: null})).expect_problem(400, "use [] to empty it");
     }
+    for field in ["tenant", "source_check", "serves_dhcp", "advertises_routers"] {
+        operator.send("PATCH /v1/vms/stale-vm", json!({field: null})).expect_problem(400, field);
+    }
     operator.send("PATCH /v1/vms/stale-vm", json!({"mac": null})).expect(200);
     assert_eq!(read_fields(), json!([[], ["stale.quarantine"], null]));
 

@@ -1,6 +1,7 @@
 //! Revocations on store nodes that have restarted, and have not replayed their logs.
 
-use std::fs;
+use std::sync::Barrier;
+use std::{fs, thread};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use epochwall_transport::{Endpoint, ExpectedPeer, Role, TransportConfig, TransportError, services};
@@ -64,6 +65,28 @@ fn node_without_a_leader_accepts_a_token_whose_revocation_was_refused() {
     cluster.restart_node(&leader, RestartDisk::Current).unwrap();
     let user = successor.with_store(&leader);
     wait_until("the node reports its status", || user.run("cluster status").stdout.contains("Revision"));
+}
+
+#[test]
+fn node_without_a_leader_accepts_a_token_whose_concurrent_revocation_was_refused() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let leader = cluster.find_leader_and_follower().0;
+    let create_operator = |id| (cluster.create_user(json!({"id": id, "role": "operator"})).with_store(&leader), id);
+    let operators = ["a", "b", "c", "d", "e", "f", "g", "h"].map(create_operator);
+    cluster.get_operator().run("token revoke operator").expect(0, "");
+    let barrier = &Barrier::new(operators.len());
+    thread::scope(|scope| {
+        for (user, id) in &operators {
+            scope.spawn(move || {
+                barrier.wait();
+                let _ = user.send(&format!("DELETE /v1/tokens/{id}"), Null);
+            });
+        }
+    });
+    let (survivor, _) = operators.iter().find(|(user, _)| !user.run("token list").stdout.is_empty()).unwrap();
+    STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
+    cluster.restart_node(&leader, RestartDisk::Current).unwrap();
+    wait_until("the node reports its status", || survivor.run("cluster status").stdout.contains("Revision"));
 }
 
 #[test]

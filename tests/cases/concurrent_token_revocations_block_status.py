@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Of two concurrent revocations of the last two operator tokens, the refused one still enters the log.
+
+Trigger: both revocations reach the leader while its followers are paused for 150 ms. One is refused. The store nodes then stop, and
+one restarts alone.
+Expected (B12: a refused write changes nothing): the remaining token gets `cluster status` from that node.
+Got: 503 without the status, for the only operator token. --control: the revocations are sequential.
+"""
+
+import concurrent.futures
+import signal
+import time
+
+from api_driver import create_token
+from fault_driver import wait_until
+from known_driver import IS_CONTROL, require, run_check
+from operator_driver import OperatorCluster
+
+
+def list_violations():
+    with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
+        tokens = {"operator": cluster.token, "successor": create_token(cluster, "successor", "operator")}
+        leader = cluster.get_status()["leader"]
+        followers = [store for store in cluster.stores if store != leader]
+
+        def revoke_token(name):
+            return cluster.send_request("DELETE", f"/v1/tokens/{name}", store=leader, token=tokens[name])[0]
+
+        with concurrent.futures.ThreadPoolExecutor(1 if IS_CONTROL else 2) as pool:
+            cluster.signal_nodes(signal.SIGSTOP, *followers)
+            futures = {name: pool.submit(revoke_token, name) for name in tokens}
+            time.sleep(0.15)
+            cluster.signal_nodes(signal.SIGCONT, *followers)
+            statuses = {name: future.result() for name, future in futures.items()}
+        print(statuses)
+        require(sorted(statuses.values()) == [200, 409], f"expected one refusal, got {statuses}")
+        cluster.token = next(tokens[name] for name, status in statuses.items() if status == 409)
+        cluster.call_api("GET", "/v1/identity")
+        cluster.stop_nodes(*cluster.stores)
+        cluster.start_nodes(leader)
+        has_status = lambda: "Revision" in cluster.run_cli("cluster", "status", stores=[leader]).stdout
+        if wait_until(has_status, 10) is not None:
+            return []
+        return [f"the remaining token gets: {cluster.run_cli('cluster', 'status', stores=[leader]).stderr.strip()}"]
+
+
+run_check(list_violations)
