@@ -73,6 +73,7 @@ class Load(asyncio.DatagramProtocol):
             "restores": [],
             "probation": [],
             "suspensions": [],
+            "terms": [],
             "errors": [],
             "lease": cluster.lease,
         }
@@ -592,7 +593,10 @@ class Load(asyncio.DatagramProtocol):
 
     async def monitor_cluster(self):
         await self.read_audit()
+        sent = read_clock()
         status, reply = await self.send_request("GET", "/v1/cluster", b"", self.cluster.token, timeout=1)
+        if reply.get("leader"):
+            self.record["terms"].append({"sent": sent, "received": read_clock(), "term": reply["term"]})
         self.record["suspensions"] += [read_clock()] * bool(reply.get("suspension"))
         self.record["probation"] += [(read_clock(), host) for host in reply.get("lease", {}).get("probation_hosts", [])]
 
@@ -1176,6 +1180,22 @@ class Judge:
         first = bisect.bisect_right(self.revisions, self.known_revisions[index - 1] if index else 0) - 1
         return self.states[first : max(first + 1, bisect.bisect_right(self.earliest_send_times, received))]
 
+    def is_term_constant(self, start, end):
+        """Returns whether the last status before `start` and the first one after `end` have the same term."""
+        earlier = [sample["term"] for sample in self.record["terms"] if sample["received"] < start]
+        later = [sample["term"] for sample in self.record["terms"] if sample["sent"] > end]
+        return bool(earlier and later) and earlier[-1] == later[0]
+
+    def judge_revoked_placement(self, write, attempt, code):
+        if code == "superseded":
+            if any(other["status"] == 200 and other["received"] < attempt["sent"] for other in write["attempts"]):
+                self.report("H3 superseded after 200", attempt["sent"], self.describe_write(write))
+        # A write that changes nothing has the revision, and so the term, of an earlier one.
+        elif self.is_term_constant(
+            min(write["sent"], self.effective.get(write["revision"], write)["sent"]), attempt["received"]
+        ):
+            self.report("H3 outcome-unknown without an election", attempt["sent"], self.describe_write(write))
+
     def judge_writes(self, writes):
         by_key = {write["key"]: write for write in writes}
         for write in writes:
@@ -1207,11 +1227,10 @@ class Judge:
                     self.report(
                         f"unexpected {status}", attempt["sent"], f"{attempt['reply']} {self.describe_write(write)}"
                     )
-                if status not in (403, 404, 409, 412, 422, 424) or code in (
-                    "fence-pending",
-                    "superseded",
-                    "outcome-unknown",
-                ):
+                if code in ("superseded", "outcome-unknown"):
+                    self.judge_revoked_placement(write, attempt, code)
+                    continue
+                if status not in (403, 404, 409, 412, 422, 424) or code == "fence-pending":
                     continue
                 if attempt["sent"] > committed_time:
                     self.report("H3 refused after it was committed", attempt["sent"], self.describe_write(write))
