@@ -22,7 +22,7 @@ use crate::state::State;
 use crate::{HistoryId, HostIndex, Time, add_drift_margin};
 
 /// For this long, a restore's first leader takes a later history for a wall clock that was behind at `store init`. After that,
-/// or under another leader, a newer restore may have replaced this one. A new cluster's first leader believes an unlisted host for as long.
+/// or under another leader, a newer restore may have replaced this one. A leader can believe an unlisted host for as long.
 const RESTART_WINDOW: Duration = Duration::from_secs(30);
 /// Revisions must stay exact in JSON, whatever a host claims.
 const MAX_RESTARTED_HISTORY: HistoryId = 1 << 52;
@@ -84,6 +84,8 @@ pub(crate) struct Verification {
     started_at: Time,
     /// This is the history's first leader, within [`RESTART_WINDOW`].
     is_starting: bool,
+    /// This leader is within [`RESTART_WINDOW`], whether or not it is the first.
+    is_new_leader: bool,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
     unlisted_sets: UnlistedSets,
@@ -106,6 +108,7 @@ impl Verification {
             unlisted_sets: UnlistedSets::new(state, now),
             started_at: now,
             is_starting: !state.leases.has_registrations(),
+            is_new_leader: true,
             witnesses: BTreeMap::new(),
             lease_end: now,
             earlier_store: None,
@@ -182,9 +185,12 @@ impl Verification {
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
         // A directory from before the cluster's first start looks new, and only a host that it has never listed can tell.
         // Any unused agent key can make that claim, so it counts only while the store is starting or has nothing to lose.
+        // A later leader does not know when the store started, so it relies on the absence of placements.
+        let may_be_starting =
+            || self.is_starting || self.is_new_leader && state.vms.values().all(|vm| vm.grants.is_empty());
         let proves_earlier_start = || {
             position.history == state.history
-                && (self.is_starting || state.vms.is_empty() && state.policies.is_empty())
+                && (may_be_starting() || state.vms.is_empty() && state.policies.is_empty())
                 && state.hosts.iter().all(|other| other.id != *host)
         };
         if state.is_divergent(position)
@@ -238,7 +244,8 @@ impl Verification {
     }
 
     fn update_suspension(&mut self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Command> {
-        self.is_starting &= now < self.started_at + RESTART_WINDOW;
+        self.is_new_leader = now < self.started_at + RESTART_WINDOW;
+        self.is_starting &= self.is_new_leader;
         let stopped_set_count = state.leases.list_sets().iter().filter(|set| set.status == SetStatus::Stopped).count();
         let has_new_attestation = std::mem::replace(&mut self.stopped_set_count, stopped_set_count) < stopped_set_count;
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {

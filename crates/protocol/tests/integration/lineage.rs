@@ -355,6 +355,31 @@ fn a_store_that_never_recovered_believes_only_a_host_that_it_never_listed_and_on
 }
 
 #[test]
+fn a_later_leader_believes_an_unlisted_host_at_first_unless_a_vm_is_placed() {
+    for (has_placed_vm, delay_seconds, is_stop_expected) in [(false, 0, true), (false, 31, false), (true, 0, false)] {
+        let mut world = World::start();
+        if !has_placed_vm {
+            let mut state = State::from(Tables::new(1, LEASE));
+            state.apply(TERM, Some(put_vm("vm", &[]).into())).0.unwrap();
+            world.elect(state, TERM);
+            let registration = LeaseCommand::RegisterWitness { id: parse_id("other"), nonce: 1, replaces: None };
+            world.commit(Command::Lease(registration));
+        }
+        let state = world.get_state().clone();
+        assert!(state.leases.has_registrations(), "the next leader would count as the first");
+        assert_eq!(state.vms.values().any(|vm| !vm.grants.is_empty()), has_placed_vm);
+        world.connected_count = 0;
+        world.elect(state, TERM + 1);
+        world.run_for(Duration::from_secs(delay_seconds));
+        let position = Position { history: world.get_state().history, era: 5, revision: 9, term: 0 };
+        world.send_event(9, HostEvent::Attached { host: parse_id("new"), is_primary: true });
+        world.send_event(9, build_abandoned_event(position, LEASE));
+        world.run_for(LEASE / 10);
+        assert_eq!(world.is_stopped(), is_stop_expected, "has_placed_vm={has_placed_vm}, delay={delay_seconds} s");
+    }
+}
+
+#[test]
 fn the_disk_of_a_host_from_another_cluster_does_not_stop_a_recovery() {
     let mut world = World::start();
     let survived = world.recover();
