@@ -13,7 +13,7 @@
   | A majority of each list that an image can have | Half | Safe. Chosen |
 
 - **Fix.** `leader/host_quorum.rs`. An announcement is sent to every session, and the set is installed once a majority of each prefix of the host table has reported it. The first host alone is such a prefix, so
-  whenever the fleet has grown by a quarter, `InformHosts` advances every host's position, and `RecordInformedHosts` records which prefixes are covered for good.
+  whenever the fleet has grown by a quarter, `InformHosts` advances every host's position, and `RecordInformedHosts` records which prefixes are covered for good. [Hosts that rejoin](bug-rollback-forgets-set-of-rejoined-hosts.md) needed another fix.
 - **Tried and failed.** Keeping the announcement while it waits for hosts: every fence then depends on a set that nobody uses, and the random runs did not converge with one of two hosts dead. It is now
   retired after a lease, and repeated only once the hosts have the first one.
 - **Rejected.** Dropping the wait for hosts when a voter has kept running: the lost entries may have removed that voter before the announcement.

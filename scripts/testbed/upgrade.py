@@ -78,12 +78,16 @@ class UpgradingCluster:
         wait_until(lambda: len(self.call_api("GET", "cluster")["lease"]["witnesses"]) == 3, "the relays are witnesses")
 
     def wait_for_witness_sets(self, *kinds: str) -> None:
-        """Waits until the sets are exactly one of each of `kinds`, with all the new witnesses healthy."""
+        """Waits until the sets are exactly one of each of `kinds`, and each new one is `current` and healthy."""
 
         def is_ready() -> bool:
             sets = self.list_witness_sets()
-            members = [member for item in sets if item["kind"] != "relay" for member in item["members"]]
-            return sorted(item["kind"] for item in sets) == sorted(kinds) and all(m["is_healthy"] for m in members)
+            new_sets = [item for item in sets if item["kind"] != "relay"]
+            return (
+                sorted(item["kind"] for item in sets) == sorted(kinds)
+                and all(item["state"] == "current" for item in new_sets)
+                and all(member["is_healthy"] for item in new_sets for member in item["members"])
+            )
 
         wait_until(is_ready, f"the witness sets are {kinds}", 60)
 

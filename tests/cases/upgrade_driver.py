@@ -29,7 +29,9 @@ class UpgradeCluster(OperatorCluster):
         self.binary = str((self.directory / "epochwall.new").rename(self.directory / "epochwall"))
 
     def list_set_kinds(self):
-        return {item["kind"] for item in self.get_status().get("lease", {}).get("witness_sets", [])}
+        """Returns the kinds of the `current` sets, and `relay` for as long as that replaced set is listed."""
+        sets = self.get_status().get("lease", {}).get("witness_sets", [])
+        return {item["kind"] for item in sets if item["state"] == "current" or item["kind"] == "relay"}
 
     def upgrade_stores(self):
         """Steps 2 to 4."""

@@ -360,9 +360,9 @@ pub enum Command {
     },
     /// Advances the position of every session. Nothing waits for it.
     InformHosts,
-    /// Raises [`Tables::informed_host_count`](crate::state::Tables::informed_host_count).
+    /// Drops the [`Tables::recent_joins`](crate::state::Tables::recent_joins) up to the revision `through`.
     RecordInformedHosts {
-        count: HostIndex,
+        through: Revision,
     },
     /// Advances the revision beyond every one that was issued before `era` began. Void after the era's first skip.
     SkipRevisions {

@@ -1,4 +1,4 @@
-//! Exhaustive model of a recovery after every voter's disk was rolled back to one image, while hosts join and leave.
+//! Exhaustive model of a recovery after every voter's disk was rolled back to one image, while hosts join, leave and rejoin.
 //!
 //! Property: the recovered store does not serve if a witness set was announced and installed after the image.
 //!
@@ -18,6 +18,8 @@ type Mask = u8;
 pub enum InstallationRule {
     NoHost,
     MajorityOfCurrentList,
+    /// Like the next rule, but a host that rejoins keeps the rank of its first join.
+    MajorityOfEachPrefix,
     /// The store's rule: a majority of each list of hosts since the last confirmed notice.
     MajorityOfEachList,
     EveryHost,
@@ -44,15 +46,19 @@ pub struct RollbackModel {
 struct Notice {
     is_announcement: bool,
     is_after_image: bool,
-    host_count: u32,
+    /// The notice follows this many of the recent joins.
+    join_count: usize,
     receivers: Mask,
 }
 
-#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
 pub struct RollbackState {
     host_count: u32,
-    informed_host_count: u32,
+    /// The hosts whose join no confirmed notice follows, in the order of joining.
+    recent_joins: Vec<u32>,
     removed_hosts: Mask,
+    /// The hosts of the image that a later entry has removed, and that have received no entry since.
+    retired_hosts: Mask,
     notice: Option<Notice>,
     /// The hosts that the image lists.
     image: Option<Mask>,
@@ -65,25 +71,33 @@ pub struct RollbackState {
 pub enum Step {
     AddHost,
     RemoveHost { host: u32 },
+    RejoinHost { host: u32 },
     TakeImage,
     SendNotice { is_announcement: bool },
     ReceiveNotice { host: u32 },
-    ConfirmNotice,
+    ConfirmJoin,
     InstallSet,
     LosePosition { host: u32 },
     Recover { returned_hosts: Mask },
 }
 
 impl RollbackState {
-    fn list_hosts(&self, host_count: u32) -> Mask {
-        ((1 << host_count) - 1) & !self.removed_hosts
+    /// Returns the listed hosts, without those from `recent_joins[join_count..]`.
+    fn list_hosts(&self, join_count: usize) -> Mask {
+        let hosts = ((1 << self.host_count) - 1) & !self.removed_hosts;
+        self.recent_joins[join_count..].iter().fold(hosts, |hosts, host| hosts & !(1 << host))
     }
 
-    fn has_majorities(&self, receivers: Mask, mut host_counts: impl Iterator<Item = u32>) -> bool {
-        host_counts.all(|host_count| {
-            let hosts = self.list_hosts(host_count);
-            hosts == 0 || (hosts & receivers).count_ones() > hosts.count_ones() / 2
-        })
+    fn has_majority(&self, receivers: Mask, join_count: usize) -> bool {
+        let hosts = self.list_hosts(join_count);
+        hosts == 0 || (hosts & receivers).count_ones() > hosts.count_ones() / 2
+    }
+
+    fn remove_join(&mut self, index: usize) {
+        self.recent_joins.remove(index);
+        if let Some(notice) = &mut self.notice {
+            notice.join_count -= usize::from(index < notice.join_count);
+        }
     }
 }
 
@@ -95,12 +109,14 @@ impl RollbackModel {
     }
 
     fn permits_installation(&self, state: &RollbackState, receivers: Mask) -> bool {
-        let RollbackState { host_count, informed_host_count, .. } = *state;
+        let join_count = state.recent_joins.len();
         match self.installation_rule {
             InstallationRule::NoHost => true,
-            InstallationRule::MajorityOfCurrentList => state.has_majorities(receivers, host_count..=host_count),
-            InstallationRule::MajorityOfEachList => state.has_majorities(receivers, informed_host_count..=host_count),
-            InstallationRule::EveryHost => state.list_hosts(host_count) & !receivers == 0,
+            InstallationRule::MajorityOfCurrentList => state.has_majority(receivers, join_count),
+            InstallationRule::MajorityOfEachPrefix | InstallationRule::MajorityOfEachList => {
+                (0..=join_count).all(|count| state.has_majority(receivers, count))
+            }
+            InstallationRule::EveryHost => state.list_hosts(join_count) & !receivers == 0,
         }
     }
 }
@@ -114,7 +130,7 @@ impl Model for RollbackModel {
     }
 
     fn actions(&self, state: &RollbackState, steps: &mut Vec<Step>) {
-        let hosts = state.list_hosts(state.host_count);
+        let hosts = state.list_hosts(state.recent_joins.len());
         steps.extend((state.host_count < HOST_LIMIT).then_some(Step::AddHost));
         steps.extend((state.image.is_none() && (hosts != 0 || self.can_image_lack_hosts)).then_some(Step::TakeImage));
         steps.extend([false, true].map(|is_announcement| Step::SendNotice { is_announcement }));
@@ -122,32 +138,48 @@ impl Model for RollbackModel {
             steps.extend([Step::RemoveHost { host }, Step::ReceiveNotice { host }]);
             steps.extend(self.can_host_lose_position.then_some(Step::LosePosition { host }));
         }
-        if let Some(Notice { is_announcement, host_count, receivers, .. }) = state.notice {
-            let is_confirmed = state.has_majorities(receivers, state.informed_host_count..=host_count);
-            steps.extend(is_confirmed.then_some(Step::ConfirmNotice));
+        let removed_hosts = (0..state.host_count).filter(|host| state.removed_hosts & 1 << host != 0);
+        steps.extend(removed_hosts.map(|host| Step::RejoinHost { host }));
+        if let Some(Notice { is_announcement, join_count, receivers, .. }) = state.notice {
+            steps.extend((join_count > 0 && state.has_majority(receivers, 0)).then_some(Step::ConfirmJoin));
             steps.extend((is_announcement && self.permits_installation(state, receivers)).then_some(Step::InstallSet));
         }
-        let lost_hosts = if self.can_removed_host_return { 0 } else { state.removed_hosts };
+        let lost_hosts = if self.can_removed_host_return { 0 } else { state.retired_hosts };
         let masks = (0..1 << state.host_count).filter(|mask| state.has_unlisted_set && mask & lost_hosts == 0);
         steps.extend(masks.map(|returned_hosts| Step::Recover { returned_hosts }));
     }
 
     fn next_state(&self, state: &RollbackState, step: Step) -> Option<RollbackState> {
-        let mut state = *state;
+        let mut state = state.clone();
+        let keeps_rank = self.installation_rule == InstallationRule::MajorityOfEachPrefix;
         match step {
-            Step::AddHost => state.host_count += 1,
-            Step::RemoveHost { host } => state.removed_hosts |= 1 << host,
-            Step::TakeImage => state.image = Some(state.list_hosts(state.host_count)),
+            Step::AddHost => {
+                state.recent_joins.push(state.host_count);
+                state.host_count += 1;
+            }
+            Step::RemoveHost { host } => {
+                state.removed_hosts |= 1 << host;
+                state.retired_hosts |= state.image.unwrap_or(0) & 1 << host;
+                if let Some(index) = state.recent_joins.iter().position(|&other| other == host && !keeps_rank) {
+                    state.remove_join(index);
+                }
+            }
+            Step::RejoinHost { host } => {
+                state.removed_hosts &= !(1 << host);
+                state.recent_joins.extend((!keeps_rank).then_some(host));
+            }
+            Step::TakeImage => state.image = Some(state.list_hosts(state.recent_joins.len())),
             Step::SendNotice { is_announcement } => {
-                let (is_after_image, host_count) = (state.image.is_some(), state.host_count);
-                state.notice = Some(Notice { is_announcement, is_after_image, host_count, receivers: 0 });
+                let (is_after_image, join_count) = (state.image.is_some(), state.recent_joins.len());
+                state.notice = Some(Notice { is_announcement, is_after_image, join_count, receivers: 0 });
             }
             Step::ReceiveNotice { host } => {
                 let notice = state.notice.as_mut()?;
                 notice.receivers |= 1 << host;
                 state.hosts_with_proof |= Mask::from(notice.is_after_image) << host;
+                state.retired_hosts &= !(Mask::from(notice.is_after_image) << host);
             }
-            Step::ConfirmNotice => state.informed_host_count = state.notice?.host_count,
+            Step::ConfirmJoin => state.remove_join(0),
             // An image that has the announcement lists the set.
             Step::InstallSet => state.has_unlisted_set |= state.notice?.is_after_image,
             Step::LosePosition { host } => state.hosts_with_proof &= !(1 << host),

@@ -6,7 +6,6 @@ use std::time::Duration;
 use epochwall_policy::Id;
 
 use super::Leader;
-use crate::lease::{SetKind, SetStatus, WitnessSet};
 use crate::state::State;
 use crate::{Epoch, HostIndex, Time};
 
@@ -89,8 +88,7 @@ impl Leader {
 
     /// An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
     pub fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
-        let is_inherited = |set: &WitnessSet| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped;
-        state.leases.list_sets().iter().any(is_inherited) && self.reports.find_live_report(state, host).is_none()
+        state.leases.has_inherited_set() && self.reports.find_live_report(state, host).is_none()
     }
 
     /// Returns the source of the open migration at `epoch`, if it could neither hand off nor be fenced after a cutover.

@@ -186,6 +186,11 @@ impl LeaseTable {
         table
     }
 
+    /// Returns whether the relays of release 0.1 may still renew leases.
+    pub fn has_inherited_set(&self) -> bool {
+        self.list_sets().iter().any(|set| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped)
+    }
+
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
     /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, and the unlisted set

@@ -6,7 +6,7 @@ use super::{State, Tables};
 use crate::command::{LEVEL_3, Outcome, Refusal};
 use crate::lease::SetStatus;
 use crate::lineage::{Continuity, Era, Position, Proof};
-use crate::{HistoryId, HostIndex, Term};
+use crate::{HistoryId, HostIndex, Revision, Term};
 
 impl Tables {
     pub fn get_position(&self) -> Position {
@@ -79,8 +79,8 @@ impl State {
         self.accept()
     }
 
-    pub(super) fn record_informed_hosts(&mut self, count: HostIndex) -> Result<Outcome, Refusal> {
-        self.tables.informed_host_count = self.informed_host_count.max(count.min(self.hosts.len().az()));
+    pub(super) fn record_informed_hosts(&mut self, through: Revision) -> Result<Outcome, Refusal> {
+        self.tables.recent_joins = self.recent_joins.clone().into_iter().filter(|&(_, join)| join > through).collect();
         self.accept()
     }
 

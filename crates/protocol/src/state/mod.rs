@@ -134,9 +134,10 @@ pub struct Tables {
     /// Whether a dedicated witness set has been in use at feature level 3.
     #[serde(skip)]
     pub had_dedicated_set: bool,
-    /// For each log of this history that lists fewer hosts, a majority of those has received a later entry. 0 below feature level 3.
+    /// The revision at which each listed host joined or rejoined, until a majority of the hosts that were listed before it has
+    /// received a later entry. Empty below feature level 3.
     #[serde(skip)]
-    pub informed_host_count: HostIndex,
+    pub recent_joins: OrdMap<HostIndex, Revision>,
     /// The revision at which each VM that has had another tenant got its current one.
     #[serde(skip)]
     pub tenant_changes: OrdMap<Id, Revision>,
@@ -183,7 +184,7 @@ impl Tables {
             request_clock: None,
             last_membership_request: None,
             had_dedicated_set: false,
-            informed_host_count: 0,
+            recent_joins: OrdMap::new(),
             tenant_changes: OrdMap::new(),
             first_spec_versions: OrdMap::new(),
             skipped_revisions: Vector::new(),
@@ -293,10 +294,6 @@ impl State {
         }
         self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
-            // The logs of release 0.2 installed sets without the hosts.
-            if self.feature_level < LEVEL_3 && request.feature_level >= LEVEL_3 {
-                self.tables.informed_host_count = az::cast(self.hosts.len());
-            }
             self.tables.feature_level = self.feature_level.max(request.feature_level);
         }
         self.record_last_term(term);
@@ -394,7 +391,7 @@ impl State {
             Command::RestartHistory { history } => return self.restart_history(term, history),
             Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us),
             Command::InformHosts => return self.inform_hosts(),
-            Command::RecordInformedHosts { count } => return self.record_informed_hosts(count),
+            Command::RecordInformedHosts { through } => return self.record_informed_hosts(through),
             Command::StopHistory { proof } => return self.stop_history(proof),
             Command::PrepareUpload { upload } => return self.prepare_upload(upload),
             Command::PrepareAttachment { dependent, dependencies } => {

@@ -50,6 +50,9 @@ impl State {
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false });
         self.tables.lineage.record_session(host);
+        if known_host.is_none() && self.feature_level >= LEVEL_3 {
+            self.tables.recent_joins.insert(host, self.tables.revision);
+        }
         // A source must reconnect to this host, possibly at a new handoff address.
         for id in self.list_unsettled_vms(host) {
             self.store_vm(id.clone(), Vm::clone(&self.vms[&id]));
@@ -97,6 +100,7 @@ impl State {
         self.apply_lease_command(&LeaseCommand::SetProbation { host, lease: None })?;
         self.indexes.remove_host(&id);
         self.tables.cordoned_hosts.remove(&host);
+        self.tables.recent_joins.remove(&host);
         // The record names the serial to revoke, and keeps the certificates that it replaced from being renewed.
         if self.feature_level < LEVEL_3 {
             self.tables.certificates.remove(&format!("agent/{id}"));
@@ -159,7 +163,7 @@ impl State {
         let sessions: Vec<_> = (0..self.hosts.len().az::<HostIndex>()).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
-        self.tables.informed_host_count = self.hosts.len().az();
+        self.tables.recent_joins.clear();
         self.tables.lineage = Lineage::new(Continuity::Restored);
         self.tables.uploads.clear();
         self.tables.placement_outcomes = Default::default();

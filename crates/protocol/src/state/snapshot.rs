@@ -59,7 +59,7 @@ pub(crate) enum Record {
     TrackedPlacements(TrackedRevisions),
     Release(Id, crate::Epoch),
     NicAnswers(Id, Vec<(Id, super::NicAnswers)>),
-    InformedHostCount(HostIndex),
+    RecentJoin(HostIndex, Revision),
     FirstSpecVersion(Id, Revision),
     SkippedRevisions(std::ops::Range<Revision>),
 }
@@ -107,7 +107,7 @@ impl Tables {
             .chain(placements.map(|(&revision, record)| Record::Placement(revision, record.clone())))
             .chain(self.placement_outcomes.tracked.map(Record::TrackedPlacements))
             .chain(self.placement_outcomes.releases.iter().map(|(id, &epoch)| Record::Release(id.clone(), epoch)))
-            .chain((self.informed_host_count > 0).then_some(Record::InformedHostCount(self.informed_host_count)))
+            .chain(self.recent_joins.iter().map(|(&host, &revision)| Record::RecentJoin(host, revision)))
             .chain(self.first_spec_versions.iter().map(|(id, &first)| Record::FirstSpecVersion(id.clone(), first)))
             .chain(self.skipped_revisions.iter().cloned().map(Record::SkippedRevisions))
             .chain([Record::End]);
@@ -189,7 +189,7 @@ impl Tables {
                 Record::Placement(revision, record) => self.placement_outcomes.insert_record(revision, record),
                 Record::TrackedPlacements(revisions) => self.placement_outcomes.tracked = Some(revisions),
                 Record::Release(id, epoch) => _ = self.placement_outcomes.releases.insert(id, epoch),
-                Record::InformedHostCount(count) => self.informed_host_count = count,
+                Record::RecentJoin(host, revision) => _ = self.recent_joins.insert(host, revision),
                 Record::FirstSpecVersion(id, version) => _ = self.first_spec_versions.insert(id, version),
                 Record::SkippedRevisions(range) => self.skipped_revisions.push_back(range),
                 Record::Header(_) | Record::End => {}

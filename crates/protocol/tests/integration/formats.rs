@@ -106,9 +106,10 @@ fn replaying_released_entries_gives_the_released_snapshot() {
     let mut fixture = Fixture::new();
     let mut tables = Tables::clone(&fixture.state);
     tables.feature_level = 1;
-    // Only level 3 records terms and the outcomes of placements.
+    // Only level 3 records terms, joins and the outcomes of placements.
     tables.lineage = Default::default();
     tables.placement_outcomes = Default::default();
+    tables.recent_joins.clear();
     fixture.state = State::from(tables);
     for entry in list_released_entries() {
         fixture.accept(Request::decode(entry).unwrap());

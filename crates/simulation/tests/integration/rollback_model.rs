@@ -21,6 +21,7 @@ fn each_weaker_rule_for_the_hosts_has_a_counterexample() {
         (InstallationRule::NoHost, RecoveryRule::EveryHost),
         (InstallationRule::MajorityOfCurrentList, RecoveryRule::HalfOfHosts),
         (InstallationRule::MajorityOfCurrentList, RecoveryRule::EveryHost),
+        (InstallationRule::MajorityOfEachPrefix, RecoveryRule::HalfOfHosts),
         (InstallationRule::EveryHost, RecoveryRule::NoHost),
     ] {
         let model = RollbackModel { installation_rule, recovery_rule, ..STORE };
