@@ -1246,9 +1246,13 @@ class Judge:
                     and not is_placement
                     and code not in ("already-placed", "unknown-version", "migration-in-progress")
                 ):
+                    # A recorded refusal was decided during an earlier attempt, whose reply may have been a timeout.
+                    is_recorded = "an earlier attempt with this idempotency key" in attempt["reply"]["detail"]
                     if not any(
                         status in self.get_outcome(state, write)
-                        for state in self.list_possible_states(attempt["sent"], attempt["received"])
+                        for state in self.list_possible_states(
+                            (write if is_recorded else attempt)["sent"], attempt["received"]
+                        )
                     ):
                         self.report(
                             "H2 refusal that no state explains",
