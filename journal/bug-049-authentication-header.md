@@ -8,7 +8,7 @@
 
 **Fix.** A `deny` or `pass` for 51 needs an IPv4 address, as for 0, 43, 44 and 60. An `allow` needs none, because missing IPv6 only narrows it. `vm explain` refuses an extension header for IPv6.
 
-**Stored rules.** That left a `deny 51` of an earlier release passing IPv6. Now the parser notes each kind of extension header. If a policy of the VM has a `deny` or `pass` for one, such a packet is searched once more for each of its headers, and dropped if that rule precedes the one for its own protocol. This happens for every packet, in the direction of its connection's origin, so the table needs no flag. The store is unchanged. A stored `allow 51` still matches only IPv4, because an upgrade must not open anything.
+**Stored rules.** That left a `deny 51` of an earlier release passing IPv6. Now the parser notes each kind of extension header. If a policy of the VM has a `deny` or `pass` for one, such a packet is searched once more for each of its headers, and dropped if that rule precedes the one for its own protocol. This happens for every packet but a reply in a permitted connection, so the table needs no flag. The store is unchanged. A stored `allow 51` still matches only IPv4, because an upgrade must not open anything.
 
 **Tests.** `rule_that_restricts_authentication_headers_needs_an_ipv4_address`, and the explanation in `crates/cli/tests/integration/client/access.rs`; for stored rules, `crates/datapath/src/tests/extensions.rs`.
 

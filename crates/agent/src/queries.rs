@@ -39,7 +39,9 @@ impl AgentNode {
     fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Bytes + Send> {
         let mut core = self.core.lock();
         match query {
-            HostQuery::TenantTraffic { vm, tenant, .. } if core.agent.get_vm_tenant(&vm) != Some(&tenant) => {
+            HostQuery::TenantTraffic { vm, tenant, .. }
+                if core.agent.get_vm_tenant(&vm).is_none_or(|(own, _)| *own != tenant) =>
+            {
                 Box::new(|| encode(&None::<VmTraffic>))
             }
             HostQuery::Traffic { vm, epoch } | HostQuery::TenantTraffic { vm, epoch, .. } => {

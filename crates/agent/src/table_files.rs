@@ -30,7 +30,7 @@ const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 /// The file in the data directory that names the runtime directory of the last process.
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// Change it with the encoding of [`TableLabel`].
-const LABEL_EXTENSION: &str = "label2";
+const LABEL_EXTENSION: &str = "label3";
 
 pub(crate) struct TableFiles {
     /// Absent if it is unusable, and after a stop.

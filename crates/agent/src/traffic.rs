@@ -9,6 +9,7 @@ use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
 use epochwall_datapath::{DropRecord, PacketCounters, VmCounters};
 use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::Revision;
 
 use crate::local::{convert_counters, describe_drops};
 use crate::{AgentCore, AgentNode};
@@ -39,6 +40,8 @@ struct TrafficHistory {
 struct Baseline {
     counters: VmCounters,
     drop_sequence: u64,
+    /// A host whose gate has this version has the change too.
+    spec_version: Revision,
 }
 
 impl Baseline {
@@ -63,11 +66,13 @@ impl Baseline {
 impl AgentCore {
     /// Restarts the figures of `vm` if it has another tenant than at the last call.
     pub(crate) fn follow_tenant(&mut self, vm: &Id) {
-        let Some((tenant, table)) = self.agent.get_vm_tenant(vm).zip(self.tables.get(vm)) else { return };
+        let Some(((tenant, spec_version), table)) = self.agent.get_vm_tenant(vm).zip(self.tables.get(vm)) else {
+            return;
+        };
         let history = self.traffic.vms.entry(vm.clone()).or_default();
         if history.tenant.replace(tenant.clone()).is_some_and(|previous| previous != *tenant) {
             let drop_sequence = table.get_drop_log().last().map_or(0, |drop| drop.sequence);
-            history.baseline = Some(Baseline { counters: table.get_counters(), drop_sequence });
+            history.baseline = Some(Baseline { counters: table.get_counters(), drop_sequence, spec_version });
             (history.created_unix_time_ms, history.inherited) = (Some(read_unix_time_ms()), None);
         }
     }
@@ -92,9 +97,10 @@ impl TrafficHistories {
         self.vms.entry(vm).or_default().is_handed_off = true;
     }
 
-    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic) {
+    /// `version` is that of the previous host's gate at its release.
+    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic, version: Revision) {
         let history = self.vms.entry(vm).or_default();
-        if !history.is_handed_off && history.baseline.is_none() {
+        if !history.is_handed_off && history.baseline.as_ref().is_none_or(|baseline| baseline.spec_version <= version) {
             history.inherited = Some(Arc::new(traffic));
         }
     }
@@ -171,5 +177,31 @@ fn add_counts(sum: &mut PacketCounts, other: &PacketCounts) {
     for (reason, &count) in &other.dropped {
         let total = sum.dropped.entry(reason.clone()).or_default();
         *total = total.saturating_add(count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn figures_are_inherited_only_from_a_host_that_had_the_change_of_tenant() {
+        let vm: Id = "vm".parse().unwrap();
+        let traffic = VmTraffic {
+            host: vm.clone(),
+            is_forwarding: false,
+            since_unix_time_ms: 1,
+            ingress: convert_counters(PacketCounters::default()),
+            egress: convert_counters(PacketCounters::default()),
+            connections: 0,
+            drops: Vec::new(),
+        };
+        let mut histories = TrafficHistories::default();
+        let baseline = Some(Baseline { counters: VmCounters::default(), drop_sequence: 0, spec_version: 7 });
+        histories.vms.insert(vm.clone(), TrafficHistory { baseline, ..TrafficHistory::default() });
+        for (version, is_inherited) in [(6, false), (7, true)] {
+            histories.inherit_traffic(vm.clone(), traffic.clone(), version);
+            assert_eq!(histories.vms[&vm].inherited.is_some(), is_inherited);
+        }
     }
 }

@@ -77,14 +77,14 @@ impl AgentNode {
     ) -> anyhow::Result<Infallible> {
         let Destination { history, vm, epoch } = destination;
         let (mut is_copy_whole, mut caveats) = (true, TableCaveats::default());
-        let (mut is_copy_confirmed, mut has_handoff) = (false, false);
+        let (mut is_copy_confirmed, mut handoff_version) = (false, None);
         loop {
             let message = match receiver.receive().await? {
                 // The source's grant may be removed by now, so its handoff admits this.
-                SourceMessage::Traffic(traffic) if has_handoff => {
+                SourceMessage::Traffic(traffic) if handoff_version.is_some() => {
                     let mut core = self.core.lock();
                     if core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch) {
-                        core.traffic.inherit_traffic(vm.clone(), *traffic);
+                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version.unwrap_or(0));
                     }
                     continue;
                 }
@@ -131,7 +131,7 @@ impl AgentNode {
                         admission == TransferAdmission::Accepted,
                         "epoch {epoch} of VM {vm} is revoked or released"
                     );
-                    has_handoff = true;
+                    handoff_version = Some(handoff.version);
                 }
                 SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),
             }

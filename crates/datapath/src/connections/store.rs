@@ -28,6 +28,8 @@ const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 /// The step of the search for revoked entries. It is a prime above any table's limit, so the search visits every entry
 /// once. Neighbors tend to share a rule, and a linear search could spend many batches among permitted ones.
 const REVOCATION_STRIDE: u64 = 2_654_435_761;
+/// Excess streams yield to the other evictable entries until those have the table's limit divided by this.
+const EVICTABLE_RESERVE_DIVISOR: usize = 16;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
 
@@ -389,10 +391,14 @@ impl ConnectionStore {
     }
 
     /// Frees an entry of the largest eviction class, in rotation, or else the expired ones. A flood thus displaces
-    /// its own entries.
+    /// its own entries. Excess streams count only while the other classes are below their reserve.
     #[inline]
     fn evict(&mut self, now: u64) {
-        let class = (0..EvictionClass::COUNT).rev().max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
+        let stream_class = EvictionClass::ExcessStream as usize;
+        let other_count = self.count_evictable() - self.evictable[stream_class].get_count();
+        let has_reserve = other_count >= self.entries.len().div_ceil(EVICTABLE_RESERVE_DIVISOR);
+        let classes = (0..EvictionClass::COUNT).rev().filter(|&class| class != stream_class || !has_reserve);
+        let class = classes.max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
         let set = &self.evictable[class];
         if let Some(index) = set.find_from(self.eviction_cursors[class]).or_else(|| set.find_from(0)) {
             if let Some([later_entry, .., latest_entry]) =

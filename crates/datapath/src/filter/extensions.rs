@@ -17,7 +17,7 @@ pub(super) const MAX_SEARCH_COUNT: u32 = 8;
 
 impl VmState {
     /// Returns the resolved query if a rule for one of `extensions` denies the packet, or passes it to tiers that do not
-    /// allow it. A packet of a tracked connection is judged in the direction of the connection's first packet.
+    /// allow it. A reply in a permitted connection needs no rule, so none denies it.
     pub(super) fn find_extension_denial<'a>(
         &self,
         gate: &Gate,
@@ -39,8 +39,10 @@ impl VmState {
             self.policies.classify(gate, &mut queries);
             queries[0].get_action() == Some(Action::Allow)
         };
-        let mut query =
-            Query::new(key, origin.filter(|&origin| origin != direction).filter(is_allowed).unwrap_or(direction));
+        if origin.filter(|&origin| origin != direction).filter(is_allowed).is_some() {
+            return None;
+        }
+        let mut query = Query::new(key, direction);
 
         let [source, destination] = key.get_addresses(query.direction);
         let get_precedence =

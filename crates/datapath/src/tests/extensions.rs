@@ -87,3 +87,12 @@ fn pass_for_an_extension_header_leaves_the_packet_to_the_next_tier() {
     vm.assert_dropped(&authenticate_packet(&create_packet(23)), NoMatchingRule);
     vm.assert_forwarded(&create_packet(23));
 }
+
+#[test]
+fn ingress_deny_for_an_extension_header_spares_the_reply_to_an_inbound_request() {
+    let mut vm = TestVm::new(&[create_protocol_rule(1, Deny, Some(protocol::AH)), allow_port(Ingress, 0)]);
+    let request = Packet::create_udp(IPV6, Ingress, [1, 2], 0);
+    vm.assert_forwarded(&request);
+    vm.assert_forwarded(&authenticate_packet(&request.to_reply()));
+    vm.assert_dropped(&authenticate_packet(&request), DeniedByRule);
+}

@@ -43,6 +43,7 @@ impl<I: RuleIndex> Agent<I> {
         let has_lease = self.has_lease(now);
         let mut closed_count = self.vms.list_outdated().filter(|vm| vm.open_epoch.is_none()).count();
         self.vms.visit_unsettled_vms(|id, vm| {
+            vm.versions.set_history_limit(vm.grants.predecessors.fence_revision.unwrap_or(Revision::MAX));
             // Reports describe the first version, so only the code that also changes the gate may advance it.
             vm.versions.skip_to_newest_complete();
             let permitted_epoch = vm.grants.permitted_epoch;
@@ -59,7 +60,7 @@ impl<I: RuleIndex> Agent<I> {
                     vm.versions.skip_to_current();
                 }
             }
-            let is_table_late = vm.grants.predecessors.get_delivery_deadline().is_some_and(|deadline| now < deadline);
+            let is_table_late = vm.grants.predecessors.is_migration_late(now);
             vm.versions.set_history_kept(permitted_epoch.is_none() || is_table_late);
             if permitted_epoch.is_some() {
                 self.actions.extend(vm.take_earlier_rules(id));

@@ -98,7 +98,10 @@ impl GrantTracker {
     /// have received their tables.
     fn track_predecessors(&mut self, view: &VmView, own: &GrantView, inherited: Option<&Predecessors>, now: Time) {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
+            let earlier = inherited.filter(|inherited| inherited.epoch < own.epoch);
             let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
+            self.predecessors.fence_revision = inherited.and_then(|inherited| inherited.fence_revision);
+            self.predecessors.undecided_target = inherited.and_then(|inherited| inherited.undecided_target.clone());
             self.predecessors.loss_deadline = inherited.and_then(|inherited| inherited.loss_deadline);
             self.predecessors.staged_epoch = match inherited {
                 Some(inherited) => inherited.staged_epoch,
@@ -116,7 +119,13 @@ impl GrantTracker {
                     hosts.map(|host| (host.clone(), None)).collect()
                 }
             };
+            if let Some(earlier) = earlier {
+                self.predecessors.inherit_missing_entries(earlier, own.state == Staged, now);
+            }
         }
+        let is_cut_over =
+            |epoch| view.grants.iter().any(|grant| grant.epoch == epoch && matches!(grant.state, Pending | Active));
+        self.predecessors.undecided_target.take_if(|(_, epoch)| is_cut_over(*epoch));
         for (host, deadline) in &mut self.predecessors.hosts {
             if view.list_predecessors(own.epoch).all(|other| other != host) {
                 // A source that is removed before the cutover was fenced. Refusing its handoff from now on makes this
@@ -326,6 +335,10 @@ impl<I: RuleIndex> Agent<I> {
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
+        let has_other_holder = view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
+        let fence_revision =
+            grants.predecessors.fence_revision.or(self.session.as_ref().map(|session| session.received));
+        grants.predecessors.fence_revision = fence_revision.filter(|_| !has_other_holder);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {
@@ -361,13 +374,15 @@ impl<I: RuleIndex> Agent<I> {
         match successor {
             None => {}
             Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),
-            Some(GrantView { epoch, peer: Some(peer), .. }) => {
+            Some(GrantView { epoch, state, peer: Some(peer) }) => {
+                grants.predecessors.undecided_target = (*state == Staged).then(|| (peer.host.clone(), *epoch));
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);
                 let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version, caveats: Default::default() };
                 let (peer, era) = (peer.clone(), session.era);
                 self.start_delivery(peer, handoff, era, now);
+                self.update_table_label(id);
             }
         }
     }

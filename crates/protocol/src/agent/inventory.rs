@@ -74,8 +74,9 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
-    pub fn get_vm_tenant(&self, vm: &Id) -> Option<&Id> {
-        Some(&self.vms.get(vm)?.view.tenant)
+    /// Also returns the version of the VM's specification, which is at least that of its last change of tenant.
+    pub fn get_vm_tenant(&self, vm: &Id) -> Option<(&Id, Revision)> {
+        self.vms.get(vm).map(|vm| (&vm.view.tenant, vm.view.spec_version))
     }
 
     /// Returns the view at the end of the last session of each of `histories`, oldest first. Returns none while a session

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::TABLE_DELIVERY_TIMEOUT;
 use crate::messages::TableCaveats;
-use crate::{Epoch, Time};
+use crate::{Epoch, Revision, Time};
 
 /// The hosts that held an older epoch than this host's newest, and have not delivered their whole table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,9 +20,36 @@ pub(super) struct Predecessors {
     pub staged_epoch: Option<Epoch>,
     /// Set if a source was fenced during the staging. Its last entries never arrive, and count as late until then.
     pub loss_deadline: Option<Time>,
+    /// No other host has forwarded under a rule version after this revision. `None` while one may forward.
+    pub fence_revision: Option<Revision>,
+    /// The host and staged epoch that `epoch` was released to, until the cutover. An abort makes that host a predecessor.
+    pub undecided_target: Option<(Id, Epoch)>,
 }
 
 impl Predecessors {
+    /// Adds what the table still lacked at its `earlier` epoch, and the target of a migration that was aborted since.
+    pub fn inherit_missing_entries(&mut self, earlier: &Self, is_staged: bool, now: Time) {
+        let mut add_host = |host: &Id, deadline| _ = self.hosts.entry(host.clone()).or_insert(deadline);
+        let target = earlier.undecided_target.as_ref().filter(|_| !is_staged);
+        target.iter().for_each(|(host, _)| add_host(host, Some(now + TABLE_DELIVERY_TIMEOUT)));
+        let mut late_epoch = None;
+        if earlier.staged_epoch.is_some() {
+            for (host, deadline) in earlier.hosts.iter().filter(|(host, _)| earlier.is_awaited(host, now)) {
+                add_host(host, *deadline);
+                late_epoch = earlier.staged_epoch;
+            }
+            self.loss_deadline = earlier.loss_deadline.filter(|&deadline| now < deadline);
+            late_epoch = late_epoch.or(self.loss_deadline.and(earlier.staged_epoch));
+        }
+        self.staged_epoch =
+            [self.staged_epoch, late_epoch, target.map(|(_, epoch)| *epoch)].into_iter().flatten().min();
+    }
+
+    /// Whether a live migration's entries are missing at `now`. After a cold move the guest has no connection to continue.
+    pub fn is_migration_late(&self, now: Time) -> bool {
+        self.staged_epoch.is_some() && self.get_delivery_deadline().is_some_and(|deadline| now < deadline)
+    }
+
     /// Returns the time until which the table counts as late, or `None` if it is complete.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
         let deadlines = self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX));
@@ -37,7 +64,7 @@ impl Predecessors {
     /// Whether a handoff for `epoch` passes only connections. An aborted target that missed the abort names the staged
     /// epoch, and so does a host that passes a late table on.
     pub fn is_earlier_epoch(&self, epoch: Epoch) -> bool {
-        self.staged_epoch == Some(epoch) && epoch < self.epoch
+        self.staged_epoch.is_some_and(|staged_epoch| staged_epoch <= epoch) && epoch < self.epoch
     }
 
     pub fn record_delivery(&mut self, sender: &Id, caveats: TableCaveats, now: Time) {

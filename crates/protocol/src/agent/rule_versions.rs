@@ -57,11 +57,18 @@ pub(super) struct RuleVersions<I> {
     /// The superseded versions that the datapath has not got, oldest first. Kept while another host may forward under
     /// them, or has not delivered its table.
     history: Option<VecDeque<RuleVersion<I>>>,
+    /// No later version is added to `history`.
+    history_limit: Revision,
 }
 
 impl<I> Default for RuleVersions<I> {
     fn default() -> Self {
-        Self { versions: VecDeque::with_capacity(2), has_changed: false, history: Some(VecDeque::new()) }
+        Self {
+            versions: VecDeque::with_capacity(2),
+            has_changed: false,
+            history: Some(VecDeque::new()),
+            history_limit: Revision::MAX,
+        }
     }
 }
 
@@ -112,7 +119,9 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
     pub fn replace_index(&mut self, position: usize, index_version: Revision, index: Index<I>) -> Revision {
         assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
-        self.history.iter_mut().for_each(|history| history.push_back(self.versions[0].clone()));
+        if let Some(history) = self.history.as_mut().filter(|_| self.versions[0].version <= self.history_limit) {
+            history.push_back(self.versions[0].clone());
+        }
         let RuleVersion { version, dependencies, .. } = &mut self.versions[0];
         (dependencies[position].1, dependencies[position].2) = (index_version, Some(index));
         *version = index_version.max(*version);
@@ -146,7 +155,7 @@ impl<I: RuleIndex> RuleVersions<I> {
 
     fn skip_versions(&mut self, count: usize) {
         for version in self.versions.drain(..count).filter(RuleVersion::is_complete) {
-            if let Some(history) = &mut self.history {
+            if let Some(history) = self.history.as_mut().filter(|_| version.version <= self.history_limit) {
                 history.push_back(version);
                 history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
             }
@@ -182,6 +191,11 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Returns `None` unless the first version is complete and at least `minimum_version`.
     pub fn build_gate(&self, epoch: Epoch, minimum_version: Revision) -> Option<Gate<I>> {
         self.versions.front().filter(|first| first.version >= minimum_version)?.build_gate(epoch)
+    }
+
+    /// Keeps no superseded version after `limit`.
+    pub fn set_history_limit(&mut self, limit: Revision) {
+        self.history_limit = limit;
     }
 
     /// Starts or continues to keep the superseded versions, or forgets them.

@@ -44,6 +44,11 @@ impl TableLabel {
         Self { history, epoch, ..Self::default() }
     }
 
+    fn is_same_vm(&self, view: &VmView) -> bool {
+        let existed_since = view.modified.min(view.spec_version);
+        self.spec_version.is_some_and(|version| existed_since <= version.max(self.epoch))
+    }
+
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
         self.predecessors.get_delivery_deadline()
@@ -99,10 +104,8 @@ impl ConnectionTableRecord {
     fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
-        let existed_since = view.modified.min(view.spec_version);
-        let is_same_vm = label.spec_version.is_some_and(|version| existed_since <= version.max(label.epoch));
         [0, history].contains(&label.history)
-            && (view.find_own_grant(self.epoch).is_some() || is_only_copy && is_same_vm)
+            && (view.find_own_grant(self.epoch).is_some() || is_only_copy && label.is_same_vm(view))
     }
 
     fn list_deadlines(&self) -> impl Iterator<Item = Time> {
@@ -192,10 +195,19 @@ impl<I: RuleIndex> Agent<I> {
                     (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
                 }
                 record => {
-                    if record.is_some_and(|record| record.state.label.delivery.is_some()) {
+                    let old_label = record.map(|record| &record.state.label);
+                    if old_label.is_some_and(|label| label.delivery.is_some()) {
                         self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
                     }
-                    self.table_records.insert(id.clone(), ConnectionTableRecord::new(own.epoch, false));
+                    let mut new_record = ConnectionTableRecord::new(own.epoch, false);
+                    // Late entries that this host would have passed on still arrive here.
+                    if let Some(label) = old_label.filter(|label| label.relay.is_some())
+                        && label.history == history
+                        && label.is_same_vm(&vm.view)
+                    {
+                        new_record.state.label.predecessors = label.predecessors.clone();
+                    }
+                    self.table_records.insert(id.clone(), new_record);
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
                 }
             }

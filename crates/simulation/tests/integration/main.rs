@@ -14,6 +14,7 @@ mod leases;
 mod link_cuts;
 mod lost_entries;
 mod migrations;
+mod new_epochs;
 mod one_way_links;
 mod outages;
 mod random_runs;

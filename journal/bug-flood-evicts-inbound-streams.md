@@ -1,0 +1,13 @@
+# A SYN flood evicted inbound UDP streams
+
+**Found by** an independent tester of the connection fixes, a model.
+
+**Symptom.** 4,000 SYNs evicted 614 of 3,686 streams in a table of 4,096. The guest's datagrams reopened them as outbound flows, which survived their rule's removal. The fix for forged streams had caused this.
+
+**Cause.** Excess streams competed with the flood as an eviction class of equal rank.
+
+**Fix.** They are evicted only while the other classes have less than 1/16 of the table. Without a reserve, each handshake would evict the previous one in a table of forged streams.
+
+**Tests.** `unanswered_packets_displace_excess_streams_only_up_to_their_reserve`. Case: `flood_evicts_inbound_streams`, also with `--revoke`.
+
+**Cost.** The effect remains in a table that is over 15/16 full: the known issue `full_table_of_streams_keeps_revoked_flow`. Remembering the evicted keys was considered and not built: a flood overflows any bound, and they would have to move with the table. The earlier fix stays, because without it any remote sender can block all of a UDP server's new connections.

@@ -1,0 +1,51 @@
+"""An inbound UDP stream that a full table has evicted survives the removal of its ingress rule.
+
+Trigger: a UDP server has streams in 98% of its table, here of 4,096 entries, and may send anywhere. Unanswered SYNs then reach a
+permitted port. The server sends on each stream, and the streams' ingress rule is removed with 200.
+Expected (B10): the clients' datagrams are dropped from the acknowledgement on.
+Got: the SYNs evict streams until they have 1/16 of the table, and the server's datagrams reopen those as outbound flows.
+`--control` sends fewer SYNs than the table has free entries.
+"""
+
+import time
+
+from fault_driver import CLIENT_PORT, get_address
+from known_driver import IS_CONTROL, Cluster, require, run_check
+from packet_driver import EGRESS, EGRESS_RULE, INGRESS, VM_ADDRESS, build_rule, build_tcp_frame, build_udp_frame, get_verdicts
+from packet_driver import Cluster as ProbeCluster
+
+MAX_CONNECTIONS, CLIENT_ADDRESS, CLIENT_PORTS = 4096, "198.18.0.1", range(10000, 14000)
+
+
+class Prober:
+    send_probe = ProbeCluster.send_probe
+
+    def get_probe_address(self, host):
+        return get_address(host), CLIENT_PORT
+
+
+def count_drops(packets):
+    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
+    require("no_reply" not in verdicts, "host-0 did not answer a probe")
+    return len(verdicts) - verdicts.count("forwarded")
+
+
+def list_violations():
+    role_flags = {"host": ["--max-connections", str(MAX_CONNECTIONS)]}
+    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=1) as cluster:
+        rules = [build_rule("quic", 443, "allow", protocol="udp"), build_rule("ssh", 22, "allow")]
+        cluster.create_vm("vm", "host-0", rules + [EGRESS_RULE])
+        requests = [(build_udp_frame(CLIENT_ADDRESS, VM_ADDRESS, port, 443), INGRESS) for port in CLIENT_PORTS]
+        replies = [(build_udp_frame(VM_ADDRESS, CLIENT_ADDRESS, 443, port), EGRESS) for port in CLIENT_PORTS]
+        for delay in (3, 0):
+            require(count_drops(requests) + count_drops(replies) == 0, "a permitted exchange was dropped")
+            time.sleep(delay)
+        flood_ports = range(10000, 10050 if IS_CONTROL else 14000)
+        count_drops((build_tcp_frame("203.0.113.9", VM_ADDRESS, port, 22), INGRESS) for port in flood_ports)
+        require(count_drops(replies) == 0, "a permitted datagram of the guest was dropped")
+        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["quic"]})
+        forwarded_count = len(requests) - count_drops(requests)
+        return [f"{forwarded_count} revoked streams are forwarded"] if forwarded_count else []
+
+
+run_check(list_violations)
