@@ -39,7 +39,10 @@ def check_case(is_control):
         time.sleep(3)
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         seconds = cluster.measure_forwarding("host-0", "vm", VM_PORT, 3)
-        return seconds > 0, f"host-0 forwarded the revoked flow for {seconds:.1f} s of the 3 s after the acknowledgement"
+        return (
+            seconds > 0,
+            f"host-0 forwarded the revoked flow for {seconds:.1f} s of the 3 s after the acknowledgement",
+        )
 
 
 run_case(check_case)

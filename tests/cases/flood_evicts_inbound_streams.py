@@ -12,7 +12,16 @@ import time
 
 from fault_driver import CLIENT_PORT, get_address
 from known_driver import IS_CONTROL, Cluster, require, run_check
-from packet_driver import EGRESS, EGRESS_RULE, INGRESS, VM_ADDRESS, build_rule, build_tcp_frame, build_udp_frame, get_verdicts
+from packet_driver import (
+    EGRESS,
+    EGRESS_RULE,
+    INGRESS,
+    VM_ADDRESS,
+    build_rule,
+    build_tcp_frame,
+    build_udp_frame,
+    get_verdicts,
+)
 from packet_driver import Cluster as ProbeCluster
 
 MAX_CONNECTIONS, CLIENT_ADDRESS, CLIENT_PORTS = 4096, "198.18.0.1", range(10000, 13686)

@@ -11,9 +11,18 @@ import sys
 
 from api_driver import require
 from fault_driver import CLIENT_PORT, Cluster, get_address, wait_until
-from packet_driver import ACK, EGRESS, EGRESS_RULE, INGRESS, PEER_ADDRESS, VM_ADDRESS
+from packet_driver import (
+    ACK,
+    EGRESS,
+    EGRESS_RULE,
+    INGRESS,
+    PEER_ADDRESS,
+    VM_ADDRESS,
+    build_handshake,
+    build_tcp_frame,
+    get_verdicts,
+)
 from packet_driver import Cluster as ProbeCluster
-from packet_driver import build_handshake, build_tcp_frame, get_verdicts
 from store_driver import run_case
 
 HANDSHAKE = build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS)

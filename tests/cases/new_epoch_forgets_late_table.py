@@ -39,7 +39,10 @@ def check_case(is_control):
         require(send_reply("host-1"), "host-1 dropped the guest's reply")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         seconds = cluster.measure_forwarding("host-1", "vm", VM_PORT, 3)
-        return seconds > 0, f"host-1 forwarded the revoked flow for {seconds:.1f} s of the 3 s after the acknowledgement"
+        return (
+            seconds > 0,
+            f"host-1 forwarded the revoked flow for {seconds:.1f} s of the 3 s after the acknowledgement",
+        )
 
 
 run_case(check_case)

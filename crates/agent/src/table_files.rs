@@ -217,6 +217,10 @@ impl AgentCore {
 
     /// The table replaces any file that it was restored from.
     pub(crate) fn label_table(&mut self, vm: Id, label: TableLabel) {
+        if let Some(tenant) = label.tenant.as_ref().filter(|_| self.tables.contains_key(&vm)) {
+            self.traffic.restore_tenant(&vm, tenant);
+            self.follow_tenant(&vm);
+        }
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
         if files.labels.get(&vm).is_some_and(|old| old.epoch != label.epoch) {
             table.abandon_delivery();

@@ -56,8 +56,6 @@ impl Baseline {
         let counters = &mut sample.counters;
         subtract_counts(&mut counters.ingress, &self.counters.ingress);
         subtract_counts(&mut counters.egress, &self.counters.egress);
-        let created_count = counters.created_connections.saturating_sub(self.counters.created_connections);
-        counters.connections = counters.connections.min(created_count);
         sample.drops.retain(|drop| drop.sequence > self.drop_sequence);
         sample.drops.iter_mut().for_each(|drop| drop.sequence -= self.drop_sequence);
     }
@@ -71,6 +69,7 @@ impl AgentCore {
         };
         let history = self.traffic.vms.entry(vm.clone()).or_default();
         if history.tenant.replace(tenant.clone()).is_some_and(|previous| previous != *tenant) {
+            table.mark_former_tenant();
             let drop_sequence = table.get_drop_log().last().map_or(0, |drop| drop.sequence);
             history.baseline = Some(Baseline { counters: table.get_counters(), drop_sequence, spec_version });
             (history.created_unix_time_ms, history.inherited) = (Some(read_unix_time_ms()), None);
@@ -91,6 +90,11 @@ impl TrafficHistories {
 
     pub fn remove_history(&mut self, vm: &Id) {
         self.vms.remove(vm);
+    }
+
+    /// Takes the tenant from the label of a table that an earlier process left.
+    pub fn restore_tenant(&mut self, vm: &Id, tenant: &Id) {
+        self.vms.entry(vm.clone()).or_default().tenant.get_or_insert_with(|| tenant.clone());
     }
 
     pub fn mark_handed_off(&mut self, vm: Id) {
@@ -155,7 +159,7 @@ impl TrafficSample {
             since_unix_time_ms: self.since_unix_time_ms,
             ingress: convert_counters(self.counters.ingress),
             egress: convert_counters(self.counters.egress),
-            connections: self.counters.connections,
+            connections: self.counters.connections - self.counters.former_tenant_connections,
             drops: describe_drops(self.drops, &self.policies),
         };
         if let Some(inherited) = self.inherited {

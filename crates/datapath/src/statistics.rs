@@ -35,6 +35,8 @@ pub struct VmCounters {
     pub egress: PacketCounters,
     /// Includes expired connections whose entries have not been reused.
     pub connections: u64,
+    /// Those of `connections` from before the VM's last change of tenant.
+    pub former_tenant_connections: u64,
     pub created_connections: u64,
     pub evicted_connections: u64,
 }

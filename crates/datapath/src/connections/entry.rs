@@ -36,6 +36,8 @@ pub(super) const SENT_AFTER_RESET: u8 = 0x80;
 pub(super) const RESET_HINTS: u8 = IDLE_BEFORE_RESET | SENT_AFTER_RESET;
 /// A bit of `timeout_class`: another host or process has had the connection, and may have seen its end.
 pub(super) const MOVED: u8 = 0x20;
+/// A bit of `timeout_class`: the connection is from before the VM's last change of tenant.
+pub(super) const FORMER_TENANT: u8 = 0x10;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
@@ -58,7 +60,8 @@ pub(crate) struct Entry {
     /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
-    /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`]; [`MOVED`].
+    /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`]; [`MOVED`];
+    /// [`FORMER_TENANT`].
     pub(super) timeout_class: u8,
     /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
     pub action: u8,
@@ -218,6 +221,11 @@ impl Entry {
         self.generation != 0 && self.has_action(Action::Deny)
     }
 
+    #[inline(always)]
+    pub(super) fn has_former_tenant(&self) -> bool {
+        self.timeout_class & FORMER_TENANT != 0
+    }
+
     /// Whether this is a stream that the remote side has opened. A sender that sees no reply can create one.
     #[inline(always)]
     pub(super) fn is_inbound_stream(&self) -> bool {
@@ -251,7 +259,7 @@ impl Entry {
             (protocol::ICMP | protocol::ICMPV6, _) => TimeoutClass::Icmp,
             _ => TimeoutClass::Other,
         };
-        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED);
+        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED | FORMER_TENANT);
     }
 
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.

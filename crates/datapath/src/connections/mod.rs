@@ -109,6 +109,11 @@ impl ConnectionTable {
         self.import_records(&records)
     }
 
+    /// Call this when the VM changes its tenant. The present entries then count in [`VmCounters::former_tenant_connections`].
+    pub fn mark_former_tenant(&self) {
+        self.access_state(|state| state.connections.mark_former_tenant());
+    }
+
     /// Call this if an earlier process has sent the entries to another host, which must then learn of their removal.
     pub fn mark_all_exported(&self) {
         self.access_state(|state| state.connections.mark_all_exported());

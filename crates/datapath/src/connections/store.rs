@@ -9,7 +9,8 @@ use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
 use super::entry::{
-    EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, HAS_NIC, OriginCertainty, RESET, Timeouts,
+    EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, OriginCertainty, RESET,
+    Timeouts,
 };
 use super::entry_array::EntryArray;
 use super::index::HashIndex;
@@ -76,6 +77,8 @@ pub(crate) struct ConnectionStore {
     unsearched_count: u32,
     pub created_count: u64,
     pub evicted_count: u64,
+    /// The number of entries with [`FORMER_TENANT`].
+    pub former_tenant_count: u64,
 }
 
 impl ConnectionStore {
@@ -107,6 +110,7 @@ impl ConnectionStore {
             unsearched_count: 0,
             created_count: 0,
             evicted_count: 0,
+            former_tenant_count: 0,
         }
     }
 
@@ -257,7 +261,9 @@ impl ConnectionStore {
     pub(super) fn update_entry(&mut self, index: u32, update: impl FnOnce(&mut Entry)) {
         let was_protected = self.get(index).is_inbound_stream() && self.protected_streams.contains(index);
         self.set_evictable(index, false);
+        self.former_tenant_count -= u64::from(self.get(index).has_former_tenant());
         update(self.get_mut(index));
+        self.former_tenant_count += u64::from(self.get(index).has_former_tenant());
         match was_protected && self.get(index).is_inbound_stream() {
             true => self.protected_streams.set(index, true),
             false => self.set_evictable(index, true),
@@ -315,6 +321,7 @@ impl ConnectionStore {
     pub(super) fn insert(&mut self, entry: Entry, hash: u32, now: u64) -> Option<u32> {
         let index = self.allocate(now)?;
         self.get_mut(index).replace_with(entry);
+        self.former_tenant_count += u64::from(entry.has_former_tenant());
         self.index.insert(hash, index);
         if entry.key.get_nic_tag() != 0 {
             self.nic_tags.insert(entry.key.get_nic_tag());
@@ -329,6 +336,7 @@ impl ConnectionStore {
         self.index.remove(self.hash_key(&self.get(index).key), index);
         let entry = &mut self.entries[index as usize];
         entry.expiry = 0;
+        self.former_tenant_count -= u64::from(entry.has_former_tenant());
         if entry.flags & EXPORTED != 0 {
             self.refreshed.set(index, false);
             self.removed_keys.push(entry.key);
@@ -458,6 +466,16 @@ impl ConnectionStore {
                 }
             }
         }
+    }
+
+    pub(super) fn mark_former_tenant(&mut self) {
+        for index in 0..self.used_count {
+            if self.get(index).expiry != 0 {
+                self.get_mut(index).timeout_class |= FORMER_TENANT;
+                self.changed.set(index, true);
+            }
+        }
+        self.former_tenant_count = self.get_entry_count() as u64;
     }
 
     /// Makes every entry unjudged.

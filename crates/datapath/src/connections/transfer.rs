@@ -6,8 +6,8 @@
 //!
 //! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
 //! sequence number, their [`Entry::get_sequence_offset`] as its local address, and the flags [`KNOWN_NIC`],
-//! [`UNCERTAIN_ORIGIN`] and [`INHERITED_UNCERTAINTY`]. Release 0.2 writes none, and reads one as the removal of an entry
-//! that cannot exist.
+//! [`UNCERTAIN_ORIGIN`], [`INHERITED_UNCERTAINTY`] and [`BEFORE_TENANT_CHANGE`]. Release 0.2 writes none, and reads one
+//! as the removal of an entry that cannot exist.
 
 use std::task::{Context, Poll};
 
@@ -16,7 +16,8 @@ use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
 use super::entry::{
-    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, MOVED, OriginCertainty, RESET, STATE_FLAGS,
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, MOVED, OriginCertainty, RESET,
+    STATE_FLAGS,
 };
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
@@ -34,6 +35,7 @@ const NOTICE_LENGTH: usize = 32;
 const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
 const INHERITED_UNCERTAINTY: u8 = 4;
+const BEFORE_TENANT_CHANGE: u8 = 8;
 /// Bounds the memory of the removals that a repeated copy includes. Other protocols' copies expire within minutes.
 const MAX_EXPORTED_REMOVALS: usize = 65_536;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
@@ -61,6 +63,7 @@ pub(super) struct Record {
     remaining_time: u32,
     origin_certainty: OriginCertainty,
     sequence_offset: u16,
+    has_former_tenant: bool,
 }
 
 impl Record {
@@ -72,6 +75,7 @@ impl Record {
             remaining_time: 0,
             origin_certainty: OriginCertainty::Certain,
             sequence_offset: 0,
+            has_former_tenant: false,
         }
     }
 
@@ -81,7 +85,15 @@ impl Record {
         let origin_certainty =
             if flags & HAS_NIC == 0 { OriginCertainty::Certain } else { entry.get_origin_certainty() };
         let sequence_offset = entry.get_sequence_offset();
-        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, origin_certainty, sequence_offset }
+        Self {
+            key,
+            flags: flags & !EXPORTED,
+            next_sequence,
+            remaining_time,
+            origin_certainty,
+            sequence_offset,
+            has_former_tenant: entry.has_former_tenant(),
+        }
     }
 
     /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
@@ -102,6 +114,7 @@ impl Record {
     #[inline]
     fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u16)) {
         let flags = u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC
+            + u8::from(self.has_former_tenant) * BEFORE_TENANT_CHANGE
             + match self.origin_certainty {
                 OriginCertainty::Certain => 0,
                 OriginCertainty::Pending => UNCERTAIN_ORIGIN,
@@ -185,6 +198,7 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
                     _ => OriginCertainty::Inherited,
                 },
                 sequence_offset,
+                has_former_tenant: context_flags & BEFORE_TENANT_CHANGE != 0,
                 ..record
             });
         }
@@ -309,7 +323,7 @@ impl ConnectionStore {
     #[inline]
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
         let mut imported = Entry::new(record.key, record.flags);
-        imported.timeout_class |= MOVED;
+        imported.timeout_class |= MOVED | if record.has_former_tenant { FORMER_TENANT } else { 0 };
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };

@@ -345,6 +345,7 @@ impl VmState {
             ingress,
             egress,
             connections: self.connections.get_entry_count() as u64,
+            former_tenant_connections: self.connections.former_tenant_count,
             created_connections: self.connections.created_count,
             evicted_connections: self.connections.evicted_count,
         }

@@ -165,9 +165,9 @@ fn unanswered_packets_displace_excess_streams_only_up_to_their_reserve() {
     // The reserve is 10 entries.
     for stream_count in [140, 150] {
         let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0)], 160);
-        (0..stream_count).for_each(|port| _ = exchange_datagrams(&mut vm, port, 1));
+        (1000..1000 + stream_count).for_each(|port| _ = exchange_datagrams(&mut vm, port, 1));
         vm.advance_seconds(2);
-        let replies = Vec::from_iter((0..stream_count).map(|port| exchange_datagrams(&mut vm, port, 1)));
+        let replies = Vec::from_iter((1000..1000 + stream_count).map(|port| exchange_datagrams(&mut vm, port, 1)));
         (0..500).for_each(|port| vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)));
         replies.iter().for_each(|reply| vm.assert_forwarded(reply));
     }

@@ -41,3 +41,23 @@ fn the_drop_log_names_the_packet_and_rule_at_a_bounded_rate() {
     assert_eq!((record.reason, record.policy.clone()), (DeniedByRule, Some(create_id("policy"))));
     assert_eq!(record.rule_fingerprint, epochwall_classifier::iter_fingerprints(&rule).next());
 }
+
+#[test]
+fn connections_of_a_former_tenant_stay_marked_in_a_copy_until_they_expire() {
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::with_limit(&[allow_port(Ingress, 0)], 3));
+    let create_packet = |port| Packet::create_udp(FAMILIES[0], Ingress, [port, 53], 0);
+    let get_counts = |vm: &TestVm| {
+        let counters = vm.gate.connections.get_counters();
+        (counters.connections, counters.former_tenant_connections)
+    };
+    (1..3).for_each(|port| source.assert_forwarded(&create_packet(port)));
+    target.import_chunks(&source.gate.connections.export_all());
+    source.gate.connections.mark_former_tenant();
+    source.assert_forwarded(&create_packet(1).to_reply());
+    source.assert_forwarded(&create_packet(3));
+    target.import_chunks(&source.gate.connections.export_changes());
+    assert_eq!([&source, &target].map(get_counts), [(3, 2); 2]);
+    target.advance_seconds(600);
+    (1..4).for_each(|port| target.assert_forwarded(&create_packet(port)));
+    assert_eq!(get_counts(&target), (3, 0));
+}

@@ -28,6 +28,7 @@ pub struct TableLabel {
     /// 0 if it is unknown.
     pub history: HistoryId,
     pub epoch: Epoch,
+    pub tenant: Option<Id>,
     /// A VM with the same id that already existed at this version is the same VM.
     spec_version: Option<Revision>,
     predecessors: Predecessors,
@@ -236,6 +237,7 @@ impl<I: RuleIndex> Agent<I> {
                 .filter(|_| is_undecided),
             history: session.key.history,
             epoch: record.epoch,
+            tenant: Some(vm.view.tenant.clone()),
             spec_version: Some(vm.view.spec_version),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
