@@ -93,13 +93,14 @@ fn repeated_rollback_does_not_undo_the_write_of_another_token() {
 
 #[test]
 fn repeat_of_an_uncommitted_rollback_does_not_undo_a_later_write_of_the_same_token() {
-    let tenant = SHARED.create_tenant("repeater");
+    let tenant = SHARED.create_tenant("rollback-repeater");
     let put_rules = |count: u16| {
         let rules = Vec::from_iter((1..=count).map(create_rule));
-        tenant.send("PUT /v1/policies/repeater.a", json!({"rules": rules})).expect(200)["revision"].clone()
+        tenant.send("PUT /v1/policies/rollback-repeater.a", json!({"rules": rules})).expect(200)["revision"].clone()
     };
-    let set_quota = |count| drop(SHARED.get_operator().run(&format!("quota set repeater --max-rules {count}")));
-    let rollback = "policy rollback repeater.a";
+    let set_quota =
+        |count| drop(SHARED.get_operator().run(&format!("quota set rollback-repeater --max-rules {count}")));
+    let rollback = "policy rollback rollback-repeater.a";
     let fail_rollback = || {
         set_quota(2);
         tenant.run(rollback).expect(4, "quota");
@@ -112,7 +113,7 @@ fn repeat_of_an_uncommitted_rollback_does_not_undo_a_later_write_of_the_same_tok
     for _ in 0..2 {
         tenant.run(rollback).expect(2, "may be a repeat");
     }
-    assert_eq!(tenant.get("/v1/policies/repeater.a")["version"], last_version);
+    assert_eq!(tenant.get("/v1/policies/rollback-repeater.a")["version"], last_version);
     tenant.run(&format!("{rollback} --to {first_version}")).expect(0, "2 rules added");
     // Without a write in between, the repeat takes effect, and it leaves no record.
     put_rules(2);
