@@ -255,6 +255,22 @@ fn a_restore_needs_the_directories_of_a_majority_and_takes_the_most_advanced() {
 }
 
 #[test]
+fn a_restore_refuses_a_directory_with_entries_that_a_recovery_has_lost() {
+    let cluster = start_cluster(1, 0);
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    cluster.get_operator().send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
+    power_off(&cluster, &["store-0"]);
+    let data_directory = cluster.get_directory().join("data/store-0");
+    fs::rename(&data_directory, cluster.get_directory().join("later")).unwrap();
+    fs::create_dir(&data_directory).unwrap();
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "which its log lacks");
+    cluster.kill_node("store-0").unwrap();
+    let sources = "--from-data-directory data/store-0 --from-data-directory later";
+    restore_store(&cluster, "refused", sources).expect(1, "because a recovery continued without them");
+}
+
+#[test]
 fn a_damaged_log_is_a_source_only_if_the_loss_is_accepted() {
     let cluster = start_cluster(1, 0);
     for id in ["damaged", "later", "last"] {
