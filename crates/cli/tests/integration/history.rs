@@ -144,10 +144,13 @@ fn a_restarted_host_proves_a_loss() {
     let cluster = start_cluster(1, 0);
     let old_disk = cluster.snapshot_disk("store-0").unwrap();
     let change = cluster.get_operator().send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
-    let revision = change["revision"].as_u64().unwrap().to_le_bytes();
+    let revision = change["revision"].as_u64().unwrap();
     let path = cluster.get_directory().join("data/host-0/position");
     wait_until("the host has recorded the change", || {
-        fs::read(&path).is_ok_and(|bytes| bytes.get(16..24) == Some(&revision))
+        // A later effect can overwrite the change's position before it is read.
+        let bytes = fs::read(&path).unwrap_or_default();
+        let recorded = bytes.get(16..24).map(|field| u64::from_le_bytes(field.try_into().unwrap()));
+        recorded >= Some(revision)
     });
     power_off(&cluster, &["store-0"]);
     for node in ["host-0", "host-1", "relay-0"] {
@@ -155,7 +158,8 @@ fn a_restarted_host_proves_a_loss() {
         cluster.restart_node(node, RestartDisk::Current).unwrap();
     }
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
-    wait_for_suspension(&cluster, "host-0 holds revision");
+    // A later effect may have reached host-1 too. Only the two hosts have kept a position.
+    wait_for_suspension(&cluster, " holds revision");
 }
 
 #[test]
