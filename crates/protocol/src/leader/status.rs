@@ -117,6 +117,10 @@ impl Leader {
         let vm = state.vms.get(id)?;
         let source = vm.find_grant(GrantState::Active)?;
         let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
+        // A stopped target has no report. Like a crashed one, it lags only once the rules change after its staging.
+        if state.get_session_id(target).is_none() && version <= epoch {
+            return None;
+        }
         let source_report = self.reports.find_live_report(state, source.host);
         let may_source_forward = source_report.is_none_or(|report| report.shows_open_gate(id, source.epoch))
             && !matches!(self.get_liveness(state, source.host, now), Liveness::Silent | Liveness::Down);

@@ -162,12 +162,14 @@ fn applied_revision_does_not_decrease_while_a_host_lags_or_after_an_election() {
 }
 
 #[test]
-fn target_without_a_session_lags_while_the_source_may_forward() {
+fn target_without_a_session_lags_once_the_rules_change() {
     let mut fixture = LeaderFixture::new();
     let epoch = fixture.commit(prepare_migration("vm", 1));
     report_staged_target(&mut fixture, epoch, epoch);
     let session = fixture.get_state().get_session_id(1).unwrap();
     fixture.commit(Command::EndSession { host: 1, session });
+    let version = fixture.commit(put_policy("acme.web", [3]));
     let (leader, replica) = fixture.get_leader();
-    assert_eq!(leader.find_lagging_target(replica, &parse_id("vm"), (epoch, epoch), fixture.now), Some(1));
+    let find_target = |version| leader.find_lagging_target(replica, &parse_id("vm"), (epoch, version), fixture.now);
+    assert_eq!([epoch, version].map(find_target), [None, Some(1)]);
 }
