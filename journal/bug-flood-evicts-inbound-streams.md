@@ -7,7 +7,8 @@
 **Cause.** Excess streams competed with the flood as an eviction class of equal rank.
 
 **Fix.** They are evicted only while the other classes have less than 1/16 of the table. Without a reserve, each handshake would evict the previous one in a table of forged streams.
+The table also remembers the local port of each evicted stream until the stream would have expired. A new outbound UDP flow from such a port needs an ingress rule too, for its whole life.
 
-**Tests.** `unanswered_packets_displace_excess_streams_only_up_to_their_reserve`. Case: `flood_evicts_inbound_streams`, also with `--revoke`.
+**Tests.** `unanswered_packets_displace_excess_streams_only_up_to_their_reserve`, `an_evicted_stream_does_not_outlive_its_rule_as_an_outbound_flow`. Cases: `full_table_of_streams_keeps_revoked_flow`, and `flood_evicts_inbound_streams`, also with `--revoke`.
 
-**Cost.** The effect remains in a table that is over 15/16 full: the known issue `full_table_of_streams_keeps_revoked_flow`. Remembering the evicted keys was considered and not built: a flood overflows any bound, and they would have to move with the table. The earlier fix stays, because without it any remote sender can block all of a UDP server's new connections.
+**Cost.** The ports do not move with the table, so the effect remains after a migration or restart: the known issue `full_table_of_streams_keeps_revoked_flow --take-over`. `vm explain` does not know them either. The earlier fix stays, because without it any remote sender can block all of a UDP server's new connections.

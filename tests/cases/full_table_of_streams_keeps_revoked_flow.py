@@ -4,9 +4,11 @@ Trigger: a UDP server has streams in 98% of its table, here of 4,096 entries, an
 permitted port. The server sends on each stream, and the streams' ingress rule is removed with 200.
 Expected (B10): the clients' datagrams are dropped from the acknowledgement on.
 Got: the SYNs evict streams until they have 1/16 of the table, and the server's datagrams reopen those as outbound flows.
-`--control` sends fewer SYNs than the table has free entries.
+`--control` sends fewer SYNs than the table has free entries. `--take-over` replaces the agent after the SYNs.
 """
 
+import subprocess
+import sys
 import time
 
 from fault_driver import CLIENT_PORT, get_address
@@ -51,6 +53,9 @@ def list_violations():
             time.sleep(delay)
         flood_ports = range(10000, 10050 if IS_CONTROL else 14000)
         count_drops((build_tcp_frame("203.0.113.9", VM_ADDRESS, port, 22), INGRESS) for port in flood_ports)
+        if "--take-over" in sys.argv:
+            directory = cluster.nodes["host-0"]["data_directory"]
+            subprocess.run([cluster.binary, "local", "restart", "--data-directory", directory], check=True)
         require(count_drops(replies) == 0, "a permitted datagram of the guest was dropped")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["quic"]})
         forwarded_count = len(requests) - count_drops(requests)

@@ -86,7 +86,7 @@ pub(super) enum OriginCertainty {
     Certain,
     /// Uncertain until the delivery that this table awaits is complete.
     Pending,
-    /// Uncertain because of a delivery to another host or epoch, of which this table's completion says nothing.
+    /// Uncertain because of an eviction, or a delivery to another host or epoch. This table's completion confirms nothing.
     Inherited,
 }
 

@@ -1,6 +1,6 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::path::Path;
 use std::task::Waker;
 
@@ -63,6 +63,8 @@ pub(crate) struct ConnectionStore {
     nic_tags: BTreeSet<u32>,
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
+    /// For each local UDP port of an evicted stream, the time at which the last such stream would have expired.
+    evicted_stream_expiries: BTreeMap<u16, u64>,
     /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
     /// Whether another host has yet to deliver entries, as of the current batch.
@@ -99,6 +101,7 @@ impl ConnectionStore {
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
+            evicted_stream_expiries: BTreeMap::new(),
             has_uncertain_origins: false,
             removed_keys: Vec::new(),
             exported_removals: VecDeque::new(),
@@ -417,11 +420,29 @@ impl ConnectionStore {
             }
             self.eviction_cursors[class] = index + 1;
             self.evicted_count += 1;
+            if class == stream_class {
+                let &Entry { key, expiry, .. } = self.get(index);
+                let latest_expiry =
+                    self.evicted_stream_expiries.entry(key.get_ports(Direction::Egress)[0]).or_default();
+                *latest_expiry = expiry.max(*latest_expiry);
+            }
             self.remove(index);
         } else if now >= self.next_full_sweep {
             self.next_full_sweep = now + FULL_SWEEP_INTERVAL;
             self.sweep(self.used_count, now);
         }
+    }
+
+    /// Whether a packet of the VM that has no entry may belong to an inbound stream that was evicted.
+    #[inline]
+    pub fn may_be_evicted_stream(&self, key: &FlowKey, now: u64) -> bool {
+        let expiry = self.evicted_stream_expiries.get(&key.get_ports(Direction::Egress)[0]);
+        expiry.is_some_and(|&expiry| now < expiry) && key.get_protocol() == protocol::UDP
+    }
+
+    /// As [`Self::mark_origin_uncertain`], but no delivery of a table confirms the origin.
+    pub fn mark_origin_unknown(&mut self, index: u32) {
+        self.get_mut(index).set_origin_certainty(OriginCertainty::Inherited);
     }
 
     /// Call this when entries may have become revoked.

@@ -162,6 +162,8 @@ impl VmState {
         for (index, query) in iter_bits(selected).zip(&queries) {
             self.policies.prefetch_hit_count(query);
             let Packet { flow, hash, frame_index } = &packets[index];
+            let may_be_evicted =
+                direction == Direction::Egress && self.connections.may_be_evicted_stream(&flow.key, now);
             verdicts[usize::from(*frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
@@ -174,10 +176,16 @@ impl VmState {
                 Some(_) if is_incomplete && self.may_be_revoked_reply(context, flow) => {
                     Verdict::Drop(DropReason::ConnectionRevoked)
                 }
+                Some(_) if may_be_evicted && self.classify_reverse(context, &flow.key, direction) == Action::Deny => {
+                    Verdict::Drop(DropReason::ConnectionRevoked)
+                }
                 Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
                     Some(entry_index) => {
                         self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
-                        if is_incomplete {
+                        if may_be_evicted {
+                            self.connections.mark_origin_unknown(entry_index);
+                            PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
+                        } else if is_incomplete {
                             self.check_origin(context, entry_index);
                         }
                         Verdict::Forward

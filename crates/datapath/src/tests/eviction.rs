@@ -172,3 +172,25 @@ fn unanswered_packets_displace_excess_streams_only_up_to_their_reserve() {
         replies.iter().for_each(|reply| vm.assert_forwarded(reply));
     }
 }
+
+#[test]
+fn an_evicted_stream_does_not_outlive_its_rule_as_an_outbound_flow() {
+    for is_reopened_first in [false, true] {
+        let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0), allow_port(Egress, 0)], 160);
+        (1000..1160).for_each(|port| _ = exchange_datagrams(&mut vm, port, 1));
+        vm.advance_seconds(2);
+        let replies = Vec::from_iter((1000..1160).map(|port| exchange_datagrams(&mut vm, port, 1)));
+        (0..50).for_each(|port| vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)));
+        if is_reopened_first {
+            replies.iter().for_each(|reply| vm.assert_forwarded(reply));
+        }
+        vm.set_rules(&[allow_port(Egress, 0)]);
+        for reply in &replies {
+            vm.assert_dropped(reply, ConnectionRevoked);
+            assert!(vm.send_packet(&reply.to_reply()) != crate::verdict::Verdict::Forward);
+        }
+        vm.assert_forwarded(&Packet::create_udp(IPV4, Egress, [54, 1000], 0));
+        vm.advance_seconds(200);
+        vm.assert_forwarded(&replies[0]);
+    }
+}
