@@ -1,0 +1,47 @@
+"""After a plain power loss, a cluster that was created with an unset clock reports its revisions as discarded by a restore.
+
+Trigger: `store init` runs with the wall clock in 1970 (needs Debian's libfaketime). The nodes run with the correct time.
+The store loses power, and no disk loses anything.
+Expected: an unchanged `policy apply` succeeds, and `cluster wait` confirms an earlier revision.
+Got: both get 410.
+`--control` runs `store init` with the correct time.
+"""
+
+import glob
+import json
+
+from api_driver import run_script
+from fault_driver import build_rule
+from operator_driver import OperatorCluster
+
+
+class ClockCluster(OperatorCluster):
+    init_prefix = ()
+
+    def initialize_store(self, *flags, **options):
+        return super().initialize_store(*flags, prefix=self.init_prefix, **options)
+
+
+def check_promise(is_control):
+    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    cluster = ClockCluster(relay_count=0, host_count=1, witness_count=0)
+    if not is_control:
+        cluster.init_prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=@1970-01-02 00:00:00", "DONT_FAKE_MONOTONIC=1"]
+    with cluster:
+        rules, rule_file = [build_rule("service", 1000)], cluster.directory / "rules.json"
+        rule_file.write_text(json.dumps({"rules": rules}))
+        cluster.create_vm("web", "host-0", rules)
+        revision = cluster.call_api("GET", "/v1/policies/acme.web")["version"]
+        cluster.stop_nodes(*cluster.stores)
+        cluster.clear_runtime_directories(*cluster.stores)
+        cluster.start_nodes(*cluster.stores)
+        cluster.wait_until_ready()
+        results = [
+            cluster.run_cli("policy", "apply", "acme.web", rule_file),
+            cluster.run_cli("cluster", "wait", revision),
+        ]
+        summary = [(result.returncode, result.stderr.strip()) for result in results]
+        return any("410" in result.stderr for result in results), f"policy apply and cluster wait: {summary}"
+
+
+run_script(check_promise)

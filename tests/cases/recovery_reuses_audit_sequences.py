@@ -1,0 +1,47 @@
+"""After every voter's disk rolls back, audit sequences are issued again, and an exporter misses later writes without a warning.
+
+Trigger: an exporter reads the trail through three writes that no host sees. Every voter returns with a disk from before them.
+An operator token is created, and a policy is opened. The exporter resumes with `audit list --after N --fail-on-gap`.
+Expected: it prints both writes, or fails for the gap.
+Got: it exits with 0, and prints neither.
+`--control` loses the same writes in a restore.
+"""
+
+import json
+
+from api_driver import create_token, require, run_script
+from fault_driver import build_rule
+from operator_driver import OperatorCluster
+
+
+def check_promise(is_control):
+    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
+        backup = cluster.take_backup("backup")
+        for store in cluster.stores:
+            cluster.call_api("GET", "/v1/vms/web", store=store)
+        images = {store: cluster.copy_disk(store) for store in cluster.stores}
+        for index in range(3):
+            cluster.call_api("PUT", f"/v1/policies/acme.unused-{index}", {"rules": []})
+        cursor = cluster.call_api("GET", "/v1/audit")["next"]
+        if is_control:
+            cluster.restore_backup(backup, "--confirm-stopped")
+        else:
+            cluster.stop_nodes(*cluster.stores)
+            cluster.clear_runtime_directories(*cluster.stores)
+            for store, image in images.items():
+                cluster.replace_disk(store, image)
+            cluster.start_nodes(*cluster.stores)
+        cluster.wait_until_ready()
+        create_token(cluster, "second-operator", "operator")
+        cluster.call_api("PATCH", "/v1/policies/acme.web", {"add": [build_rule("ssh", 22)]})
+        require(cluster.is_forwarded("host-0", "web", 22), "the new rule is not in force")
+        result = cluster.run_cli("audit", "list", "--after", cursor, "--fail-on-gap", "--json")
+        has_gap_error = "dropped" in result.stderr
+        require(result.returncode == 0 or has_gap_error, f"audit list failed: {result.stderr}")
+        paths = [json.loads(line)["path"] for line in result.stdout.splitlines()]
+        has_bug = not has_gap_error and not {"/v1/tokens", "/v1/policies/acme.web"} <= set(paths)
+        return has_bug, f"--after {cursor} exited with {result.returncode}, printed {paths}; stderr: {result.stderr!r}"
+
+
+run_script(check_promise)

@@ -1,0 +1,48 @@
+"""A `policy rollback` that failed during a store outage, repeated on the same machine, undoes another token's later write.
+
+Trigger: the store is down during the first run. After its return, another token revokes a rule. The command is repeated
+with the same token and state directory.
+Expected: exit code 2, as docs/cli.md states for a last rollback that did not succeed.
+Got: exit code 0. The revoked rule is in force again, and the mistake remains.
+`--control` makes the first run fail by a paused host, after it has read the history.
+"""
+
+import signal
+
+from api_driver import create_token, require, run_script
+from fault_driver import Cluster, build_rule
+
+POLICY_PATH = "/v1/policies/acme.web"
+
+
+def check_promise(is_control):
+    with Cluster(relay_count=0, host_count=1, lease_ms=20000) as cluster:
+        rules = [build_rule("service", 1000), build_rule("revoked", 1001), build_rule("removed-by-mistake", 1002)]
+        cluster.create_vm("web", "host-0", rules)
+        cluster.call_api("PATCH", POLICY_PATH, {"remove": ["removed-by-mistake"]})
+        other_token = create_token(cluster, "security", "operator")
+
+        def run_rollback():
+            prefix = ("env", f"XDG_STATE_HOME={cluster.directory / 'state'}")
+            result = cluster.run_client(
+                "policy", "rollback", "acme.web", "--timeout-ms", 3000, check=False, prefix=prefix
+            )
+            print(f"{result.stdout}{result.stderr}exit code {result.returncode}")
+            return result.returncode
+
+        if is_control:
+            cluster.signal_nodes(signal.SIGSTOP, "host-0")
+            require(run_rollback() != 0, "the first rollback succeeded")
+            cluster.signal_nodes(signal.SIGCONT, "host-0")
+        else:
+            cluster.stop_nodes(*cluster.stores)
+            require(run_rollback() != 0, "the first rollback succeeded")
+            cluster.start_nodes(*cluster.stores)
+            cluster.wait_until_ready()
+        status, reply = cluster.send_request("PATCH", POLICY_PATH, {"remove": ["revoked"]}, token=other_token)
+        require(status == 200, f"the revocation got {status}: {reply}")
+        exit_code, is_forwarded = run_rollback(), cluster.is_forwarded("host-0", "web", 1001)
+        return is_forwarded, f"the repeat exited with {exit_code}; the revoked port is forwarded: {is_forwarded}"
+
+
+run_script(check_promise)

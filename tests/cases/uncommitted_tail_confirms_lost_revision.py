@@ -1,0 +1,52 @@
+"""`/v1/changes` still answers `enforced` for a lost write, if the surviving log ends with entries that never committed.
+
+Trigger: the leader is cut off with uncommitted writes in its log, and loses power. The next leader commits a revocation while
+the VM's host is down. The two other voters then lose their disks, and all three start.
+Expected: 410 for the revision of the revocation.
+Got: 200 `enforced`, while the revoked rule is in force. The revision is now that of a write of the old leader.
+`--control` sends no write to the cut-off leader.
+"""
+
+import concurrent.futures
+
+from api_driver import require, run_script
+from fault_driver import build_rule, wait_until
+from operator_driver import OperatorCluster
+
+TAIL_WRITE_COUNT = 30
+
+
+def check_promise(is_control):
+    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
+        cluster.stop_nodes("host-0")
+        old_leader = cluster.get_status()["leader"]
+        others = [store for store in cluster.stores if store != old_leader]
+        cluster.isolate_nodes(old_leader)
+
+        def send_write(index):
+            path = f"/v1/policies/other.p{index}?timeout_ms=1000"
+            return cluster.send_request("PUT", path, {"rules": []}, store=old_leader)[0]
+
+        with concurrent.futures.ThreadPoolExecutor(TAIL_WRITE_COUNT) as pool:
+            statuses = list(pool.map(send_write, range(0 if is_control else TAIL_WRITE_COUNT)))
+        require(200 not in statuses, "the cut-off leader confirmed a write")
+        cluster.stop_nodes(old_leader)
+        cluster.block_links([])
+
+        status, change = cluster.send_request("PUT", "/v1/policies/acme.web?wait=false", {"rules": []}, store=others[0])
+        require(status == 202, f"the revocation got {status}: {change}")
+        cluster.stop_nodes(*others)
+        cluster.clear_runtime_directories(*cluster.stores)
+        for store in others:
+            cluster.replace_disk(store)
+        vars(cluster.connections).clear()
+        cluster.start_nodes(*cluster.stores, "host-0")
+        require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
+        cluster.wait_until_ready()
+        status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
+        require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
+        return status == 200, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
+
+
+run_script(check_promise)
