@@ -54,7 +54,7 @@ def list_violations():
         flood_ports = range(10000, 10050 if IS_CONTROL else 14000)
         count_drops((build_tcp_frame("203.0.113.9", VM_ADDRESS, port, 22), INGRESS) for port in flood_ports)
         if "--take-over" in sys.argv:
-            directory = cluster.nodes["host-0"]["data_directory"]
+            directory = cluster.get_data_directory("host-0")
             subprocess.run([cluster.binary, "local", "restart", "--data-directory", directory], check=True)
         require(count_drops(replies) == 0, "a permitted datagram of the guest was dropped")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["quic"]})
