@@ -100,8 +100,7 @@ impl<F: Firewall> Driver<F> {
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
                 // The first run has checked that the target had each of the source's ports.
-                let source_ports = self.firewall.read_network().await.unwrap_or_default().source_ports;
-                let port_count = source_ports.iter().filter(|(owner, _)| *owner == self.vm).count();
+                let port_count = self.firewall.count_source_ports().await.unwrap_or(0);
                 let copy = self.wait_for_copy(cancellation).await.map(|()| epoch);
                 if *placement == Staged(epoch) { self.check_target_ports(copy, port_count).await } else { copy }
             }

@@ -48,6 +48,8 @@ pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
     fn read_network(&self) -> impl Future<Output = Result<VmNetwork>>;
+    /// Returns `None` unless the source's agent answers promptly, since the guest may be paused.
+    fn count_source_ports(&self) -> impl Future<Output = Option<usize>>;
     /// Describes a port of the VM that the target's agent reports as disconnected, or one of `port_count` that it lacks.
     fn find_dead_target_port(&self, port_count: usize) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
@@ -162,6 +164,11 @@ impl Firewall for ClusterFirewall {
             source_ports: self.source_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
             target_ports: self.target_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
         })
+    }
+
+    async fn count_source_ports(&self) -> Option<usize> {
+        let ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.source_agent.list_ports()).await.ok()?.ok()?;
+        Some(ports.iter().filter(|port| port.vm == self.vm).count())
     }
 
     async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {

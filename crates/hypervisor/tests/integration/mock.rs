@@ -349,6 +349,10 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
+    async fn count_source_ports(&self) -> Option<usize> {
+        Some(self.world.lock().network.source_ports.len())
+    }
+
     async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {
         let world = self.world.lock();
         (world.is_target_port_dead || world.network.target_ports.len() < port_count)

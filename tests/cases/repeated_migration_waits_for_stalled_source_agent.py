@@ -1,0 +1,51 @@
+"""A repeated `vm migrate` keeps the guest paused for 60 s if the source's agent does not answer.
+
+Trigger: `vm migrate` is killed during the copy, which then ends. The forwarder of the source's `agent.sock` (`ssh -L` in
+docs/hypervisor.md) stalls, or with `--stop-agent` the agent is stopped by SIGSTOP. The command is repeated.
+Expected (docs/hypervisor.md, step 3): "The store is asked only if that takes over 500 ms or fails".
+Got: the command first waits for the source's port list until the local client's timeout.
+`--control`: the forwarder closes its connections instead.
+"""
+
+import signal
+import time
+
+import migration_driver as driver
+
+PAUSE_LIMIT_S = 10
+
+
+def run_case(testbed, arguments):
+    testbed.create_vm("web", "host-0")
+    disk = testbed.create_counter_disk()
+    source, target = testbed.start_counter_guest(disk), testbed.start_counter_guest(disk, is_incoming=True)
+    proxy, proxy_path = driver.start_unix_proxy(testbed.get_agent_socket("host-0"))
+    command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
+    command = driver.replace_option(command, "--source-agent", proxy_path)
+    source.set_copy_rate(64 << 10)
+    client = testbed.start_client(*command)
+    source.wait_for_copy_start()
+    client.kill()
+    client.wait()
+    source.set_copy_rate(1 << 30)
+    driver.wait_until(lambda: target.get_run_state() == "paused", "the copy has ended")
+    if arguments.control:
+        proxy.cut_connections()
+    elif arguments.stop_agent:
+        testbed.signal_agent("host-0", signal.SIGSTOP)
+    else:
+        proxy.requests_pass.clear()
+    start_time = time.monotonic()
+    testbed.start_client(*command)
+    driver.wait_until(lambda: target.get_run_state() == "running", "the target runs", 90)
+    pause_s = time.monotonic() - start_time
+    has_bug = pause_s > PAUSE_LIMIT_S
+    return (
+        has_bug,
+        f"{'BUG' if has_bug else 'OK'}: the guest stayed paused for {pause_s:.1f} s after the repeat started",
+    )
+
+
+driver.run_script(
+    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--stop-agent", action="store_true")
+)

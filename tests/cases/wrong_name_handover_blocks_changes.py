@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""The check of API certificates keeps the leadership on a voter that is cut off from the relays and witnesses.
+
+Trigger: clients use a DNS name that every store node's certificate has. Only store-2's certificate also has the IP address
+of its default `api-advertise`. store-2 is then cut off from the relays and the dedicated witnesses.
+Expected (B14): a voter that reaches them leads, and acknowledges the changes that clients send to it.
+Got: store-2 leads and never hands over, and every change gets 504.
+--control: the certificate of store-2 lacks its IP address too.
+"""
+
+import itertools
+import shutil
+import time
+
+from fault_driver import build_rule, get_address, wait_until
+from leases_driver import ALLOW_RULE, run_scenario
+from operator_driver import OperatorCluster
+
+DNS_NAME = "store.example.net"
+RECOVERY_TIMEOUT_SECONDS = 25
+
+
+def install_certificate(cluster, store, names):
+    directory = cluster.directory / f"replacement-{store}"
+    options = ["--authority-directory", cluster.authority, "--output-directory", directory, "--role", "store"]
+    cluster.run_command("certificate", "issue", *options, *[f"--name={name}" for name in names], store)
+    for suffix in (".pem", ".key"):
+        shutil.copy(directory / f"{store}{suffix}", cluster.certificates)
+    cluster.read_metrics(store)
+
+
+def use_dns_name(cluster):
+    wrap_socket = cluster.tls_context.wrap_socket
+    cluster.tls_context.wrap_socket = lambda connection, **_: wrap_socket(connection, server_hostname=DNS_NAME)
+    vars(cluster.connections).clear()
+
+
+def check_changes(is_control):
+    with OperatorCluster(relay_count=2, host_count=1) as cluster:
+        cluster.create_vm("vm", "host-0", [ALLOW_RULE])
+        cluster.run_client("cluster", "transfer-leadership", "store-2")
+        for store in cluster.stores:
+            has_address = store == "store-2" and not is_control
+            install_certificate(cluster, store, [DNS_NAME, *[get_address(store)] * has_address])
+        time.sleep(6)
+        use_dns_name(cluster)
+        statuses, ports = [], itertools.count(2000)
+
+        def is_change_acknowledged():
+            for store in cluster.stores:
+                body = {"rules": [ALLOW_RULE, build_rule("other", next(ports))]}
+                statuses.append(cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=2000", body, store)[0])
+                if statuses[-1] == 200:
+                    return True
+            return False
+
+        if not is_change_acknowledged():
+            raise RuntimeError(f"no change was acknowledged before the partition: {statuses}")
+        links = [("store-2", node) for node in [*cluster.relays, *cluster.witnesses]]
+        cluster.block_links(links + [link[::-1] for link in links])
+        statuses.clear()
+        elapsed_seconds = wait_until(is_change_acknowledged, RECOVERY_TIMEOUT_SECONDS)
+        return (
+            elapsed_seconds is None,
+            f"seconds until a change was acknowledged: {elapsed_seconds}; statuses: {statuses}",
+        )
+
+
+run_scenario(check_changes)
