@@ -24,5 +24,10 @@ names another version than the current one, it needs `--to`. Test: `repeat_of_an
 and the control of the case below. Cost: a file, and `--to` once after a failed rollback that was never repeated.
 
 **Open.** A repeat on another machine, or without a writable state directory, has no record: `rollback_repeated_elsewhere_undoes_write`. Only
-requiring `--to` closes that, and breaks the command that 0.2 documents. A run that fails before it has read the history chooses no version,
-and records nothing.
+requiring `--to` closes that, and breaks the command that 0.2 documents.
+
+**After an outage.** The independent tester of this fix, a model, showed that a run which failed before it had read the history recorded
+nothing, so its repeat undid another token's revocation. The command now writes a record without versions before its first request, and
+removes it if the store refuses a read for good. Such a record always needs `--to`: comparing times would trust two wall clocks. Test:
+`repeat_of_a_rollback_that_could_not_read_the_history_needs_a_version`. Case: `rollback_repeated_after_outage_undoes_write`. Cost: `--to`
+once after such a failure, even if nothing was written since.

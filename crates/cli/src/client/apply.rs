@@ -96,21 +96,10 @@ impl ApplyArgs {
     }
 
     pub async fn roll_back<C: Content>(&self, context: &Context, id: &Id, version: Option<u64>) -> Result<()> {
-        let current = fetch_version::<C>(context, id, None).await?;
         let record = RollbackRecord::new(&context.token, C::NAME, id);
-        let version = match version {
-            Some(version) => version,
-            None => {
-                let previous = find_previous_version(context, id, &current).await?;
-                let pending = PendingRollback { undone_version: current.version, restored_version: previous };
-                check_repeat::<C>(&record, id, &pending)?;
-                if !self.dry_run
-                    && let Err(error) = record.write_pending(&pending)
-                {
-                    eprintln!("warning: {error:#}; if this rollback fails, repeat it with `--to {previous}`");
-                }
-                previous
-            }
+        let (current, version) = match version {
+            Some(version) => (fetch_version::<C>(context, id, None).await?, version),
+            None => self.choose_rollback_version(context, id, &record).await?,
         };
         let plan = fetch_version::<C>(context, id, Some(version)).await?.content.plan_change(id, &current);
         let write =
@@ -122,6 +111,38 @@ impl ApplyArgs {
             eprintln!("warning: cannot remove the record of this rollback: {error}; the next one needs --to");
         }
         Ok(())
+    }
+
+    /// Returns the current version and the number of the previous one, and records both.
+    async fn choose_rollback_version<C: Content>(
+        &self,
+        context: &Context,
+        id: &Id,
+        record: &RollbackRecord,
+    ) -> Result<(Snapshot<C>, u64)> {
+        let earlier = record.read_pending()?;
+        // A run that ends before it has read the history can be repeated after a later write too.
+        let start_result =
+            (earlier.is_none() && !self.dry_run).then(|| record.write_pending(&PendingRollback::UNKNOWN));
+        let read_versions = async {
+            let current = fetch_version::<C>(context, id, None).await?;
+            let previous = find_previous_version(context, id, &current).await?;
+            anyhow::Ok((current, previous))
+        };
+        let (current, previous) = read_versions.await.inspect_err(|error| match start_result {
+            // If the record remains, the next run only needs `--to`.
+            Some(Ok(())) if !is_transient(error) => drop(record.remove_pending()),
+            Some(Err(error)) => eprintln!("warning: {error:#}; repeat this rollback only with --to"),
+            _ => {}
+        })?;
+        let pending = PendingRollback { undone_version: current.version, restored_version: previous };
+        check_repeat::<C>(earlier, id, &pending)?;
+        if !self.dry_run
+            && let Err(error) = record.write_pending(&pending)
+        {
+            eprintln!("warning: {error:#}; if this rollback fails, repeat it with `--to {previous}`");
+        }
+        Ok((current, previous))
     }
 
     pub async fn apply_content<C: Content>(
@@ -174,15 +195,28 @@ impl ApplyArgs {
     }
 }
 
+/// Returns whether a read that failed with `error` may succeed when it is repeated.
+fn is_transient(error: &anyhow::Error) -> bool {
+    let status = error.downcast_ref::<ClientError>().map(ClientError::get_status);
+    status.is_some_and(|status| status.is_none_or(|status| status == 429 || status >= 500))
+}
+
 /// Refuses `planned` if an earlier run that did not succeed was meant to undo another version.
-fn check_repeat<C: Content>(record: &RollbackRecord, id: &Id, planned: &PendingRollback) -> Result<()> {
-    let earlier = record.read_pending()?.filter(|earlier| earlier.undone_version != planned.undone_version);
+fn check_repeat<C: Content>(earlier: Option<PendingRollback>, id: &Id, planned: &PendingRollback) -> Result<()> {
+    let earlier = earlier.filter(|earlier| earlier.undone_version != planned.undone_version);
     let Some(PendingRollback { undone_version, restored_version }) = earlier else { return Ok(()) };
     let (name, current, previous) = (C::NAME, planned.undone_version, planned.restored_version);
+    let reason = if undone_version == PendingRollback::UNKNOWN.undone_version {
+        format!("ended before it had read the history, and version {current} may have been written since")
+    } else {
+        format!(
+            "from version {undone_version} to version {restored_version} was not confirmed, and version {current} has \
+             been written since"
+        )
+    };
     Err(UsageError(format!(
-        "this command may be a repeat: a rollback of {name} {id} from version {undone_version} to version \
-         {restored_version} was not confirmed, and version {current} has been written since; read the history, and \
-         name the version to restore: `--to {previous}` undoes version {current}"
+        "this command may be a repeat: a rollback of {name} {id} {reason}; read the history, and name the version to \
+         restore: `--to {previous}` undoes version {current}"
     ))
     .into())
 }

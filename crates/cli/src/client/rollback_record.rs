@@ -17,6 +17,11 @@ pub struct PendingRollback {
     pub restored_version: u64,
 }
 
+impl PendingRollback {
+    /// The record of a run that has not read the history yet. No version is 0.
+    pub const UNKNOWN: Self = Self { undone_version: 0, restored_version: 0 };
+}
+
 /// The file for one token and one policy or address set. `None` if the user has no state directory.
 pub struct RollbackRecord(Option<PathBuf>);
 

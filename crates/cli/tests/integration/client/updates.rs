@@ -124,6 +124,30 @@ fn repeat_of_an_uncommitted_rollback_does_not_undo_a_later_write_of_the_same_tok
 }
 
 #[test]
+fn repeat_of_a_rollback_that_could_not_read_the_history_needs_a_version() {
+    let tenant = SHARED.create_tenant("outage");
+    let put_rules = |count: u16| {
+        let rules = Vec::from_iter((1..=count).map(create_rule));
+        tenant.send("PUT /v1/policies/outage.a", json!({"rules": rules})).expect(200)["revision"].clone()
+    };
+    let rollback = "policy rollback outage.a";
+    // A definite refusal leaves no record.
+    tenant.run(rollback).expect(3, "outage.a");
+    put_rules(3);
+    put_rules(4);
+    tenant.run(rollback).expect(0, "1 removed");
+    let first_version = put_rules(5);
+    put_rules(2);
+    tenant.run(&format!("{rollback} --api https://127.0.0.1:1 --timeout-ms 200")).expect(7, "no store node answered");
+    let last_version = put_rules(1);
+    for _ in 0..2 {
+        tenant.run(rollback).expect(2, "ended before it had read the history");
+    }
+    assert_eq!(tenant.get("/v1/policies/outage.a")["version"], last_version);
+    tenant.run(&format!("{rollback} --to {first_version}")).expect(0, "4 rules added");
+}
+
+#[test]
 fn rollback_waits_out_the_read_limit() {
     let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
     cluster.create_vm("acme", "host-0");
