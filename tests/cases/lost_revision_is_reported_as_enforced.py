@@ -2,7 +2,7 @@
 
 Trigger: a revocation is committed with `?wait=false` while its host is down. Every voter then returns with a disk from before
 it. No node holds a lost entry, so the store serves again, and gives the revision to another entry.
-Expected: the revision is unknown or gone, since the revoked rule is in force.
+Expected: 410 for the revision, since the revoked rule is in force.
 Got: 200 `enforced`.
 `--control` restores a backup instead, after which the revision gets 410.
 """
@@ -34,7 +34,7 @@ def check_promise(is_control):
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
         cluster.wait_until_ready()
         status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
-        return status == 200, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
+        return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
 
 
 run_script(check_promise)

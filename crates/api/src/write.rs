@@ -316,7 +316,7 @@ impl Call {
 
 /// Returns the first revision of the current history. A restored history starts at its own id, and a new one at 1.
 pub fn get_first_revision(tables: &Tables) -> Revision {
-    if tables.revision >= tables.history { tables.history } else { 1 }
+    if tables.is_restored_history() { tables.history } else { 1 }
 }
 
 /// Returns the first `N` bytes of the SHA-256 digest of the concatenated `parts`.

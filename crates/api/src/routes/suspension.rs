@@ -47,5 +47,15 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, code, detail));
         }
     }
+    if is_exempt && request.method() != Method::GET && !matches!(get_suspension(), Ok(None)) {
+        // A write that commits before the skip gets a revision in the skipped range.
+        while call.read_state(|state| Ok(state.is_skip_due())).await? {
+            if Instant::now() >= call.deadline {
+                let detail = "the store is still recovering";
+                return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "history-unverified", detail));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
     Ok(next.run(request).await)
 }

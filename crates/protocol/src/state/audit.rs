@@ -148,6 +148,11 @@ impl AuditLog {
         self.common_dropped_through = self.last_sequence;
     }
 
+    /// A recovery may have lost records, and readers may hold their sequences. Most lose none, so this reports no gap.
+    pub(super) fn skip_sequences(&mut self, count: u64) {
+        self.last_sequence = self.last_sequence.saturating_add(count);
+    }
+
     fn append(&mut self, record: &AuditRecord) {
         let bytes = postcard::to_stdvec(record).expect("a record has no unserializable field");
         self.last_sequence += 1;

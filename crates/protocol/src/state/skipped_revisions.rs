@@ -11,8 +11,16 @@ use crate::lineage::{Continuity, Era, choose_later_history};
 
 /// No history commits entries this fast on average. As this exceeds 1, revisions stay behind the id of a later restore.
 const MICROSECONDS_PER_REVISION: u64 = 2;
+/// The least skip of a restored history whose wall clock is behind: 80 days at 300 changes per second.
+/// Its revisions count microseconds, so a skip puts them at most 72 minutes closer to the id of a later restore.
+const RESTORED_REVISION_JUMP: u64 = 1 << 31;
 
 impl Tables {
+    /// Returns whether this history's revisions start at its id. A skip can take those of a new cluster beyond it too.
+    pub fn is_restored_history(&self) -> bool {
+        self.skipped_revisions.front().map_or(self.revision, |range| range.start) >= self.history
+    }
+
     /// Returns whether the leader must skip revisions before it verifies the current era.
     pub fn is_skip_due(&self) -> bool {
         self.feature_level >= LEVEL_3
@@ -38,9 +46,13 @@ impl Tables {
     ///
     /// It follows the history's age, so that it also exceeds an earlier skip that was lost with the same disks.
     pub fn choose_skip_target(&self, revision: Revision, unix_time_us: u64) -> Revision {
-        let start = if self.revision >= self.history { self.history } else { 0 };
+        let start = if self.is_restored_history() { self.history } else { 0 };
         let target = start + unix_time_us.saturating_sub(self.history) / MICROSECONDS_PER_REVISION;
-        if target > revision { target } else { choose_later_history(revision, unix_time_us) }
+        let fallback = match self.is_restored_history() {
+            true => revision.saturating_add(RESTORED_REVISION_JUMP + unix_time_us % RESTORED_REVISION_JUMP),
+            false => choose_later_history(revision, unix_time_us),
+        };
+        if target > revision { target } else { fallback }
     }
 }
 
@@ -54,6 +66,7 @@ impl State {
         let start = self.lineage.find_era_end(last_era).map_or(self.revision, |last| last + 1);
         let end = self.choose_skip_target(self.revision, unix_time_us);
         self.tables.skipped_revisions.push_back(Range { start, end });
+        self.tables.audit.skip_sequences(end - self.tables.revision);
         self.tables.revision = end;
         self.accept()
     }

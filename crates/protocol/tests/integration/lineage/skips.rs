@@ -103,3 +103,32 @@ fn a_skip_is_void_without_a_recovery_when_repeated_and_below_level_3() {
         assert_eq!(skip_revisions(&mut state, 2, time), Err(Refusal::Void));
     }
 }
+
+#[test]
+fn a_skip_beyond_the_id_of_a_first_history_is_no_restore() {
+    let mut state = State::from(Tables::new(86_400 * SECOND_US, LEASE));
+    (0..10).for_each(|_| drop(state.apply(TERMS_PER_ERA, None)));
+    let state = recover_state(state, 2, HISTORY);
+    assert!(state.revision > state.history && !state.is_restored_history());
+    let [_, restored] = create_states();
+    assert!(recover_state(restored, 2, HISTORY + SECOND_US).is_restored_history());
+}
+
+#[test]
+fn a_skip_with_an_early_clock_stays_behind_a_restore_two_hours_later() {
+    let [_, backup] = create_states();
+    let position = recover_state(backup.clone(), 2, HISTORY - 120 * SECOND_US).get_position();
+    assert!(backup.start_history(HISTORY + 7_200 * SECOND_US).is_contained(position));
+}
+
+#[test]
+fn a_skip_advances_the_audit_sequence_and_reports_no_gap() {
+    for disk in create_states() {
+        let first = recover_state(disk.clone(), 2, HISTORY + 60 * SECOND_US);
+        let second = recover_state(disk.clone(), 3, HISTORY + 70 * SECOND_US);
+        for (lost, state) in [(&disk, &first), (&first, &second)] {
+            assert!(state.audit.get_last_sequence() > lost.audit.get_last_sequence() + 1_000_000);
+            assert_eq!(state.audit.get_dropped_through(None), disk.audit.get_dropped_through(None));
+        }
+    }
+}
