@@ -43,3 +43,7 @@ skip only if that was shorter than its own jump.
 **`uncommitted_tail_confirms_lost_revision`** (**open**). A cut-off leader's uncommitted entries survive the other voters' disks, and commit
 with the revisions that lost writes had, so `/v1/changes` reports those as enforced. The skipped range starts after them, and a skip cannot
 renumber them.
+*Tried:* starting the range at the oldest unacknowledged change. The case still failed, and after a plain power loss a surviving
+change that waited for a host got 410, as did an unchanged `policy apply` of it. Starting at the last revision known to be committed has that
+cost too, by reading. *Not built:* doing so only if a majority returns with empty disks. Only the admission of a starting node knows that,
+and disks that roll back look like a plain power loss.
