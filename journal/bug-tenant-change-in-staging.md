@@ -10,4 +10,4 @@
 
 **Tests.** `figures_are_inherited_only_from_a_host_that_had_the_change_of_tenant`. Case: `tenant_change_during_staging_loses_counters`.
 
-**Cost.** By reading: a source of release 0.2 does not restart its figures, so a migration from it passes on the previous tenant's, as it already did for a change before the staging.
+**Cost.** It passed on the previous tenant's figures from a source of release 0.2, until [a later fix](bug-previous-source-leaks-traffic.md).

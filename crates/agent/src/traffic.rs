@@ -9,7 +9,8 @@ use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
 use epochwall_datapath::{DropRecord, PacketCounters, VmCounters};
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::Revision;
+use epochwall_protocol::state::GrantState;
+use epochwall_protocol::{Epoch, Revision, Time};
 
 use crate::local::{convert_counters, describe_drops};
 use crate::{AgentCore, AgentNode};
@@ -42,6 +43,8 @@ struct Baseline {
     drop_sequence: u64,
     /// A host whose gate has this version has the change too.
     spec_version: Revision,
+    /// This host's epoch, if the VM was already cut over to it. The hosts of earlier epochs stopped before the change.
+    owned_epoch: Option<Epoch>,
 }
 
 impl Baseline {
@@ -71,7 +74,10 @@ impl AgentCore {
         if history.tenant.replace(tenant.clone()).is_some_and(|previous| previous != *tenant) {
             table.mark_former_tenant();
             let drop_sequence = table.get_drop_log().last().map_or(0, |drop| drop.sequence);
-            history.baseline = Some(Baseline { counters: table.get_counters(), drop_sequence, spec_version });
+            let is_owner = matches!(self.agent.get_grant_state(vm), Some(GrantState::Pending | GrantState::Active));
+            let owned_epoch = self.agent.find_vm_status(vm, Time::ZERO).filter(|_| is_owner).map(|status| status.epoch);
+            history.baseline =
+                Some(Baseline { counters: table.get_counters(), drop_sequence, spec_version, owned_epoch });
             (history.created_unix_time_ms, history.inherited) = (Some(read_unix_time_ms()), None);
         }
     }
@@ -101,8 +107,15 @@ impl TrafficHistories {
         self.vms.entry(vm).or_default().is_handed_off = true;
     }
 
-    /// `version` is that of the previous host's gate at its release.
-    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic, version: Revision) {
+    /// Whether every entry of a table that is delivered for `epoch` is from before the last change of `vm`'s tenant.
+    pub fn precedes_tenant_change(&self, vm: &Id, epoch: Epoch) -> bool {
+        self.vms.get(vm).and_then(|history| history.baseline.as_ref()?.owned_epoch) >= Some(epoch)
+    }
+
+    /// `version` is that of the previous host's gate at its release. It is `None` for a host of release 0.2, whose figures
+    /// do not restart at a change of tenant, and so may be another tenant's.
+    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic, version: Option<Revision>) {
+        let Some(version) = version else { return };
         let history = self.vms.entry(vm).or_default();
         if !history.is_handed_off && history.baseline.as_ref().is_none_or(|baseline| baseline.spec_version <= version) {
             history.inherited = Some(Arc::new(traffic));
@@ -201,10 +214,13 @@ mod tests {
             drops: Vec::new(),
         };
         let mut histories = TrafficHistories::default();
-        let baseline = Some(Baseline { counters: VmCounters::default(), drop_sequence: 0, spec_version: 7 });
+        histories.inherit_traffic(vm.clone(), traffic.clone(), None);
+        assert!(histories.vms.values().all(|history| history.inherited.is_none()));
+        let baseline =
+            Some(Baseline { counters: VmCounters::default(), drop_sequence: 0, spec_version: 7, owned_epoch: None });
         histories.vms.insert(vm.clone(), TrafficHistory { baseline, ..TrafficHistory::default() });
         for (version, is_inherited) in [(6, false), (7, true)] {
-            histories.inherit_traffic(vm.clone(), traffic.clone(), version);
+            histories.inherit_traffic(vm.clone(), traffic.clone(), Some(version));
             assert_eq!(histories.vms[&vm].inherited.is_some(), is_inherited);
         }
     }

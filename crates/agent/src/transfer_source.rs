@@ -76,11 +76,11 @@ pub(crate) enum TargetMessage {
     HandoffConfirmed,
 }
 
-/// Returns the chunk that precedes a table with any `caveats`.
-fn encode_caveats(caveats: TableCaveats) -> Option<Bytes> {
+/// Returns the chunk that precedes a table with `caveats`.
+fn encode_caveats(caveats: TableCaveats) -> Bytes {
     let mut payload = [0; 32];
     postcard::to_slice(&caveats, &mut payload).expect("the caveats take at most 27 bytes");
-    (caveats != TableCaveats::default()).then(|| encode_notice(payload).into())
+    encode_notice(payload).into()
 }
 
 pub(crate) struct Transfer {
@@ -202,6 +202,8 @@ impl Channel {
         if self.state.lock().handoff.as_ref().is_some_and(|(_, time)| time.elapsed() >= EAGER_DELIVERY_PERIOD) {
             while !matches!(receiver.receive().await?, TargetMessage::Version(Some(_))) {}
         }
+        // Release 0.2 sends no notice, so this one tells the target that the figures restart at a change of tenant.
+        sender.send(&SourceMessage::Chunk(encode_caveats(TableCaveats::default())));
         self.state.lock().link =
             Some(LinkState { sender: sender.clone(), backlog: VecDeque::new(), unanswered_count: 0 });
         self.send_table(ConnectionTable::export_all);
@@ -293,7 +295,8 @@ impl Channel {
     fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
         let ChannelState { link: Some(link), handoff } = &mut *self.state.lock() else { return };
         let mut chunks = export(&self.table);
-        let notice = handoff.as_ref().and_then(|(handoff, _)| encode_caveats(handoff.caveats));
+        let caveats = handoff.as_ref().map(|(handoff, _)| handoff.caveats);
+        let notice = caveats.filter(|caveats| *caveats != TableCaveats::default()).map(encode_caveats);
         let handoff = handoff.clone().map(|(handoff, _)| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
         self.send_messages(link, notice.into_iter().chain(chunks).map(SourceMessage::Chunk).chain(handoff));
     }

@@ -78,19 +78,22 @@ impl AgentNode {
         let Destination { history, vm, epoch } = destination;
         let (mut is_copy_whole, mut caveats) = (true, TableCaveats::default());
         let (mut is_copy_confirmed, mut handoff_version) = (false, None);
+        let mut has_notice = false;
         loop {
             let message = match receiver.receive().await? {
                 // The source's grant may be removed by now, so its handoff admits this.
                 SourceMessage::Traffic(traffic) if handoff_version.is_some() => {
                     let mut core = self.core.lock();
                     if core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch) {
-                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version.unwrap_or(0));
+                        // Release 0.2 sends no notice.
+                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version.filter(|_| has_notice));
                     }
                     continue;
                 }
                 SourceMessage::Chunk(chunk) => match decode_notice(&chunk) {
                     Some(payload) => {
                         caveats = postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
+                        has_notice = true;
                         continue;
                     }
                     None => SourceMessage::Chunk(chunk),
@@ -108,7 +111,7 @@ impl AgentNode {
             );
             match message {
                 SourceMessage::Chunk(chunk) => {
-                    is_copy_whole &= self.merge_chunk(vm, &chunk, caveats);
+                    is_copy_whole &= self.merge_chunk(destination, &chunk, caveats);
                     // The source then copies the whole table again.
                     if !is_copy_whole && std::mem::take(&mut is_copy_confirmed) {
                         sender.send(&TargetMessage::MergeFailed);
@@ -123,7 +126,7 @@ impl AgentNode {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
                     if let Some(chunk) = last_chunk {
-                        self.merge_chunk(vm, &chunk, caveats);
+                        self.merge_chunk(destination, &chunk, caveats);
                     }
                     let handoff = Handoff { caveats: std::mem::take(&mut caveats), ..handoff };
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
@@ -139,12 +142,17 @@ impl AgentNode {
     }
 
     /// Returns whether every connection of `chunk` is now in the VM's table.
-    fn merge_chunk(&self, vm: &Id, chunk: &[u8], caveats: TableCaveats) -> bool {
-        let table = self.core.lock().tables.get(vm).cloned().context("the VM has no connection table");
+    fn merge_chunk(&self, Destination { vm, epoch, .. }: &Destination, chunk: &[u8], caveats: TableCaveats) -> bool {
+        let (table, has_former_tenant) = {
+            let core = self.core.lock();
+            (core.tables.get(vm).cloned(), core.traffic.precedes_tenant_change(vm, *epoch))
+        };
+        let table = table.context("the VM has no connection table");
         // A source that has kept its own table has the newer state of every connection in the copy.
         let is_needed = |table: &ConnectionTable| !(caveats.is_outdated && table.has_earlier_epoch());
-        let result =
-            table.and_then(|table| if is_needed(&table) { Ok(table.import_from_peer(chunk)?) } else { Ok(()) });
+        let result = table.and_then(|table| {
+            if is_needed(&table) { Ok(table.import_from_peer(chunk, has_former_tenant)?) } else { Ok(()) }
+        });
         result.inspect_err(|error| tracing::warn!(%vm, %error, "cannot merge connections")).is_ok()
     }
 }

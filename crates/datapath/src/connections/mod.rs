@@ -120,9 +120,11 @@ impl ConnectionTable {
     }
 
     /// As [`Self::import`], for a chunk of another host. That host's handoff does not confirm its uncertain origins.
-    pub fn import_from_peer(&self, chunk: &[u8]) -> Result<(), ImportError> {
+    /// If `has_former_tenant` is set, the chunk's entries are marked as by [`Self::mark_former_tenant`].
+    pub fn import_from_peer(&self, chunk: &[u8], has_former_tenant: bool) -> Result<(), ImportError> {
         let mut records = transfer::decode_chunk(chunk)?;
         records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
+        records.iter_mut().for_each(|record| record.has_former_tenant |= has_former_tenant);
         self.import_records(&records)
     }
 

@@ -63,7 +63,7 @@ pub(super) struct Record {
     remaining_time: u32,
     origin_certainty: OriginCertainty,
     sequence_offset: u16,
-    has_former_tenant: bool,
+    pub has_former_tenant: bool,
 }
 
 impl Record {

@@ -61,3 +61,16 @@ fn connections_of_a_former_tenant_stay_marked_in_a_copy_until_they_expire() {
     (1..4).for_each(|port| target.assert_forwarded(&create_packet(port)));
     assert_eq!(get_counts(&target), (3, 0));
 }
+
+#[test]
+fn late_entries_of_a_former_tenant_are_marked_at_their_import() {
+    for has_former_tenant in [false, true] {
+        let [mut source, target] = [(); 2].map(|()| TestVm::with_limit(&[allow_port(Ingress, 0)], 3));
+        source.assert_forwarded(&Packet::create_udp(FAMILIES[0], Ingress, [1, 53], 0));
+        for chunk in source.gate.connections.export_all() {
+            target.gate.connections.import_from_peer(&chunk, has_former_tenant).unwrap();
+        }
+        let counters = target.gate.connections.get_counters();
+        assert_eq!((counters.connections, counters.former_tenant_connections), (1, u64::from(has_former_tenant)));
+    }
+}

@@ -354,7 +354,9 @@ fn the_complete_table_of_a_later_epoch_confirms_no_origin_of_an_earlier_one() {
         vm.assert_forwarded(&request.to_reply());
     }
     for chunk in target.gate.connections.export_all() {
-        [&next_target, &early_target].iter().for_each(|vm| vm.gate.connections.import_from_peer(&chunk).unwrap());
+        [&next_target, &early_target]
+            .iter()
+            .for_each(|vm| vm.gate.connections.import_from_peer(&chunk, false).unwrap());
     }
     successor.import_chunks(&next_target.gate.connections.export_all());
     target.gate.connections.abandon_delivery();

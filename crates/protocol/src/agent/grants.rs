@@ -335,7 +335,9 @@ impl<I: RuleIndex> Agent<I> {
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
-        let has_other_holder = view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
+        // A target that has the handoff forwards while its grant is still staged.
+        let has_other_holder = grants.predecessors.undecided_target.is_some()
+            || view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
         let fence_revision =
             grants.predecessors.fence_revision.or(self.session.as_ref().map(|session| session.received));
         grants.predecessors.fence_revision = fence_revision.filter(|_| !has_other_holder);
@@ -376,6 +378,7 @@ impl<I: RuleIndex> Agent<I> {
             Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),
             Some(GrantView { epoch, state, peer: Some(peer) }) => {
                 grants.predecessors.undecided_target = (*state == Staged).then(|| (peer.host.clone(), *epoch));
+                grants.predecessors.fence_revision = None;
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);

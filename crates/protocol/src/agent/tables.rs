@@ -183,7 +183,9 @@ impl<I: RuleIndex> Agent<I> {
             let Some(Delivery { handoff, era: release_era, .. }) = delivery.as_ref().or(relay.as_ref()) else {
                 continue;
             };
-            let has_returned = own.is_some_and(|own| own.epoch > handoff.epoch && own.state != GrantState::Staged);
+            // An aborted migration back to this host leaves a revoked grant, and the peer still lacks the table.
+            let is_owner = |own: &GrantView| matches!(own.state, GrantState::Pending | GrantState::Active);
+            let has_returned = own.is_some_and(|own| own.epoch > handoff.epoch && is_owner(own));
             if has_returned || (handoff.history, *release_era) != (history, era) {
                 obsolete_deliveries.push(id.clone());
             }

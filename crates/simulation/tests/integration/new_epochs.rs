@@ -108,3 +108,31 @@ fn late_table_gets_no_version_from_after_its_source_lost_the_grant() {
         assert_eq!(scenario.list_earlier_versions(scenario.target, "vm"), [version]);
     });
 }
+
+#[test]
+fn aborted_source_gets_the_versions_that_its_target_forwarded_under() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.enforce_change("web", LEASE);
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(LEASE, target);
+        let (_, version) = scenario.get_gate("vm").unwrap();
+        scenario.enforce_change("web", LEASE);
+        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
+        scenario.finish(epoch, Abort);
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert_eq!(scenario.list_earlier_versions(source, "vm"), [version]);
+    });
+}
+
+#[test]
+fn late_table_is_delivered_after_an_aborted_migration_back_to_its_source() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, epoch) = (scenario.source, lose_handoff(scenario));
+        let staged_epoch = scenario.stage(source);
+        scenario.finish(staged_epoch, Abort);
+        scenario.wait_for_convergence();
+        assert_late_table_is_admitted(scenario, epoch);
+    });
+}
