@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
-use epochwall_policy::{Direction, PacketHeader, VmIdentity};
+use epochwall_policy::{Direction, PacketHeader, VmIdentity, protocol};
 
 pub(crate) mod tcp_flag {
     pub const FIN: u8 = 0x01;
@@ -70,6 +70,11 @@ impl FlowKey {
     #[inline(always)]
     pub fn get_protocol(&self) -> u8 {
         (self.transport >> 32).wrapping_as::<u8>()
+    }
+
+    /// Whether a packet of this connection shows that it is the first.
+    pub fn shows_origin(&self) -> bool {
+        self.get_protocol() == protocol::TCP || self.transport & Self::ECHO != 0
     }
 
     /// Returns the source and the destination of this connection's packets in `direction`.

@@ -63,8 +63,8 @@ pub(crate) struct ConnectionStore {
     nic_tags: BTreeSet<u32>,
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
-    /// For each local UDP port of an evicted stream, the time at which the last such stream would have expired.
-    evicted_stream_expiries: BTreeMap<u16, u64>,
+    /// For each protocol and local port of an evicted stream, the time at which the last such stream would have expired.
+    evicted_stream_expiries: BTreeMap<(u8, u16), u64>,
     /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
     /// Whether another host has yet to deliver entries, as of the current batch.
@@ -421,10 +421,7 @@ impl ConnectionStore {
             self.eviction_cursors[class] = index + 1;
             self.evicted_count += 1;
             if class == stream_class {
-                let &Entry { key, expiry, .. } = self.get(index);
-                let latest_expiry =
-                    self.evicted_stream_expiries.entry(key.get_ports(Direction::Egress)[0]).or_default();
-                *latest_expiry = expiry.max(*latest_expiry);
+                self.record_evicted_stream(index);
             }
             self.remove(index);
         } else if now >= self.next_full_sweep {
@@ -436,8 +433,16 @@ impl ConnectionStore {
     /// Whether a packet of the VM that has no entry may belong to an inbound stream that was evicted.
     #[inline]
     pub fn may_be_evicted_stream(&self, key: &FlowKey, now: u64) -> bool {
-        let expiry = self.evicted_stream_expiries.get(&key.get_ports(Direction::Egress)[0]);
-        expiry.is_some_and(|&expiry| now < expiry) && key.get_protocol() == protocol::UDP
+        self.evicted_stream_expiries.get(&get_local_endpoint(key)).is_some_and(|&expiry| now < expiry)
+    }
+
+    /// Only a flow that the remote side opened, and whose packets do not show that, can reopen with the wrong origin.
+    fn record_evicted_stream(&mut self, index: u32) {
+        let entry @ &Entry { key, expiry, .. } = self.get(index);
+        if entry.get_origin() == Direction::Ingress && !key.shows_origin() {
+            let latest_expiry = self.evicted_stream_expiries.entry(get_local_endpoint(&key)).or_default();
+            *latest_expiry = expiry.max(*latest_expiry);
+        }
     }
 
     /// As [`Self::mark_origin_uncertain`], but no delivery of a table confirms the origin.
@@ -466,6 +471,7 @@ impl ConnectionStore {
     }
 
     pub fn evict_revoked_entry(&mut self, index: u32) {
+        self.record_evicted_stream(index);
         self.evicted_count += 1;
         self.remove(index);
     }
@@ -503,4 +509,9 @@ impl ConnectionStore {
     pub fn clear_generations(&mut self) {
         self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.generation = 0);
     }
+}
+
+/// Returns the protocol and the VM's port.
+fn get_local_endpoint(key: &FlowKey) -> (u8, u16) {
+    (key.get_protocol(), key.get_ports(Direction::Egress)[0])
 }

@@ -2,7 +2,7 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use epochwall_policy::{Action, Direction, protocol};
+use epochwall_policy::{Action, Direction};
 
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
@@ -17,11 +17,6 @@ pub(super) struct Packet {
     pub hash: u32,
     /// The index of the packet's verdict.
     pub frame_index: u8,
-}
-
-/// Whether a packet of a connection with `key` shows that it is the first.
-fn shows_origin(key: &FlowKey) -> bool {
-    key.get_protocol() == protocol::TCP || key.transport & FlowKey::ECHO != 0
 }
 
 impl VmState {
@@ -129,7 +124,7 @@ impl VmState {
     #[cold]
     fn check_origin(&mut self, context: &Context<'_>, entry_index: u32) {
         let entry = self.connections.get(entry_index);
-        if !shows_origin(&entry.key) && self.classify_reverse(context, &entry.key, entry.get_origin()) == Action::Allow
+        if !entry.key.shows_origin() && self.classify_reverse(context, &entry.key, entry.get_origin()) == Action::Allow
         {
             self.connections.mark_origin_uncertain(entry_index);
             PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
@@ -140,7 +135,7 @@ impl VmState {
     #[cold]
     fn may_be_revoked_reply(&self, context: &Context<'_>, flow: &Flow) -> bool {
         let &Context { gate, direction, now, .. } = context;
-        flow.can_open != shows_origin(&flow.key)
+        flow.can_open != flow.key.shows_origin()
             && self.classify_reverse(context, &flow.key, direction) == Action::Deny
             && gate.connections.may_lack_entry(&flow.key, reverse_direction(direction), now)
     }

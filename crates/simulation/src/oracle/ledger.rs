@@ -100,7 +100,15 @@ impl Ledger {
     pub fn record_refusal(&mut self, request: &Request, refusal: &Refusal) {
         use Refusal::*;
         // The API repeats the request after these, and does not pass them on as final.
-        if !matches!(refusal, Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing) {
+        if !matches!(
+            refusal,
+            Settling(_)
+                | VmBeingDeleted(_)
+                | BaseMoved(_)
+                | UploadIncomplete
+                | PredecessorMissing
+                | RulesChanged { .. }
+        ) {
             self.refused_keys.extend(request.idempotency.map(|idempotency| idempotency.key));
         }
     }
