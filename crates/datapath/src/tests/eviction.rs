@@ -198,10 +198,11 @@ fn an_evicted_stream_does_not_outlive_its_rule_as_an_outbound_flow() {
 #[test]
 fn a_revoked_stream_stays_cut_after_its_eviction() {
     let rules = [allow_port(Ingress, 22), allow_port(Egress, 0), allow_port(Ingress, 53)];
-    let mut vm = TestVm::with_limit(&rules, 160);
-    (1000..1160).for_each(|port| _ = exchange_datagrams(&mut vm, port, 1));
+    let mut vm = TestVm::with_limit(&rules, 110);
+    (100..200).for_each(|port| drop(vm.connect(IPV4, Ingress, [port, 22])));
+    (1000..1010).for_each(|port| _ = exchange_datagrams(&mut vm, port, 1));
     vm.advance_seconds(2);
-    let replies = Vec::from_iter((1000..1160).map(|port| exchange_datagrams(&mut vm, port, 1)));
+    let replies = Vec::from_iter((1000..1010).map(|port| exchange_datagrams(&mut vm, port, 1)));
     vm.set_rules(&rules[..2]);
     (0..5).for_each(|port| vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)));
     replies.iter().for_each(|reply| vm.assert_dropped(reply, ConnectionRevoked));
