@@ -72,7 +72,7 @@ def main():
         "cases", nargs="*", help="script names without .py, quoted with their arguments, which must pass"
     )
     parser.add_argument(
-        "--fixed", action="store_true", help="run every script that is not a known issue; each must pass"
+        "--fixed", action="store_true", help="run every script and variant that is not a known issue; each must pass"
     )
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/epochwall")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
@@ -90,7 +90,8 @@ def main():
     known_cases = issues["deterministic"] + issues["timing_dependent"]
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:
         if arguments.cases or arguments.fixed:
-            cases = arguments.cases or [name for name in list_scripts() if name not in known_cases]
+            variants = tomllib.loads((DIRECTORY / "case_variants.toml").read_text())["variants"]
+            cases = arguments.cases or [case for case in list_scripts() + variants if case not in known_cases]
             results = pool.map(lambda case: run_case(case, log_directory), cases)
             errors = [f"{case}: {result}" for case, result in zip(cases, results, strict=True) if result != "ok"]
         else:
