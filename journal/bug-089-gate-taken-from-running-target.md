@@ -16,5 +16,12 @@
 - **Fix.** If the last report of either host showed the release, the recovery waits until the target reports or stops renewing. The leader logs that release once the source has lost its session, so an election keeps it.
 - **Tests.** `recovery_of_a_source_spares_a_running_target_that_reaches_no_relay`, `reported_release_spares_an_isolated_target_across_an_election_until_it_dies`. Both are simulations.
 - **Cost.** A new command and snapshot record, used only after such a restart.
-- **Still open.** A release that no leader saw, as in a store outage: `recovery_spares_an_isolated_target_after_an_unreported_release`. Always waiting would take the network from a VM that was never released.
-  The source's new session would have to report the release, and its table's label forgets it once the handoff is confirmed.
+
+## A release that no leader saw
+
+- **Symptom.** The same, if the release and the source's restart fell into a store outage.
+- **Fix.** The rule is reversed, and replaces the one above. The recovery waits for a target that renews, unless the source's new session reports that it has not released the VM. The source knows that from its table's label,
+  which is now written before the handoff leaves. A source that has lost its label, as in a reboot, reports nothing. The leader no longer proposes `RecordRelease`.
+- **Tests.** `recovery_spares_an_isolated_target_after_an_unreported_release` (a crash, a stop and a power loss), `source_that_has_not_released_is_recovered_although_its_isolated_target_renews`. Both are simulations.
+- **Cost.** If the source has no label or runs release 0.2, and the target renews but reaches no relay, an unreleased VM has no gate until the migration is aborted or the target answers or stops.
+  The same holds for a dead target whose witnesses the leader does not reach. The gap of a handoff includes one write of a label.

@@ -13,5 +13,5 @@
 | Logging and the write of the session secrets block the event thread | [Both reproduced and fixed](bug-blocked-output-stops-agent.md) | Run |
 | Bug 67 has no Rust test | It has one now, which fails with the scan put back | Test |
 | `port detach` on the source during the copy lowers a vhost-user link | Reproduced, and a known issue; no fix was attempted. Raising every link would override one that its owner has lowered, so the driver has to ask the source QEMU for disconnected back ends during the switchover | Ran `source_port_detach_lowers_link` |
-| A failure between the abort and the new staging of a recovered migration | Reproduced, and a known issue; no fix was attempted. It needs one log command that does both | Ran `killed_restaging_forgets_target` |
+| A failure between the abort and the new staging of a recovered migration | [Fixed](bug-killed-restaging-forgets-target.md) | Ran `killed_restaging_forgets_target` |
 | A cordon refuses the return to the source after a mistaken cutover | No bug: that return is a placement, which a cordon is promised to refuse. The refusal names the command that lifts it | Read |

@@ -23,6 +23,7 @@ impl AgentNode {
             self.position_file.set_position(position);
         }
         self.final_view_file.follow_history(&mut core.agent);
+        self.release_file.set_releases(core.agent.get_completed_releases());
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }

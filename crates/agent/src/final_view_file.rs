@@ -7,17 +7,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::{Agent, FinalView};
-use epochwall_protocol::{HistoryId, compute_digest};
-use epochwall_transport::certificates::{WriteMode, write_file};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Index;
+use crate::checked_file::{read_value, write_value};
 
 /// Another encoding needs another name.
 const FILE_NAME: &str = "final-views";
-const FILE_MODE: u32 = 0o600;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The host's current history, and the views before it.
@@ -34,7 +33,7 @@ impl FinalViewFile {
     /// A missing or damaged file holds no views.
     pub fn open(data_directory: &Path) -> Self {
         let path = data_directory.join(FILE_NAME);
-        Self { inherited: Mutex::new(read_record(&path)), record: watch::Sender::new(None), path }
+        Self { inherited: Mutex::new(read_value(&path)), record: watch::Sender::new(None), path }
     }
 
     /// Call this after each event. It does not wait for the disk: a host that fails first is reported as one without views.
@@ -76,12 +75,5 @@ fn write_record(path: &Path, record: &Record) -> anyhow::Result<()> {
     if record.1.is_empty() && !path.exists() {
         return Ok(());
     }
-    let bytes = postcard::to_stdvec(record)?;
-    write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)
-}
-
-fn read_record(path: &Path) -> Option<Record> {
-    let content = std::fs::read(path).ok()?;
-    let (digest, bytes) = content.split_first_chunk()?;
-    (compute_digest(bytes) == *digest).then(|| postcard::from_bytes(bytes).ok())?
+    write_value(path, record)
 }

@@ -3,6 +3,7 @@
 //! One thread handles every link, so that an update goes from the socket to the workers and back without a wake-up.
 
 mod actions;
+mod checked_file;
 mod descriptor_store;
 mod final_view_file;
 mod indexing;
@@ -15,6 +16,7 @@ mod memory_tests;
 mod position_file;
 mod queries;
 mod relay_links;
+mod release_file;
 mod saved_tables;
 mod table_files;
 mod takeover;
@@ -116,6 +118,7 @@ pub struct AgentNode {
     record_file: RecordFile,
     position_file: position_file::PositionFile,
     final_view_file: final_view_file::FinalViewFile,
+    release_file: release_file::ReleaseFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
     is_stopping: AtomicBool,
@@ -191,7 +194,10 @@ impl AgentNode {
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);
         }
+        let release_file = release_file::ReleaseFile::open(&config.data_directory);
+        agent.inherit_completed_releases(release_file.get_releases());
         Ok(Arc::new(Self {
+            release_file,
             record_file,
             position_file,
             final_view_file: final_view_file::FinalViewFile::open(&config.data_directory),
@@ -217,6 +223,7 @@ impl AgentNode {
         tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.final_view_file.write_records());
+        tokio::spawn(self.release_file.write_releases());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
     }

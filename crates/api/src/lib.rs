@@ -12,6 +12,7 @@ mod access;
 mod audit;
 mod call;
 mod cpu_budget;
+mod cutover_attempts;
 mod dispatch;
 mod error;
 mod gateway;

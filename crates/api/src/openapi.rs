@@ -37,9 +37,16 @@ pub enum ChangeResponses {
 }
 
 const PROBLEM_RESPONSES: [(&str, &str); 4] = [
-    ("4XX", "The request was refused and changed nothing, unless the problem has a `state`."),
+    (
+        "4XX",
+        "This attempt was refused and changed nothing, unless the problem has a `state`. Only with `is_final` does that \
+         also hold for every other attempt with its `Idempotency-Key`.",
+    ),
     ("429", "The tenant's rate limit is exceeded, or the store is overloaded. Wait for `Retry-After`."),
-    ("503", "No leader is reachable. Nothing changed."),
+    (
+        "503",
+        "No leader is reachable, or the store is suspended. This attempt changed nothing; an earlier one may have.",
+    ),
     ("504", "`timeout_ms` passed. For a write, `state` is `committed` or `unknown`."),
 ];
 

@@ -146,7 +146,15 @@ impl Client {
         options: &WriteOptions,
     ) -> Result<Change> {
         let path = format_path("vms", id)? + "/migration/abort";
-        self.write(Method::POST, &path, Some(&MigrationAbort { epoch, unless_released: true }), options).await
+        let body = MigrationAbort { epoch, unless_released: true, reverts_cutover: false };
+        self.write(Method::POST, &path, Some(&body), options).await
+    }
+
+    /// Like [`Self::abort_migration`], and also after the cutover of `epoch`. The VM must still run on the source.
+    pub async fn revert_migration(&self, id: impl Display, epoch: u64, options: &WriteOptions) -> Result<Change> {
+        let path = format_path("vms", id)? + "/migration/abort";
+        let body = MigrationAbort { epoch, unless_released: false, reverts_cutover: true };
+        self.write(Method::POST, &path, Some(&body), options).await
     }
 }
 

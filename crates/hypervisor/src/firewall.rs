@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail, ensure};
 use epochwall_client::local::{AgentClient, GateStatus, GrantState, Port};
 use epochwall_client::types::{
-    self, Change, ChangeState, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm,
+    Change, ChangeState, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm,
 };
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
@@ -224,17 +224,15 @@ impl Firewall for ClusterFirewall {
                 return Ok(gate.epoch);
             }
         };
-        let mut expected_epoch = Some(vm.latest_epoch);
-        if let Placement::Staged(epoch) = self.get_placement(&vm)? {
-            if vm.migration.is_some() {
-                // A staged epoch is the revision of its preparation, which may still await the connection table.
-                self.client.get_change(epoch, options).await?;
-                return Ok(epoch);
-            }
-            // The recovery of the source has revoked the staged epoch.
-            expected_epoch = self.client.abort_migration(&self.vm, epoch, options).await?.epoch;
+        if let Placement::Staged(epoch) = self.get_placement(&vm)?
+            && vm.migration.is_some()
+        {
+            // A staged epoch is the revision of its preparation, which may still await the connection table.
+            self.client.get_change(epoch, options).await?;
+            return Ok(epoch);
         }
-        let body = MigrationTarget { target: self.target.clone(), expected_epoch };
+        // This also replaces a migration whose staged epoch the recovery of the source has revoked.
+        let body = MigrationTarget { target: self.target.clone(), expected_epoch: Some(vm.latest_epoch) };
         self.client.stage_migration(&self.vm, &body, options).await?.epoch.context("the prepare response has no epoch")
     }
 
@@ -264,14 +262,8 @@ impl Firewall for ClusterFirewall {
     }
 
     async fn return_to_source(&self, epoch: u64) -> Result<()> {
-        let vm = self.client.get_vm(&self.vm).await?;
-        let is_cut_over = self.get_placement(&vm)? == Placement::OnTarget(epoch);
-        let Some(migration) = vm.current_migration.filter(|_| is_cut_over) else {
-            return self.abort_migration(epoch).await;
-        };
-        let placement = types::Placement { host: migration.source, expected_epoch: Some(vm.latest_epoch) };
-        self.client.place_vm(&self.vm, &placement, &WriteOptions::default()).await.map_err(convert_late_error)?;
-        Ok(())
+        let result = self.client.revert_migration(&self.vm, epoch, &WriteOptions::default()).await;
+        self.check_present_epoch(result.map_err(convert_late_error)?).await.map(drop)
     }
 }
 

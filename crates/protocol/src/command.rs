@@ -343,7 +343,7 @@ pub enum Command {
     },
     /// Decides the pending placement writes at these revisions.
     RecordPlacements(Vec<(Revision, crate::state::PlacementOutcome)>),
-    /// Notes that the source of the open migration at `epoch` has released the VM, which may so run on its target.
+    /// Notes that the source of the open migration at `epoch` has released the VM. Only existing logs have it.
     RecordRelease {
         id: Id,
         epoch: Epoch,
@@ -368,6 +368,17 @@ pub enum Command {
     SkipRevisions {
         era: Era,
         unix_time_us: u64,
+    },
+    /// Like `PrepareMigrationAtEpoch`, and replaces a recovered migration to the same `target`.
+    RestageMigration {
+        id: Id,
+        target: Id,
+        expected_epoch: Epoch,
+    },
+    /// Like the abort of `FinishMigration`, and also returns a VM that is placed by the cutover of `epoch`.
+    RevertMigration {
+        id: Id,
+        epoch: Epoch,
     },
 }
 

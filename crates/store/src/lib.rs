@@ -15,6 +15,7 @@ mod requests;
 mod staging;
 mod uploads;
 mod voters;
+mod write_holds;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use prometheus_client::registry::Registry;
 pub use self::history::{RestoreOptions, create_tables, read_stopped_node, read_stopped_nodes, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
+pub use self::write_holds::WriteHold;
 
 pub struct StoreConfig {
     pub consensus: ConsensusConfig,
@@ -60,6 +62,7 @@ struct Shared {
     witness: WitnessNode,
     registry: Mutex<Registry>,
     write_limits: requests::WriteLimits,
+    write_holds: write_holds::WriteHolds,
     renewals: renewals::Renewals,
 }
 
@@ -100,6 +103,7 @@ impl Store {
             witness,
             registry: Mutex::new(registry),
             write_limits: requests::WriteLimits::default(),
+            write_holds: write_holds::WriteHolds::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
         }));
         tokio::spawn(store.clone().follow_raft_status());

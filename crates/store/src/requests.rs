@@ -75,6 +75,7 @@ impl Store {
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+        self.wait_for_holds(&request.command).await;
         let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);
         if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {
             return Err(StoreError::Overloaded);

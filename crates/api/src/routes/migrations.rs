@@ -17,6 +17,7 @@ use epochwall_protocol::{Epoch, Revision};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::{Call, CallExtension};
+use crate::cutover_attempts::repeat_cutover;
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
@@ -24,7 +25,7 @@ use crate::placement_waits::describe_superseded_epoch;
 use crate::write::{Completion, describe_timeout, describe_unmet_condition};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The most versions that a cutover waits for, one after another, so that continuous edits cannot block it.
+/// Below level 3, the most versions that a cutover waits for, so that continuous edits cannot block it.
 const TARGET_VERSION_LIMIT: usize = 8;
 
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
@@ -54,7 +55,10 @@ fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option
     let (id, target) = (id.clone(), target.clone());
     let Some(expected) = expected_epoch else { return Ok(Command::PrepareMigration { id, target }) };
     if state.feature_level >= LEVEL_3 {
-        return Ok(Command::PrepareMigrationAtEpoch { id, target, expected_epoch: expected });
+        return Ok(match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {
+            Some(_) => Command::RestageMigration { id, target, expected_epoch: expected },
+            None => Command::PrepareMigrationAtEpoch { id, target, expected_epoch: expected },
+        });
     }
     // The log answers for a VM that is migrating, because this request may be a repeat.
     let vm = state.get_vm(id.as_str()).filter(|vm| vm.get_open_migration().is_none());
@@ -95,23 +99,22 @@ pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): Path
 /// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
 /// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
 async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
+    let read_version =
+        || call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))));
+    if call.is_level_3() {
+        let attempt_cutover = || async {
+            let version = read_version()?.unwrap_or_default();
+            wait_for_target_version(call, id, epoch, version).await?;
+            call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await
+        };
+        return repeat_cutover(attempt_cutover, |timeout| call.api.store.hold_writes(id, timeout)).await;
+    }
+    // The log has no command that compares the version.
     let mut confirmed_version = None;
     for _ in 0..TARGET_VERSION_LIMIT {
-        let version =
-            call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))))?;
-        let Some(version) = version else { break };
-        if confirmed_version != Some(version) {
-            wait_for_target_version(call, id, epoch, version).await?;
-            confirmed_version = Some(version);
-        } else if !call.is_level_3() {
-            break;
-        }
-        if call.is_level_3() {
-            match call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await {
-                Err(error) if error.0.get_code() == "rules-changed" => {}
-                result => return result,
-            }
-        }
+        let Some(version) = read_version()?.filter(|&version| confirmed_version != Some(version)) else { break };
+        wait_for_target_version(call, id, epoch, version).await?;
+        confirmed_version = Some(version);
     }
     call.commit(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Cutover }).await
 }
@@ -142,11 +145,19 @@ async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Re
     request_body = MigrationAbort, responses(ChangeResponses))]
 pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
-    let MigrationAbort { epoch, unless_released } = call.parse_body().await?;
+    let MigrationAbort { epoch, unless_released, reverts_cutover } = call.parse_body().await?;
+    if unless_released && reverts_cutover {
+        let detail = "unless_released and reverts_cutover exclude each other, because a cutover releases the VM";
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid-request", detail));
+    }
     if unless_released {
         check_source_forwards(&call, &id, epoch).await?;
     }
-    let command = Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort };
+    // Below level 3, an abort after the cutover is refused.
+    let command = match reverts_cutover && call.is_level_3() {
+        true => Command::RevertMigration { id: id.clone(), epoch },
+        false => Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort },
+    };
     finish_migration(&call, &id, call.commit(command)).await
 }
 

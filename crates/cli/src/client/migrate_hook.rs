@@ -154,10 +154,13 @@ pub async fn resume_migration(
 /// Replaces the recovered migration at `epoch` by a new one to `target`, and returns its epoch without waiting for it.
 /// The gate stays on the source, where the recovery has put it.
 async fn restage_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) -> Result<u64> {
-    // The abort erases the record that the VM may run on `target`, so it needs hosts that can stage it again.
-    let source = client.get_vm(vm).await?.host.with_context(|| describe_undecided_migration(vm, target, epoch))?;
+    let describe_migration = || describe_undecided_migration(vm, target, epoch);
+    let record = client.get_vm(vm).await?;
+    let is_recovered = record.recovered_migration_epoch == Some(epoch);
+    ensure!(is_recovered, "the migration of VM {vm} at epoch {epoch} was decided or replaced; repeat this command");
+    let source = record.host.with_context(describe_migration)?;
     for id in [&source, target] {
-        let host = client.get_host(id).await.with_context(|| describe_undecided_migration(vm, target, epoch))?;
+        let host = client.get_host(id).await.with_context(describe_migration)?;
         let is_cordoned = host.is_cordoned && id == target;
         ensure!(
             is_reachable(&host) && !is_cordoned,
@@ -166,18 +169,11 @@ async fn restage_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) ->
             describe_undecided_migration(vm, target, epoch)
         );
     }
-    let describe_failure = || {
-        format!(
-            "the migration of {vm} at epoch {epoch} was not staged again; if an earlier hook has moved the VM, run \
-             `epochwall vm migrate {vm} --to {target}` without --hook"
-        )
-    };
-    let abort = client.abort_migration(vm, epoch, &WriteOptions::default()).await.with_context(describe_failure)?;
-    let body = MigrationTarget { target: target.clone(), expected_epoch: abort.epoch };
+    let body = MigrationTarget { target: target.clone(), expected_epoch: Some(record.latest_epoch) };
     let staging = client.stage_migration(vm, &body, &WriteOptions::without_waiting()).await;
     staging
         .map_err(convert_late_error)
-        .with_context(describe_failure)?
+        .with_context(describe_migration)?
         .epoch
         .context("the prepare response has no epoch")
 }

@@ -312,7 +312,7 @@ pub struct Placement {
 #[serde(deny_unknown_fields)]
 pub struct MigrationTarget {
     pub target: Id,
-    /// If set, the request is refused unless this is the VM's `latest_epoch`.
+    /// If set, the request is refused unless this is the VM's `latest_epoch`, and it replaces a recovered migration to `target`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_epoch: Option<u64>,
 }
@@ -325,6 +325,9 @@ pub struct MigrationAbort {
     /// If true, the request is refused unless the source answers that it has not released the VM.
     #[serde(default)]
     pub unless_released: bool,
+    /// If true, the request also returns a VM that this migration's cutover has placed, even to a cordoned source.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reverts_cutover: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -118,6 +118,7 @@ impl<I: RuleIndex> Agent<I> {
 
     pub(super) fn discard_vm(&mut self, id: &Id) {
         let Some(vm) = self.vms.remove(id) else { return };
+        self.record_completed_release(id, &vm);
         self.gate_changes.extend(vm.open_epoch.map(|_| (id.clone(), None)));
         if vm.grants.is_staging() {
             self.actions.push_back(AgentAction::CancelTransfer(id.clone()));

@@ -191,6 +191,9 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Returns the error of [`Self::release_for_cutover`], or false if the VM is already released.
     pub fn check_release(&self, id: &Id, epoch: Epoch) -> Result<bool, ReleaseError> {
+        if self.find_completed_release(id, epoch).is_some() {
+            return Ok(false);
+        }
         let vm = self.vms.get(id).ok_or_else(|| ReleaseError::NotActive(id.clone()))?;
         let transfer = vm.grants.transfer.as_ref().filter(|transfer| transfer.epoch == epoch);
         if transfer.is_some_and(|transfer| transfer.released_at.is_some()) {
@@ -335,6 +338,12 @@ impl<I: RuleIndex> Agent<I> {
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
+        // Release 0.2 passes only the transfer on.
+        if let Some(Transfer { epoch, peer, released_at: Some(_), .. }) = &grants.transfer
+            && view.grants.iter().any(|grant| grant.epoch == *epoch && grant.state == Staged)
+        {
+            grants.predecessors.undecided_target = Some((peer.host.clone(), *epoch));
+        }
         // A target that has the handoff forwards while its grant is still staged.
         let has_other_holder = grants.predecessors.undecided_target.is_some()
             || view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
@@ -384,8 +393,9 @@ impl<I: RuleIndex> Agent<I> {
                 let (history, version) = (session.key.history, grants.minimum_version);
                 let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version, caveats: Default::default() };
                 let (peer, era) = (peer.clone(), session.era);
-                self.start_delivery(peer, handoff, era, now);
+                // The label must show the release before the handoff leaves, or a restarted agent would deny it.
                 self.update_table_label(id);
+                self.start_delivery(peer, handoff, era, now);
             }
         }
     }

@@ -6,6 +6,7 @@
 mod body_requests;
 mod builds;
 mod cache;
+mod completed_releases;
 mod dependency_graph;
 mod fetches;
 mod gates;
@@ -30,6 +31,7 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
+pub use self::completed_releases::CompletedReleases;
 pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
 #[cfg(debug_assertions)]
@@ -183,6 +185,9 @@ pub struct Agent<I> {
     fetches: fetches::Fetches,
     /// The VMs that have a connection table. Tables outlive a session.
     table_records: BTreeMap<Id, tables::ConnectionTableRecord>,
+    /// The VMs outside the view whose tables show that no earlier session has released them, each with its table's epoch.
+    unreleased_orphans: Vec<(Id, Epoch)>,
+    completed_releases: CompletedReleases,
     /// The earliest time at which a table may become unused.
     table_deadline: Option<Time>,
     outage: report::OutageMeter,
@@ -223,6 +228,8 @@ impl<I: RuleIndex> Agent<I> {
             cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),
             table_records: BTreeMap::new(),
+            unreleased_orphans: Vec::new(),
+            completed_releases: CompletedReleases::default(),
             table_deadline: None,
             outage: report::OutageMeter::new(now),
             vm_deadline: None,

@@ -13,7 +13,7 @@ use crate::command::HandoffResult;
 use crate::lineage::{Position, encode_era_field};
 use crate::messages::{AgentToRelay, DropCause, DropTimes, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
-use crate::{LinkId, Revision, Time};
+use crate::{Epoch, LinkId, Revision, Time};
 
 /// Beyond this many ranges, a report joins the oldest ones, which only makes more changes wait.
 const LAGGING_RANGE_LIMIT: usize = 64;
@@ -134,7 +134,7 @@ impl<I: RuleIndex> Agent<I> {
         let lagging = self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
         let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
-        let statuses: Vec<_> = if has_lease {
+        let mut statuses: Vec<_> = if has_lease {
             self.vms
                 .list_unsettled()
                 .filter(|(_, vm)| !vm.is_active_and_open())
@@ -143,6 +143,7 @@ impl<I: RuleIndex> Agent<I> {
         } else {
             self.vms.iter().map(|(id, vm)| vm.build_status(id, false)).collect()
         };
+        statuses.extend(self.unreleased_orphans.iter().map(|(id, epoch)| build_orphan_status(id, *epoch)));
         let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis().saturating_as::<u64>()));
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
         if !std::mem::take(&mut self.has_new_view)
@@ -168,6 +169,13 @@ impl<I: RuleIndex> Agent<I> {
         });
         true
     }
+}
+
+/// Lets the leader return the VM to this host without an answer from its target.
+fn build_orphan_status(id: &Id, epoch: Epoch) -> VmStatus {
+    // The leader would take a VM that is not ready for one whose rules are being fetched.
+    let (is_ready, is_open, is_handing_off) = (true, false, false);
+    VmStatus { vm: id.clone(), epoch, is_ready, is_open, contacted_epoch: None, is_handing_off, handoff: None }
 }
 
 /// Sorts `ranges`, and joins those that touch.

@@ -15,7 +15,7 @@ use super::predecessors::Predecessors;
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::tables::{ConnectionTableRecord, TableState};
-use super::{Agent, AgentAction, AgentConfig, RuleIndex};
+use super::{Agent, AgentAction, AgentConfig, CompletedReleases, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::WitnessView;
 use crate::lineage::Position;
@@ -54,6 +54,7 @@ pub struct SavedAdditions {
     /// The term of the session's position.
     term: Term,
     final_views: FinalViews,
+    completed_releases: CompletedReleases,
 }
 
 impl SavedAgent {
@@ -183,6 +184,7 @@ impl<I: RuleIndex> Agent<I> {
                     .collect(),
                 term: self.get_position().map_or(0, |position| position.term),
                 final_views: self.final_views.clone(),
+                completed_releases: self.completed_releases.clone(),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
             }),
         }
@@ -217,8 +219,14 @@ impl<I: RuleIndex> Agent<I> {
                 agent.replace_session();
             }
         }
-        let SavedAdditions { mut predecessors, mut table_states, relay_addresses, final_views, term } =
-            saved.additions.unwrap_or_default();
+        let SavedAdditions {
+            mut predecessors,
+            mut table_states,
+            relay_addresses,
+            final_views,
+            term,
+            completed_releases,
+        } = saved.additions.unwrap_or_default();
         for id in Vec::from_iter(agent.table_records.keys().cloned()) {
             if let Some((record, state)) = agent.table_records.get_mut(&id).zip(table_states.remove(&id)) {
                 record.state = state;
@@ -227,6 +235,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         agent.session.iter_mut().for_each(|session| session.term = term);
         agent.final_views = final_views;
+        agent.completed_releases = completed_releases;
         agent.uplinks.inherit_addresses(relay_addresses);
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
@@ -261,6 +270,7 @@ impl<I: RuleIndex> Agent<I> {
         for id in agent.vms.keys().cloned().collect::<Vec<_>>() {
             agent.follow_grants(&id, now);
         }
+        agent.update_unreleased_orphans();
         agent.reconcile(now);
         agent
     }

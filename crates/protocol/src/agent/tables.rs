@@ -114,6 +114,16 @@ impl ConnectionTableRecord {
         delivery.iter().chain(relay).map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
     }
 
+    /// Returns whether an earlier session had the VM, and provably has not released it to an undecided migration.
+    fn is_unreleased_orphan(&self, history: HistoryId) -> bool {
+        let TableState { label, is_orphan, .. } = &self.state;
+        // A table of release 0.2 has no `spec_version`, and no record of a release.
+        *is_orphan
+            && label.history == history
+            && label.spec_version.is_some()
+            && label.predecessors.undecided_target.is_none()
+    }
+
     pub fn has_relay(&self) -> bool {
         self.state.label.relay.is_some()
     }
@@ -126,6 +136,7 @@ impl<I: RuleIndex> Agent<I> {
         let state = TableState { label, is_orphan: true, orphan_deadline };
         self.table_records.insert(vm.clone(), ConnectionTableRecord { epoch, is_running: false, state });
         self.resume_table(&vm, now);
+        self.update_unreleased_orphans();
         self.reconcile(now);
     }
 
@@ -321,6 +332,16 @@ impl<I: RuleIndex> Agent<I> {
         self.deferred_actions
             .extend(self.table_records.extract_if(.., is_unused).map(|(id, _)| AgentAction::DropTable(id)));
         self.table_deadline = self.table_records.values().flat_map(ConnectionTableRecord::list_deadlines).min();
+        self.update_unreleased_orphans();
+    }
+
+    pub(super) fn update_unreleased_orphans(&mut self) {
+        let history = self.get_session_key().map(|key| key.history);
+        let is_listed = |(id, record): &(&Id, &ConnectionTableRecord)| {
+            history.is_some_and(|history| record.is_unreleased_orphan(history)) && !self.vms.contains_key(*id)
+        };
+        self.unreleased_orphans =
+            self.table_records.iter().filter(is_listed).map(|(id, record)| (id.clone(), record.epoch)).collect();
     }
 
     fn edit_table_label(&mut self, id: &Id, edit: impl FnOnce(&mut TableLabel)) {

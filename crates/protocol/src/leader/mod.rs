@@ -328,7 +328,6 @@ impl Leader {
             self.routes.register_host(state, host);
             self.deliveries.queue_state(host);
             self.fencing.handle_session_change(host);
-            self.recoveries.record_releases(state, &self.reports, host);
             self.reports.handle_session_change(host);
             self.observations.record_session_change(host, now);
             self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);

@@ -117,8 +117,9 @@ impl Leader {
         let vm = state.vms.get(id)?;
         let source = vm.find_grant(GrantState::Active)?;
         let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
-        // A stopped target has no report. Like a crashed one, it lags only once the rules change after its staging.
-        if state.get_session_id(target).is_none() && version <= epoch {
+        // A stopped target has no report. Like a crashed one, it has the rules of a staging that it has confirmed.
+        let is_confirmed = self.placements.find_outcome(state, epoch) == Some(PlacementOutcome::Ready);
+        if state.get_session_id(target).is_none() && is_confirmed && version <= epoch {
             return None;
         }
         let source_report = self.reports.find_live_report(state, source.host);

@@ -67,7 +67,8 @@ pub struct Report {
     pub lagging: Vec<RangeInclusive<Revision>>,
     /// The revisions of the [preparations](super::EffectKind::Prepare) that are not yet indexed.
     pub preparing: Vec<Revision>,
-    /// Omits each VM whose only grant is active with an open gate.
+    /// Omits each VM whose only grant is active with an open gate. Also has each VM outside the view that an earlier
+    /// session of this host is known not to have released.
     pub statuses: Vec<VmStatus>,
     /// The time for which VMs that had been forwarding were not, summed over VMs and over the life of the agent.
     pub dropped_vm_ms: DropTimes,

@@ -93,6 +93,8 @@ impl State {
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
             | Command::FinishMigration { id, .. }
+            | Command::RestageMigration { id, .. }
+            | Command::RevertMigration { id, .. }
             | Command::CutOverAtVersion { id, .. }
             | Command::ReconcileVm { id, write: LostWrite::Place { .. } } => vec![Subject::Placement(id.clone())],
             Command::EditBulk(bulk) => {

@@ -25,6 +25,7 @@ mod refusals;
 mod request_clock;
 mod requests;
 mod restore;
+mod rule_writes;
 mod sessions;
 mod skipped_revisions;
 mod snapshot;
@@ -350,6 +351,10 @@ impl State {
             }
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
             Command::CutOverAtVersion { id, epoch, version } => self.cut_over_at_version(id, epoch, version),
+            Command::RestageMigration { id, target, expected_epoch } => {
+                self.restage_migration(id, &target, expected_epoch)
+            }
+            Command::RevertMigration { id, epoch } => self.revert_migration(id, epoch),
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
             Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
@@ -426,6 +431,8 @@ impl State {
             | Command::PlaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
+            | Command::RestageMigration { id, .. }
+            | Command::RevertMigration { id, .. }
             | Command::CutOverAtVersion { id, .. }
             | Command::FinishMigration { id, .. } => {
                 Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))

@@ -23,6 +23,11 @@ impl Vm {
         self.migration.as_deref().filter(|migration| migration.result.is_none() && !self.is_deleted)
     }
 
+    /// Returns the undecided migration whose staged epoch a recovery of its source has revoked.
+    pub fn get_recovered_migration(&self) -> Option<&Migration> {
+        self.get_undecided_migration().filter(|_| self.get_open_migration().is_none())
+    }
+
     /// Returns the latest migration, unless the VM was placed after its decision.
     pub fn get_current_migration(&self) -> Option<&Migration> {
         self.migration.as_deref().filter(|migration| {
@@ -124,7 +129,23 @@ impl State {
     }
 
     pub(super) fn prepare_migration(&mut self, id: Id, target: &Id) -> Result<Outcome, Refusal> {
+        let vm = self.copy_vm(&id)?;
+        self.stage_vm(id, vm, target)
+    }
+
+    /// The recovery has revoked the staged epoch and given the source a new one, so an abort would only erase the target.
+    pub(super) fn restage_migration(&mut self, id: Id, target: &Id, expected: Epoch) -> Result<Outcome, Refusal> {
         let mut vm = self.copy_vm(&id)?;
+        if vm.latest_epoch != expected {
+            return Err(Refusal::EpochMismatch { vm: id, expected, actual: vm.latest_epoch });
+        }
+        if vm.get_recovered_migration().is_some_and(|migration| self.get_host(migration.target).id == *target) {
+            vm.migration = None;
+        }
+        self.stage_vm(id, vm, target)
+    }
+
+    fn stage_vm(&mut self, id: Id, mut vm: Vm, target: &Id) -> Result<Outcome, Refusal> {
         let host = self.require_host(target)?;
         if let Some(migration) = self.get_blocking_migration(&vm) {
             return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
@@ -163,6 +184,18 @@ impl State {
                 Ok(Outcome { revision, epoch: Some(if has_new_epoch { revision } else { epoch }) })
             }
             Some((decision, _)) => Err(Refusal::AlreadyDecided { vm: id, epoch, decision }),
+        }
+    }
+
+    /// The VM still runs on the source, so a cordon does not refuse this.
+    pub(super) fn revert_migration(&mut self, id: Id, epoch: Epoch) -> Result<Outcome, Refusal> {
+        let vm = self.copy_vm(&id)?;
+        match vm.get_current_migration().filter(|migration| migration.epoch == epoch) {
+            Some(&Migration { source, result: Some((Decision::Cutover, _)), .. }) => {
+                let source = self.require_host(&self.get_host(source).id)?;
+                Ok(self.move_vm(id, vm, source))
+            }
+            _ => self.finish_migration(id, epoch, Decision::Abort),
         }
     }
 

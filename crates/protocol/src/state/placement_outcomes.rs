@@ -49,7 +49,7 @@ pub struct PlacementOutcomes {
     pub pending: OrdMap<Revision, Arc<PlacementRecord>>,
     pub(super) failed: OrdMap<Revision, Arc<PlacementRecord>>,
     pub(super) tracked: Option<TrackedRevisions>,
-    /// The staged epoch of each migration whose source is known to have released the VM before it lost its session.
+    /// The staged epoch of each [`Command::RecordRelease`] in an existing log. It decides nothing.
     pub releases: OrdMap<Id, Epoch>,
 }
 
@@ -94,9 +94,12 @@ impl Command {
     /// Returns the VM whose gate or staging the command's caller may wait for, and whether that is a staging.
     pub(super) fn find_placed_vm(&self) -> Option<(Id, bool)> {
         match self {
-            Self::PrepareMigration { id, .. } | Self::PrepareMigrationAtEpoch { id, .. } => Some((id.clone(), true)),
+            Self::PrepareMigration { id, .. }
+            | Self::PrepareMigrationAtEpoch { id, .. }
+            | Self::RestageMigration { id, .. } => Some((id.clone(), true)),
             Self::PlaceVm { id, .. }
             | Self::FinishMigration { id, .. }
+            | Self::RevertMigration { id, .. }
             | Self::CutOverAtVersion { id, .. }
             | Self::ReconcileVm { id, .. } => Some((id.clone(), false)),
             _ => None,

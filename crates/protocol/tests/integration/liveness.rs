@@ -5,6 +5,7 @@ use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::{Condition, Liveness};
 use epochwall_protocol::lease::{LeaseCommand, Member, SetKind};
 use epochwall_protocol::messages::{HostEvent, VmStatus};
+use epochwall_protocol::state::PlacementOutcome;
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -166,10 +167,21 @@ fn target_without_a_session_lags_once_the_rules_change() {
     let mut fixture = LeaderFixture::new();
     let epoch = fixture.commit(prepare_migration("vm", 1));
     report_staged_target(&mut fixture, epoch, epoch);
+    fixture.commit(Command::RecordPlacements(vec![(epoch, PlacementOutcome::Ready)]));
     let session = fixture.get_state().get_session_id(1).unwrap();
     fixture.commit(Command::EndSession { host: 1, session });
     let version = fixture.commit(put_policy("acme.web", [3]));
     let (leader, replica) = fixture.get_leader();
     let find_target = |version| leader.find_lagging_target(replica, &parse_id("vm"), (epoch, version), fixture.now);
     assert_eq!([epoch, version].map(find_target), [None, Some(1)]);
+}
+
+#[test]
+fn target_without_a_session_lags_unless_it_has_confirmed_the_staging() {
+    let mut fixture = LeaderFixture::new();
+    let session = fixture.get_state().get_session_id(1).unwrap();
+    fixture.commit(Command::EndSession { host: 1, session });
+    let epoch = fixture.commit(prepare_migration("vm", 1));
+    let (leader, replica) = fixture.get_leader();
+    assert_eq!(leader.find_lagging_target(replica, &parse_id("vm"), (epoch, epoch), fixture.now), Some(1));
 }

@@ -19,6 +19,7 @@ mod reconciliation;
 mod relay;
 mod replay;
 mod requests;
+mod rule_writes;
 mod shared_ids;
 mod sizes;
 mod store;

@@ -126,3 +126,42 @@ fn superseded_placement_is_found_after_its_grant_is_removed() {
     fixture.accept(retire_grant("vm", epoch));
     assert!(fixture.state.find_placement_write(epoch).is_some(), "the placement is forgotten");
 }
+
+#[test]
+fn restaging_replaces_only_a_recovered_migration_to_the_same_target() {
+    let build_restaging = |target: usize, expected_epoch| Command::RestageMigration {
+        id: parse_id("vm"),
+        target: parse_id(HOSTS[target]),
+        expected_epoch,
+    };
+    let mut fixture = Fixture::new();
+    let epoch = recover_source(&mut fixture);
+    let latest_epoch = fixture.state.vms["vm"].latest_epoch;
+    assert!(matches!(fixture.refuse(build_restaging(1, epoch)), Refusal::EpochMismatch { .. }));
+    assert!(matches!(fixture.refuse(build_restaging(2, latest_epoch)), Refusal::MigrationInProgress { .. }));
+    let new_epoch = fixture.accept(build_restaging(1, latest_epoch)).epoch.unwrap();
+    let migration = fixture.state.vms["vm"].get_open_migration().unwrap();
+    assert_eq!((migration.source, migration.target, migration.epoch), (0, 1, new_epoch));
+    assert!(matches!(fixture.refuse(build_restaging(1, new_epoch)), Refusal::MigrationInProgress { .. }));
+    assert!(matches!(fixture.refuse(finish_migration("vm", epoch, Cutover)), Refusal::NotStaged { .. }));
+}
+
+#[test]
+fn cutover_is_reverted_to_a_cordoned_source_until_the_vm_is_placed_again() {
+    for is_placed_again in [false, true] {
+        let mut fixture = Fixture::new();
+        let epoch = fixture.stage(1);
+        fixture.accept(Command::SetCordon { host: parse_id(HOSTS[0]), is_cordoned: true });
+        fixture.accept(finish_migration("vm", epoch, Cutover));
+        assert!(matches!(fixture.refuse(place_vm("vm", 0, epoch)), Refusal::HostCordoned(_)));
+        let reversal = Command::RevertMigration { id: parse_id("vm"), epoch };
+        if is_placed_again {
+            fixture.accept(place_vm("vm", 2, epoch));
+        } else {
+            let outcome = fixture.accept(reversal.clone());
+            let grant = fixture.state.vms["vm"].get_placement().unwrap();
+            assert_eq!((grant.host, Some(grant.epoch)), (0, outcome.epoch));
+        }
+        assert!(matches!(fixture.refuse(reversal), Refusal::AlreadyDecided { .. }));
+    }
+}

@@ -163,12 +163,18 @@ impl Cluster {
         }
         let acknowledged = Condition::Acknowledged(outcome.revision);
         let conditions = match (request.command.clone(), outcome.epoch) {
-            (Command::PrepareMigration { id, .. } | Command::PrepareMigrationAtEpoch { id, .. }, Some(epoch)) => {
+            (
+                Command::PrepareMigration { id, .. }
+                | Command::PrepareMigrationAtEpoch { id, .. }
+                | Command::RestageMigration { id, .. },
+                Some(epoch),
+            ) => {
                 vec![Condition::Staged { vm: id, epoch }]
             }
             (
                 Command::PlaceVm { id, .. }
                 | Command::FinishMigration { id, .. }
+                | Command::RevertMigration { id, .. }
                 | Command::CutOverAtVersion { id, .. },
                 Some(epoch),
             ) => {

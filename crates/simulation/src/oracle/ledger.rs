@@ -207,11 +207,14 @@ impl Ledger {
                 self.get_vm(id).interrupted = Some(staged);
             }
             Command::PrepareMigrationAtEpoch { id, expected_epoch, .. }
+            | Command::RestageMigration { id, expected_epoch, .. }
                 if self.vms[id].get_latest_epoch() != *expected_epoch =>
             {
                 return Err(format!("a staging of {id} with the stale expected_epoch {expected_epoch} was accepted"));
             }
-            Command::PrepareMigration { id, target } | Command::PrepareMigrationAtEpoch { id, target, .. } => {
+            Command::PrepareMigration { id, target }
+            | Command::PrepareMigrationAtEpoch { id, target, .. }
+            | Command::RestageMigration { id, target, .. } => {
                 self.get_vm(id).interrupted = None;
                 self.get_vm(id).staged = Some((self.issue_epoch(id, target, outcome)?, target.clone()));
             }
@@ -225,6 +228,14 @@ impl Ledger {
             }
             Command::FinishMigration { id, epoch, decision } => {
                 return self.finish_migration(revision, id, *epoch, *decision, outcome);
+            }
+            Command::RevertMigration { id, epoch } => {
+                let vm = &self.vms[id];
+                if vm.get_undecided_migration().is_some() || outcome.revision != revision {
+                    return self.finish_migration(revision, id, *epoch, Decision::Abort, outcome);
+                }
+                let source = vm.epoch_hosts.range(..*epoch).next_back().map(|(_, host)| host.clone());
+                return self.place_vm(revision, id, source.expect("a migration has a source"), outcome);
             }
             Command::CutOverAtVersion { id, epoch, version } => {
                 let vm = &self.vms[id];

@@ -1,8 +1,9 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
 use epochwall_protocol::Epoch;
-use epochwall_protocol::command::{Command, Refusal};
-use epochwall_protocol::state::Decision::Cutover;
+use epochwall_protocol::command::{Command, Idempotency, Refusal, Request};
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id};
 
@@ -34,7 +35,7 @@ fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
 }
 
 /// Releases the VM while its target reaches no relay, and restarts its source. Returns the staged epoch.
-fn release_and_restart_source(scenario: &mut Scenario, has_store_outage: bool) -> Epoch {
+fn release_and_restart_source(scenario: &mut Scenario, has_store_outage: bool, exit: Exit) -> Epoch {
     let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
     let epoch = scenario.stage(target);
     scenario.block_senders(relays.clone(), target);
@@ -44,7 +45,7 @@ fn release_and_restart_source(scenario: &mut Scenario, has_store_outage: bool) -
     scenario.release(source, epoch);
     scenario.wait_for_gate(LEASE, target);
     scenario.wait(millis(100));
-    scenario.restart_node(source, Exit::Crash);
+    scenario.restart_node(source, exit);
     stopped_nodes.for_each(|node| scenario.repair(Fault::Stopped(node, Exit::Crash)));
     epoch
 }
@@ -53,7 +54,7 @@ fn release_and_restart_source(scenario: &mut Scenario, has_store_outage: bool) -
 fn reported_release_spares_an_isolated_target_across_an_election_until_it_dies() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);
-        let epoch = release_and_restart_source(scenario, false);
+        let epoch = release_and_restart_source(scenario, false, Exit::Crash);
         scenario.wait(LEASE);
         let leader = scenario.get_leader().unwrap();
         scenario.inject(Fault::Stopped(leader, Exit::Crash));
@@ -64,14 +65,100 @@ fn reported_release_spares_an_isolated_target_across_an_election_until_it_dies()
     });
 }
 
-/// A known issue: no report tells the leader which host runs the VM, and it chooses the source.
 #[test]
-#[should_panic(expected = "the running target is revoked")]
 fn recovery_spares_an_isolated_target_after_an_unreported_release() {
+    for exit in [Exit::Crash, Exit::Shutdown, Exit::PowerLoss] {
+        run_scenario(Config::default(), |scenario| {
+            let epoch = release_and_restart_source(scenario, true, exit);
+            scenario.wait(LEASE * 4);
+            assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch), "the running target is revoked");
+        });
+    }
+}
+
+#[test]
+fn source_that_has_not_released_is_recovered_although_its_isolated_target_renews() {
+    for exit in [Exit::Crash, Exit::Shutdown] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+            scenario.stage(target);
+            scenario.block_senders(relays.clone(), target);
+            scenario.block_receivers(target, relays);
+            scenario.restart_node(source, exit);
+            scenario.wait(LEASE / 2);
+            scenario.restart_node(source, Exit::Upgrade);
+            scenario.wait_for_event(LEASE, "source recoveries");
+            scenario.wait_for_gate(LEASE * 2, source);
+        });
+    }
+}
+
+#[test]
+fn source_is_recovered_after_a_power_loss_from_which_its_target_does_not_return() {
     run_scenario(Config::default(), |scenario| {
-        let epoch = release_and_restart_source(scenario, true);
-        scenario.wait(LEASE * 4);
-        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch), "the running target is revoked");
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.stage(target);
+        let nodes = Vec::from_iter(scenario.list_relays().chain(scenario.list_dedicated_witnesses()).chain([source]));
+        scenario.stop_nodes(nodes.iter().copied().chain([target]), Exit::PowerLoss);
+        scenario.wait(LEASE);
+        nodes.into_iter().for_each(|node| scenario.repair(Fault::Stopped(node, Exit::PowerLoss)));
+        scenario.wait_for_gate(LEASE * 8, source);
+    });
+}
+
+#[test]
+fn recovered_migration_is_staged_again_and_its_cutover_reverted() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, id) = (scenario.source, scenario.target, parse_id("vm"));
+        scenario.stage(target);
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait_for_event(LEASE, "source recoveries");
+        scenario.wait_for_convergence();
+        let (host, expected_epoch) =
+            (scenario.get_identity(target).clone(), scenario.get_state().vms["vm"].latest_epoch);
+        let epoch =
+            scenario.accept(Command::RestageMigration { id: id.clone(), target: host, expected_epoch }).epoch.unwrap();
+        scenario.wait_for(TIMEOUT, Condition::Staged { vm: id.clone(), epoch });
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE, target);
+        scenario.accept(Command::RevertMigration { id, epoch });
+        scenario.wait_for_gate(LEASE, source);
+        assert!(scenario.oracle.get_tables(source)["vm"].contains(&expected_epoch), "the connections are lost");
+    });
+}
+
+#[test]
+fn release_is_repeatable_after_the_cutover_until_the_vm_returns() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, vm) = (scenario.source, scenario.target, parse_id("vm"));
+        let is_refused = |scenario: &mut Scenario, epoch| scenario.release_vm(source, &vm, epoch).unwrap().is_err();
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_convergence();
+        scenario.restart_node(source, Exit::Upgrade);
+        scenario.wait(LEASE);
+        assert_eq!([epoch, epoch + 1].map(|epoch| is_refused(scenario, epoch)), [false, true]);
+        scenario.migrate(target, source);
+        assert!(is_refused(scenario, epoch));
+    });
+}
+
+#[test]
+fn release_is_not_repeatable_after_an_abort_and_a_move_that_the_source_missed() {
+    run_scenario(Config { effect_log_limit_bytes: 0, ..Config::default() }, |scenario| {
+        let (source, target, third, relays) =
+            (scenario.source, scenario.target, scenario.third, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.block_senders(relays, source);
+        scenario.finish(epoch, Abort);
+        scenario.place("vm", third);
+        scenario.wait_for_gate(TIMEOUT, third);
+        scenario.break_links(source, millis(1));
+        scenario.repair_all();
+        scenario.wait(LEASE * 2);
+        assert!(scenario.release_vm(source, &parse_id("vm"), epoch).unwrap().is_err());
     });
 }
 
@@ -96,19 +183,36 @@ fn cutover_at_an_outdated_version_leaves_the_gate_on_the_source() {
     });
 }
 
-/// A known issue. So that continuous edits cannot block a cutover, the API's last attempt compares no version.
+/// The API repeats a cutover under its idempotency key, and each of its attempts compares the version.
 #[test]
-#[should_panic(expected = "no host forwards")]
 fn host_forwards_in_an_outage_after_a_change_that_commits_just_before_the_cutover() {
     run_scenario(Config::default(), |scenario| {
-        let (target, relays) = (scenario.target, scenario.list_relays());
+        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
         let epoch = scenario.stage(target);
-        scenario.block_senders(relays.clone(), target);
-        scenario.change_policy("web", Edit::Patch);
-        scenario.finish(epoch, Cutover);
-        scenario.wait(millis(50));
+        let attempt_cutover = |scenario: &mut Scenario, version| {
+            let command = Command::CutOverAtVersion { id: parse_id("vm"), epoch, version };
+            scenario.submit(Request { idempotency: Some(Idempotency { key: 1, fingerprint: 0 }), ..command.into() });
+            scenario.wait(millis(50));
+        };
+        let (_, first_version) = scenario.get_gate("vm").unwrap();
+        let mut version = first_version;
+        for index in 0..10 {
+            if index == 9 {
+                scenario.block_senders(relays.clone(), target);
+            }
+            let confirmed_version = std::mem::replace(&mut version, scenario.change_policy("web", Edit::Patch));
+            attempt_cutover(scenario, confirmed_version);
+        }
+        assert_eq!(scenario.get_count("outdated cutovers"), 10);
         scenario.stop_nodes(relays, Exit::Crash);
         scenario.wait(LEASE);
-        assert!(scenario.get_gate("vm").is_some(), "no host forwards");
+        assert_eq!(find_host(scenario, "vm"), Some(source), "no host forwards");
+        scenario.repair_all();
+        scenario.wait_for_convergence();
+        attempt_cutover(scenario, version);
+        scenario.wait_for_gate(LEASE, target);
+        // A late copy of the first attempt gets the result of the last.
+        attempt_cutover(scenario, first_version);
+        assert_eq!(["outdated cutovers", "cutovers at a version"].map(|name| scenario.get_count(name)), [10, 2]);
     });
 }

@@ -5,3 +5,4 @@ mod admission;
 mod fixture;
 mod floods;
 mod uploads;
+mod write_holds;

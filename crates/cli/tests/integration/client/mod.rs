@@ -14,6 +14,7 @@ mod faults;
 pub mod fixture;
 mod host_states;
 mod large_policies;
+mod migration_repeats;
 mod operations;
 mod pipelining;
 mod placements;

@@ -1,0 +1,22 @@
+//! A file that holds one encoded value after its digest, and is replaced as a whole.
+
+use std::path::Path;
+
+use epochwall_protocol::compute_digest;
+use epochwall_transport::certificates::{WriteMode, write_file};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const FILE_MODE: u32 = 0o600;
+
+pub fn write_value(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let bytes = postcard::to_stdvec(value)?;
+    write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)
+}
+
+/// Returns `None` for a missing or damaged file.
+pub fn read_value<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let content = std::fs::read(path).ok()?;
+    let (digest, bytes) = content.split_first_chunk()?;
+    (compute_digest(bytes) == *digest).then(|| postcard::from_bytes(bytes).ok())?
+}

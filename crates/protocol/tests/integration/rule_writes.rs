@@ -1,0 +1,39 @@
+//! Which writes a cutover holds back.
+
+use epochwall_protocol::command::Command;
+use epochwall_protocol::state::VmSpec;
+
+use crate::fixture::*;
+
+#[test]
+fn write_is_predicted_to_change_a_vm_exactly_if_it_does() {
+    let mut fixture = Fixture::new();
+    let put_member = |id, tenant, address| {
+        let spec = VmSpec { tenant: parse_id(tenant), ..build_member_spec(&["acme.db"], [address]) };
+        Command::PutVm { id: parse_id(id), spec }
+    };
+    for (command, expected) in [
+        (put_set("acme.set", [1]), false),
+        (put_member("member", "acme", 1), false),
+        (put_referrer("acme.web", [reference_set("acme.set"), reference_group("acme.db")]), true),
+        (put_set("acme.set", [2]), true),
+        (put_set("acme.other", [2]), false),
+        (put_policy("acme.db", [7]), false),
+        (put_member("member", "acme", 2), true),
+        (put_member("foreign", "globex", 3), false),
+        (put_member("foreign", "acme", 3), true),
+        (put_member("foreign", "globex", 3), true),
+        (delete_vm("member"), true),
+        (put_policy("fleet", [1]), false),
+        (set_fleet_policies(&["fleet"]), true),
+        (put_policy("fleet", [2]), true),
+        (put_vm("vm", &[]), true),
+        (prepare_migration("vm", 1), false),
+    ] {
+        let get_version = |fixture: &Fixture| fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+        let (predicted, version) =
+            (fixture.state.may_change_vm_version(&parse_id("vm"), &command), get_version(&fixture));
+        fixture.accept(command.clone());
+        assert_eq!([predicted, get_version(&fixture) != version], [expected; 2], "{command:?}");
+    }
+}
