@@ -4,6 +4,7 @@ use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::{Value, json};
 
 use super::fixture::*;
+use super::reconciliation::restore_backup;
 
 /// Returns the cluster, and the epoch at which `acme-vm` is staged from host-0 to host-1.
 fn stage_migration() -> (TestCluster, Value) {
@@ -59,4 +60,15 @@ fn mistaken_cutover_is_reverted_to_a_cordoned_source() {
     operator.send(abort, json!({"epoch": epoch, "reverts_cutover": true, "unless_released": true})).expect(400);
     operator.send(abort, json!({"epoch": epoch, "reverts_cutover": true})).expect(200);
     assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+}
+
+#[test]
+fn repeat_of_a_successful_cutover_is_not_superseded_by_a_restore() {
+    let (cluster, epoch) = stage_migration();
+    let operator = cluster.get_operator().with_header("idempotency-key", "cutover");
+    let cut_over = || operator.send("POST /v1/vms/acme-vm/migration/cutover", json!({"epoch": epoch}));
+    cut_over().expect(200);
+    operator.run("cluster backup backup").expect(0, "");
+    restore_backup(&cluster, 2);
+    cut_over().expect_problem(409, "no record of whether its host was ready");
 }

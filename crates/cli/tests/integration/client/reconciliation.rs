@@ -19,7 +19,7 @@ fn replace_store(cluster: &TestCluster) {
 }
 
 /// Restores the file `backup`, and waits until `live_host_count` hosts have new sessions.
-fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
+pub(super) fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
     replace_store(cluster);
     crate::history::wait_for_restore(cluster);
     wait_until("the hosts have new sessions", || {
