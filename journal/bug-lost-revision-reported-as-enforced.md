@@ -30,8 +30,8 @@ the history's id, which the API took for a restore: every earlier revision got 4
 the first skip. Test: `a_skip_beyond_the_id_of_a_first_history_is_no_restore`.
 
 **`recovery_reuses_audit_sequences`** (fixed). The skip advanced only the revision, so an exporter's cursor hid as many later records as were
-lost. It now advances the sequence by as much. It reports no gap, because `--fail-on-gap` would then fail at each plain power loss; so an
-exporter's copy keeps the lost records. Test: `a_skip_advances_the_audit_sequence_and_reports_no_gap`.
+lost. It now advances the sequence by as much. It reports no gap, because `--fail-on-gap` would then fail at each plain power loss; only a reader
+[beyond the surviving records](bug-audit-copy-keeps-lost-records.md) gets one. Test: `a_skip_advances_the_audit_sequence_and_reports_no_gap`.
 
 **`clock_step_at_recovery_stops_later_restore`** (a regression; narrowed, and **open**). A restored history's revisions count microseconds, so
 the jump for a clock that is behind put them 12 to 25 days ahead of the time, and a restore in that period could stop. That jump is now 2^31
@@ -40,10 +40,4 @@ seconds, and still fails. A jump that small would not exceed the lost revisions,
 is not bounded: a limit would keep a skip from exceeding an earlier, lost one. Cost: with a clock that is behind, a skip exceeds a lost
 skip only if that was shorter than its own jump.
 
-**`uncommitted_tail_confirms_lost_revision`** (**open**). A cut-off leader's uncommitted entries survive the other voters' disks, and commit
-with the revisions that lost writes had, so `/v1/changes` reports those as enforced. The skipped range starts after them, and a skip cannot
-renumber them.
-*Tried:* starting the range at the oldest unacknowledged change. The case still failed, and after a plain power loss a surviving
-change that waited for a host got 410, as did an unchanged `policy apply` of it. Starting at the last revision known to be committed has that
-cost too, by reading. *Not built:* doing so only if a majority returns with empty disks. Only the admission of a starting node knows that,
-and disks that roll back look like a plain power loss.
+**`uncommitted_tail_confirms_lost_revision`** (fixed). It has [its own file](bug-uncommitted-tail-confirms-lost-revision.md).

@@ -1,27 +1,34 @@
-"""`/v1/changes` still answers `enforced` for a lost write, if the surviving log ends with entries that never committed.
+"""`/v1/changes` answers `enforced` for a lost write, if the surviving log ends with entries that never committed.
 
 Trigger: the leader is cut off with uncommitted writes in its log, and loses power. The next leader commits a revocation while
 the VM's host is down. The two other voters then lose their disks, and all three start.
 Expected: 410 for the revision of the revocation.
 Got: 200 `enforced`, while the revoked rule is in force. The revision is now that of a write of the old leader.
-`--control` sends no write to the cut-off leader.
+`--control` sends no write to the cut-off leader. With `--rollback`, the two disks return to their state before the cut instead.
 """
 
 import concurrent.futures
+import sys
 
 from api_driver import require, run_script
 from fault_driver import build_rule, wait_until
 from operator_driver import OperatorCluster
 
 TAIL_WRITE_COUNT = 30
+# The cut-off leader takes writes for half of this time.
+STORE_FLAGS = ["--election-timeout-ms", "4000"]
+IS_ROLLBACK = "--rollback" in sys.argv
+if IS_ROLLBACK:
+    sys.argv.remove("--rollback")
 
 
 def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes("host-0")
         old_leader = cluster.get_status()["leader"]
         others = [store for store in cluster.stores if store != old_leader]
+        images = {store: cluster.copy_disk(store) if IS_ROLLBACK else None for store in others}
         cluster.isolate_nodes(old_leader)
 
         def send_write(index):
@@ -39,14 +46,16 @@ def check_promise(is_control):
         cluster.stop_nodes(*others)
         cluster.clear_runtime_directories(*cluster.stores)
         for store in others:
-            cluster.replace_disk(store)
+            cluster.replace_disk(store, images[store])
         vars(cluster.connections).clear()
         cluster.start_nodes(*cluster.stores, "host-0")
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
         cluster.wait_until_ready()
+        versions = [policy["version"] for policy in cluster.call_api("GET", "/v1/policies")["items"]]
+        require(is_control or change["revision"] in versions, f"no write has revision {change['revision']}: {versions}")
         status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
         require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
-        return status == 200, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
+        return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
 
 
 run_script(check_promise)

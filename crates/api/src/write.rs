@@ -147,7 +147,9 @@ impl Call {
     /// Answers a write whose change is committed.
     pub async fn await_completion(&self, outcome: Outcome, completion: Completion) -> Result<Response> {
         let mut change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
-        if !self.parameters.should_wait {
+        // `/v1/changes` cannot tell this write from a lost one with the same revision, so the caller could not wait there.
+        let is_skipped = || self.api.store.read_state(|state| state.is_skipped(outcome.revision)) == Some(true);
+        if !self.parameters.should_wait && !is_skipped() {
             return Ok(encode_change(&change));
         }
         let commit_time = (self.deadline - self.parameters.timeout).elapsed();

@@ -30,8 +30,8 @@ use crate::read_barrier::{ReadIndexReply, run_first_read_barrier, run_read_index
 use crate::storage::Storage;
 use crate::types::{Data, Peer};
 use crate::{
-    ConsensusConfig, MAX_ENTRY_BYTES, Member, MembershipError, ProposeError, QuorumError, StateMachine, Status,
-    TERMS_PER_ERA, admission, elections, maintenance, status,
+    ConsensusConfig, LogTail, MAX_ENTRY_BYTES, Member, MembershipError, ProposeError, QuorumError, StateMachine,
+    Status, TERMS_PER_ERA, admission, elections, maintenance, status,
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
@@ -102,6 +102,7 @@ impl<M: StateMachine> Consensus<M> {
                 status: watch::Sender::default(),
                 membership_state: Default::default(),
                 vacated_addresses: Default::default(),
+                log_tail: None.into(),
                 has_caught_up: false.into(),
                 recovery_obstacle: None.into(),
                 metrics: Metrics::new(),
@@ -279,6 +280,16 @@ impl<M: StateMachine> Consensus<M> {
         let records = descriptions.into_iter().chain([self.node.create_description()]).map(|it| it.vacated_addresses);
         let voters = records.filter(|record| record.era == era).flat_map(|record| record.voters);
         voters.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns the entries that no majority held when the recovery that began `era` compared the disks. Returns `None` if the
+    /// disks proved no entry committed, or if no member that answers has taken part in that recovery.
+    pub async fn find_log_tail(&self, era: u64) -> Option<LogTail> {
+        let own_record = futures_util::stream::iter([*self.node.log_tail.lock()]);
+        let other_records = self.call_other_members::<Description>(&Request::Describe).map(|it| it.log_tail);
+        let tails =
+            own_record.chain(other_records).filter_map(|record| ready(record.filter(|(other, _)| *other == era)));
+        pin!(tails).next().await.map(|(_, tail)| tail)
     }
 
     /// Returns those of `serials` for which another member shows that no previewed entry which revokes them is committed.

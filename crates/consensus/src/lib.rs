@@ -29,6 +29,7 @@ mod storage;
 mod tests;
 mod types;
 
+pub use self::admission::LogTail;
 pub use config::ConsensusConfig;
 pub use consensus::Consensus;
 pub use error::{MembershipError, ProposeError, QuorumError};

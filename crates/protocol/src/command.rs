@@ -380,6 +380,13 @@ pub enum Command {
         id: Id,
         epoch: Epoch,
     },
+    /// Like `SkipRevisions`. Only the entries through `committed_revision` are known to have committed before the recovery, so
+    /// lost entries may have had the revisions and audit sequences of the later ones.
+    SkipRevisionsAfter {
+        era: Era,
+        unix_time_us: u64,
+        committed_revision: Revision,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,8 +86,7 @@ impl Store {
             record_path: Some(config.consensus.get_runtime_directory().join(record_name)),
         };
         let witness = WitnessNode::start(witness_config, endpoint.clone())?;
-        let machine =
-            Arc::new(Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() }, endpoint.clone())?);
+        let machine = Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() }, endpoint.clone())?;
         let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
         let consensus =
             Consensus::start(config.consensus, endpoint.clone(), address, peers, api_url, machine.clone()).await?;

@@ -34,7 +34,9 @@ impl LoggedAccess {
                 self.created_tokens.insert(digest, (revision, token));
             }
             // Only an era's first skip takes effect.
-            Command::SkipRevisions { era, unix_time_us } if era > self.skipped_era && !snapshot.has_skipped(era) => {
+            Command::SkipRevisions { era, unix_time_us } | Command::SkipRevisionsAfter { era, unix_time_us, .. }
+                if era > self.skipped_era && !snapshot.has_skipped(era) =>
+            {
                 self.skipped_count += snapshot.choose_skip_target(revision, unix_time_us) - revision;
                 self.skipped_era = era;
             }
@@ -70,7 +72,7 @@ mod tests {
         let (snapshot, digest) = (Tables::clone(&state), [1; 32]);
         let (id, role) = ("alice".parse().unwrap(), TokenRole::Operator);
         let token = Token { id, role, created_unix_time_ms: 0, expires_unix_time_ms: None, is_read_only: false };
-        let skip = |unix_time_us| Command::SkipRevisions { era: 1, unix_time_us };
+        let skip = |unix_time_us| Command::SkipRevisionsAfter { era: 1, unix_time_us, committed_revision: 0 };
         let commands = [Command::InformHosts, skip(1_100), skip(1_200), Command::CreateToken { digest, token }];
         let mut access = LoggedAccess::default();
         for (position, command) in commands.iter().enumerate() {

@@ -4,15 +4,16 @@ use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, FEATURE_LEVEL, Outcome, Refusal, Request};
+use epochwall_protocol::command::{FEATURE_LEVEL, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
 use epochwall_protocol::lease::StoreToWitness;
+use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
@@ -35,6 +36,8 @@ const APPLY_SLICE: Duration = Duration::from_millis(1);
 pub struct Machine {
     pub(crate) core: Mutex<StoreCore>,
     consensus: OnceLock<Consensus<Self>>,
+    /// This value, for the tasks that its actions start.
+    handle: Weak<Self>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
     /// Empty once the node has caught up. It is locked after `core`.
@@ -79,7 +82,8 @@ impl StoreCore {
 }
 
 impl Machine {
-    pub(crate) fn new(config: LeaderConfig, endpoint: Endpoint) -> io::Result<Self> {
+    pub(crate) fn new(config: LeaderConfig, endpoint: Endpoint) -> io::Result<Arc<Self>> {
+        let timer = Timer::new()?;
         let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
             senders: HashMap::new(),
@@ -89,16 +93,17 @@ impl Machine {
             outbox: Outbox::default(),
             timer_deadline: None,
         };
-        Ok(Self {
+        Ok(Arc::new_cyclic(|handle| Self {
             core: Mutex::new(core),
+            handle: handle.clone(),
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
             logged_access: Mutex::default(),
             endpoint,
-            timer: Timer::new()?,
+            timer,
             body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
             runtime: Handle::current(),
-        })
+        }))
     }
 
     pub(crate) fn attach_consensus(&self, consensus: Consensus<Self>) {
@@ -130,6 +135,12 @@ impl Machine {
         }
     }
 
+    async fn propose_skip(self: Arc<Self>, consensus: Consensus<Self>, era: Era) {
+        let log_tail = consensus.find_log_tail(era).await.map(|tail| (tail.term, tail.entry_count));
+        let command = self.core.lock().node.build_skip(era, read_unix_time_us(), log_tail);
+        consensus.propose_detached(Request::from(command).encode());
+    }
+
     fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
         match action {
             StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
@@ -149,8 +160,9 @@ impl Machine {
                 }
             }
             StoreAction::ProposeSkip(era) => {
-                let command = Command::SkipRevisions { era, unix_time_us: read_unix_time_us() };
-                self.start_action(core, StoreAction::Propose(command));
+                if let (Some(consensus), Some(machine)) = (self.consensus.get(), self.handle.upgrade()) {
+                    self.runtime.spawn(machine.propose_skip(consensus.clone(), era));
+                }
             }
             StoreAction::Resolve(watch, resolution) => {
                 if let Some(watcher) = core.watchers.remove(&watch) {

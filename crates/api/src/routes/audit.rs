@@ -30,6 +30,7 @@ pub async fn list_audit_records(Extension(call): CallExtension) -> Result<Respon
 fn collect_page(log: &AuditLog, query: &AuditQuery, limit: usize) -> AuditPage {
     let after = query.after.unwrap_or(0);
     let dropped_through = Some(log.get_dropped_through(query.tenant.as_ref())).filter(|&sequence| sequence > after);
+    let dropped_through = dropped_through.max(log.find_skip_end(after));
     let mut page = AuditPage { items: Vec::new(), next: log.get_last_sequence(), has_more: false, dropped_through };
     let mut examined_count = 0;
     for (sequence, record) in log.list_records(query.tenant.as_ref(), after) {

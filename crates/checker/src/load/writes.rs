@@ -55,7 +55,7 @@ impl Load {
         let mut pending = PendingWrite { write, idempotency_key, is_superseded: false, rollback_count };
         while pending.write.commit.is_none() && pending.write.refusal.is_none() && !self.is_overdue() {
             let result = self.send_write(&pending, wait).await;
-            self.handle_response(&mut pending, result, wait).await;
+            self.handle_response(&mut pending, result).await;
         }
         pending
     }
@@ -82,7 +82,7 @@ impl Load {
                 Confirmation::RepeatWrite => self.send_write(&pending, true).await,
                 Confirmation::GetChange => self.client.get_change(commit.revision, &WriteOptions::default()).await,
             };
-            self.handle_response(&mut pending, result, true).await;
+            self.handle_response(&mut pending, result).await;
         }
         self.recorder.append(Record::Write(pending.write.clone()));
         pending.write
@@ -133,12 +133,12 @@ impl Load {
         }
     }
 
-    async fn handle_response(&self, pending: &mut PendingWrite, result: Result<Change, ClientError>, wait: bool) {
+    async fn handle_response(&self, pending: &mut PendingWrite, result: Result<Change, ClientError>) {
         let received = self.recorder.read_clock();
         let write = &mut pending.write;
         let (revision, epoch) = match result.as_ref().map_err(ClientError::get_problem) {
             Ok(change) => {
-                write.acknowledged = (wait && change.state == ChangeState::Enforced).then_some(received);
+                write.acknowledged = (change.state == ChangeState::Enforced).then_some(received);
                 (change.revision, change.epoch)
             }
             Err(Some(problem)) if problem.state == Some(ChangeState::Committed) && problem.revision.is_some() => {

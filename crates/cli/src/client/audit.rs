@@ -122,8 +122,9 @@ impl AuditReader {
     fn print_page(&mut self, context: &Context, page: &AuditPage) -> Result<()> {
         if let Some(end) = page.dropped_through.filter(|_| page.dropped_through > self.reported_gap) {
             let start = self.query.after.unwrap_or(0);
-            let message =
-                format!("records after sequence {start} and up to {end} were dropped by retention or a restore");
+            let message = format!(
+                "records after sequence {start} and up to {end} were dropped by retention or a restore, or a recovery may have lost records that were already read"
+            );
             if self.should_fail_on_gap {
                 bail!(message);
             }

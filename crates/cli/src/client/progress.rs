@@ -63,7 +63,7 @@ impl WaitArgs {
     ) -> Result<Change> {
         let options = WriteOptions { if_match, ..WriteOptions::without_waiting() };
         let change = retry_while_limited(context, async || write(&options).await).await?;
-        if self.no_wait {
+        if self.no_wait || change.state == ChangeState::Enforced {
             return Ok(change);
         }
         let revision = change.revision;

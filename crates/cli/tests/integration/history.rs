@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::client::fixture::{RUNTIME, Run, TestCluster, User, create_rule, wait_until};
 
 const LEASE_MS: u64 = 2000;
-const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
+pub const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
 
 fn start_cluster(store_count: usize, witness_count: usize) -> TestCluster {
     let mut config = ClusterConfig::new(store_count, 1, 2).with_lease_ms(LEASE_MS);
@@ -22,17 +22,21 @@ fn start_cluster(store_count: usize, witness_count: usize) -> TestCluster {
     cluster
 }
 
-fn power_off(cluster: &TestCluster, stores: &[&str]) {
+pub fn power_off(cluster: &TestCluster, stores: &[&str]) {
     stores.iter().for_each(|store| cluster.kill_node(store).unwrap());
     stores.iter().for_each(|store| cluster.clear_runtime_directory(store).unwrap());
 }
 
-fn wait_for_suspension(cluster: &TestCluster, text: &str) {
+/// Returns the suspension, once it contains `text`.
+fn wait_for_suspension(cluster: &TestCluster, text: &str) -> String {
     let client = cluster.create_client().unwrap();
+    let mut suspension = String::new();
     wait_until(&format!("the status says {text:?}"), || {
         let status = RUNTIME.block_on(client.get_cluster());
-        status.is_ok_and(|status| status.suspension.is_some_and(|suspension| suspension.contains(text)))
+        suspension = status.ok().and_then(|status| status.suspension).unwrap_or_default();
+        suspension.contains(text)
     });
+    suspension
 }
 
 /// Waits until a restored store has outlasted the old history's leases, which takes 30 s after the attestation.
@@ -159,7 +163,9 @@ fn a_restarted_host_proves_a_loss() {
     }
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
     // A later effect may have reached host-1 too. Only the two hosts have kept a position.
-    wait_for_suspension(&cluster, " holds revision");
+    let suspension = wait_for_suspension(&cluster, " holds revision");
+    let names_host = ["host-0", "host-1"].iter().any(|host| suspension.contains(&format!("{host} holds revision")));
+    assert!(names_host, "expected host-0 or host-1 in: {suspension}");
 }
 
 #[test]

@@ -10,3 +10,4 @@ mod history;
 mod local;
 mod offline_commands;
 mod outage;
+mod recovered_revisions;

@@ -30,7 +30,8 @@ pub struct AuditPage {
     pub next: u64,
     /// False at the end of the trail. A page can be short or empty before that.
     pub has_more: bool,
-    /// Set if records after `after` were dropped, by retention or a restore. The trail is complete after this sequence.
+    /// Set if records after `after` were dropped, by retention or a restore, or if a recovery may have lost the record `after`.
+    /// The trail is complete after this sequence.
     pub dropped_through: Option<u64>,
 }
 

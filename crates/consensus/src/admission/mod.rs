@@ -20,8 +20,9 @@ use anyhow::bail;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
+pub use self::decision::LogTail;
 pub(crate) use self::decision::Report;
-use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id};
+use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id, find_log_tail};
 use self::peer_query::{Answers, PeerQuery};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};
@@ -138,8 +139,13 @@ impl AdmissionTask {
             Decision::Wait(reason) => return Ok(Some(reason)),
             Decision::Recover(recovery) => {
                 if node.get_instance().is_none() {
+                    let era = recovery.vote.leader_id.term / crate::TERMS_PER_ERA;
+                    // Once the era has an entry, its leader may have copied the tail to other disks.
+                    let tail =
+                        find_log_tail(&self.previous_reports).filter(|tail| tail.term / crate::TERMS_PER_ERA < era);
+                    *node.log_tail.lock() = tail.map(|tail| (era, tail));
                     *node.vacated_addresses.lock() = VacatedAddresses {
-                        era: recovery.vote.leader_id.term / crate::TERMS_PER_ERA,
+                        era,
                         voters: self.previous_reports.iter().filter_map(find_vacated_address).collect(),
                     };
                 }

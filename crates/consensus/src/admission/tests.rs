@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::decision::{Decision, Recovery, Report, WaitReason, decide_admission, find_cluster_id};
+use super::decision::{
+    Decision, LogTail, Recovery, Report, WaitReason, decide_admission, find_cluster_id, find_log_tail,
+};
 use crate::TERMS_PER_ERA;
 use crate::types::{Membership, NO_CANDIDATE, Peer, RaftId, Vote, create_log_id};
 
@@ -114,4 +116,18 @@ fn recovery_needs_two_equal_rounds() {
     previous_reports[2].process_nonce += 1;
     let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &BTreeMap::new(), false, false);
     assert_eq!(decision, Decision::Wait(WaitReason::ChangingReports));
+}
+
+#[test]
+fn the_log_tail_starts_after_the_last_entry_that_a_majority_holds_in_the_last_term() {
+    let find_tail = |log_ids: [(u64, u64); 3], configs: &[&[RaftId]]| {
+        let reports: Vec<_> =
+            (1..).zip(log_ids).map(|(number, log_id)| create_report(number, log_id, configs)).collect();
+        find_log_tail(&reports)
+    };
+    let create_tail = |entry_count| Some(LogTail { term: 4, entry_count });
+    assert_eq!(find_tail([(4, 50), (4, 50), (1, 10)], &[&[1, 2, 3]]), create_tail(0));
+    assert_eq!(find_tail([(4, 20), (4, 50), (4, 10)], &[&[1, 2, 3]]), create_tail(30));
+    assert_eq!(find_tail([(4, 50), (4, 50), (4, 10)], &[&[1, 2, 3], &[1, 3]]), create_tail(40));
+    assert_eq!(find_tail([(4, 50), (3, 60), (3, 60)], &[&[1, 2, 3]]), None);
 }

@@ -5,11 +5,12 @@
 //! of a common pool, so that a few busy trails get much and any number of them stays within the pool.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwall_policy::Id;
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::{DependencyId, State};
@@ -53,7 +54,7 @@ pub enum AuditScope {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditRecord {
-    /// This field and the next are also decoded alone.
+    /// This field and the next two are also decoded alone.
     pub tenant: Option<Id>,
     pub unix_time_ms: u64,
     pub revision: Revision,
@@ -98,6 +99,9 @@ pub struct AuditLog {
     records: OrdMap<AuditSequence, Arc<[u8]>>,
     #[serde(skip)]
     size_bytes: usize,
+    /// The sequences that a recovery may have lost, oldest first. Empty below feature level 3.
+    #[serde(skip)]
+    pub(super) skipped_sequences: Vector<Range<AuditSequence>>,
 }
 
 impl AuditLog {
@@ -113,6 +117,11 @@ impl AuditLog {
     pub fn get_dropped_through(&self, tenant: Option<&Id>) -> AuditSequence {
         let get_own = |tenant: &Id| self.trails.get(&Some(tenant.clone())).map_or(0, |trail| trail.dropped_through);
         tenant.map_or(self.dropped_through, get_own).max(self.common_dropped_through)
+    }
+
+    /// Returns a sequence after which the trail is complete, if a reader at `after` may have read records that a recovery lost.
+    pub fn find_skip_end(&self, after: AuditSequence) -> Option<AuditSequence> {
+        self.skipped_sequences.iter().rev().find(|range| range.contains(&after)).map(|range| range.end)
     }
 
     /// Lists the records after `after` in the trail of `tenant`, or else in all trails, oldest first.
@@ -148,7 +157,16 @@ impl AuditLog {
         self.common_dropped_through = self.last_sequence;
     }
 
-    /// A recovery may have lost records, and readers may hold their sequences. Most lose none, so this reports no gap.
+    /// Call this before [`Self::skip_sequences`], with its `count`. Lost records may have had the sequences of those after
+    /// `committed_revision`.
+    pub(super) fn record_skipped_sequences(&mut self, committed_revision: Revision, count: u64) {
+        let is_unproven = |(_, bytes): &(_, &Arc<[u8]>)| decode_revision(bytes) > committed_revision;
+        let first_unproven = self.records.iter().rev().take_while(is_unproven).last();
+        let start = first_unproven.map_or(self.last_sequence.saturating_add(1), |(&sequence, _)| sequence);
+        self.skipped_sequences.push_back(start..self.last_sequence.saturating_add(count));
+    }
+
+    /// A recovery may have lost records, and readers may hold their sequences. Most lose none, so other readers get no gap.
     pub(super) fn skip_sequences(&mut self, count: u64) {
         self.last_sequence = self.last_sequence.saturating_add(count);
     }
@@ -204,6 +222,10 @@ fn get_record_size(encoded: &[u8]) -> usize {
 /// Returns an encoded record's trail and time.
 fn decode_prefix(encoded: &[u8]) -> (TrailKey, u64) {
     postcard::from_bytes(encoded).expect("append encoded the record")
+}
+
+fn decode_revision(encoded: &[u8]) -> Revision {
+    postcard::from_bytes::<(TrailKey, u64, Revision)>(encoded).expect("append encoded the record").2
 }
 
 impl State {

@@ -394,7 +394,10 @@ impl State {
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::RestartHistory { history } => return self.restart_history(term, history),
-            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us),
+            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us, None),
+            Command::SkipRevisionsAfter { era, unix_time_us, committed_revision } => {
+                return self.skip_revisions(era, unix_time_us, Some(committed_revision));
+            }
             Command::InformHosts => return self.inform_hosts(),
             Command::RecordInformedHosts { through } => return self.record_informed_hosts(through),
             Command::StopHistory { proof } => return self.stop_history(proof),

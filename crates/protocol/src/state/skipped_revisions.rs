@@ -5,9 +5,9 @@
 use std::ops::Range;
 
 use super::{State, Tables};
-use crate::Revision;
 use crate::command::{LEVEL_3, Outcome, Refusal};
-use crate::lineage::{Continuity, Era, choose_later_history};
+use crate::lineage::{Continuity, Era, choose_later_history, get_era};
+use crate::{Revision, Term};
 
 /// No history commits entries this fast on average. As this exceeds 1, revisions stay behind the id of a later restore.
 const MICROSECONDS_PER_REVISION: u64 = 2;
@@ -37,6 +37,18 @@ impl Tables {
         self.skipped_revisions.last().map(|range| self.lineage.find_era(range.end))
     }
 
+    /// Returns the last era that has served or skipped. The entries of each later one may have the revisions of lost ones.
+    fn find_last_covered_era(&self) -> Era {
+        self.find_last_skipped_era().unwrap_or(0).max(self.lineage.get_serving_era())
+    }
+
+    /// Returns the last revision that a recovery found on a majority of the disks, given the last `term` of the surviving log
+    /// and the `entry_count` at its end that was on none. Returns `None` if an earlier recovery may have copied those entries.
+    pub fn find_replicated_revision(&self, term: Term, entry_count: u64) -> Option<Revision> {
+        let era = Some(get_era(term)).filter(|&era| era == self.find_last_covered_era())?;
+        self.lineage.find_era_end(era)?.checked_sub(entry_count)
+    }
+
     /// Returns whether `revision` may have been issued to a write that a recovery lost.
     pub fn is_skipped(&self, revision: Revision) -> bool {
         self.skipped_revisions.iter().any(|range| range.contains(&revision))
@@ -57,14 +69,26 @@ impl Tables {
 }
 
 impl State {
-    pub(super) fn skip_revisions(&mut self, era: Era, unix_time_us: u64) -> Result<Outcome, Refusal> {
+    pub(super) fn skip_revisions(
+        &mut self,
+        era: Era,
+        unix_time_us: u64,
+        committed_revision: Option<Revision>,
+    ) -> Result<Outcome, Refusal> {
         if !self.is_skip_due() || era != self.lineage.get_era() {
             return Err(Refusal::Void);
         }
-        // The entries of each era that has neither served nor skipped may already have the revisions of lost ones.
-        let last_era = self.find_last_skipped_era().unwrap_or(0).max(self.lineage.get_serving_era());
-        let start = self.lineage.find_era_end(last_era).map_or(self.revision, |last| last + 1);
+        let last_era = self.find_last_covered_era();
+        let mut start = self.lineage.find_era_end(last_era).map_or(self.revision, |last| last + 1);
         let end = self.choose_skip_target(self.revision, unix_time_us);
+        if let Some(committed_revision) = committed_revision {
+            let first_revision = if self.is_restored_history() { self.history } else { 0 };
+            let committed_revision =
+                committed_revision.max(self.skipped_revisions.last().map_or(first_revision, |range| range.end));
+            // Where two logs first differ, the lost one has the first entry of a term, which is no write.
+            start = start.min(committed_revision.saturating_add(2));
+            self.tables.audit.record_skipped_sequences(committed_revision, end - self.tables.revision);
+        }
         self.tables.skipped_revisions.push_back(Range { start, end });
         self.tables.audit.skip_sequences(end - self.tables.revision);
         self.tables.revision = end;

@@ -62,6 +62,7 @@ pub(crate) enum Record {
     RecentJoin(HostIndex, Revision),
     FirstSpecVersion(Id, Revision),
     SkippedRevisions(std::ops::Range<Revision>),
+    SkippedSequences(std::ops::Range<AuditSequence>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -110,6 +111,7 @@ impl Tables {
             .chain(self.recent_joins.iter().map(|(&host, &revision)| Record::RecentJoin(host, revision)))
             .chain(self.first_spec_versions.iter().map(|(id, &first)| Record::FirstSpecVersion(id.clone(), first)))
             .chain(self.skipped_revisions.iter().cloned().map(Record::SkippedRevisions))
+            .chain(self.audit.skipped_sequences.iter().cloned().map(Record::SkippedSequences))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -192,6 +194,7 @@ impl Tables {
                 Record::RecentJoin(host, revision) => _ = self.recent_joins.insert(host, revision),
                 Record::FirstSpecVersion(id, version) => _ = self.first_spec_versions.insert(id, version),
                 Record::SkippedRevisions(range) => self.skipped_revisions.push_back(range),
+                Record::SkippedSequences(range) => self.audit.skipped_sequences.push_back(range),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -22,11 +22,12 @@ use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{
     Member, STATUS_TIMEOUT, SetKind, SetStatus, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
 };
+use crate::lineage::Era;
 use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
 use crate::relay::encode_refusal;
 use crate::state::{Garbage, State};
 use crate::timing::{APPLY_WAIT_TIMEOUT, RELAY_PING_INTERVAL};
-use crate::{LinkId, Term, Time};
+use crate::{LinkId, Revision, Term, Time};
 
 /// Further fetches of entries that this node has not applied are dropped. Their relays ask another node.
 const WAITING_FETCH_LIMIT: usize = 1024;
@@ -57,8 +58,8 @@ pub enum StoreAction {
     Propose(Command),
     /// The watched condition holds, or never will.
     Resolve(WatchId, Resolution),
-    /// Propose [`Command::SkipRevisions`] for this era, with the time of the wall clock.
-    ProposeSkip(crate::lineage::Era),
+    /// Propose the result of [`StoreNode::build_skip`] for this era.
+    ProposeSkip(Era),
     /// No watch of this node will be resolved any more.
     CancelWatches,
     /// Ask Raft to make this voter the leader.
@@ -91,6 +92,8 @@ pub struct StoreNode {
     leader: Option<Leader>,
     /// The term of the last entry that was applied.
     applied_term: Term,
+    /// The snapshot or a later entry shows that the log had committed this revision before any recovery that has yet to skip.
+    committed_revision: Revision,
     /// The term in which Raft has elected this node, while it has.
     elected_term: Option<Term>,
     voters: Vec<Id>,
@@ -112,6 +115,7 @@ impl StoreNode {
             replica: None,
             leader: None,
             applied_term: 0,
+            committed_revision: 0,
             elected_term: None,
             voters: Vec::new(),
             relays: RelayLinks::default(),
@@ -137,6 +141,14 @@ impl StoreNode {
 
     pub fn get_leader_mut(&mut self) -> Option<(&mut Leader, &Replica)> {
         self.leader.as_mut().zip(self.replica.as_ref())
+    }
+
+    /// Returns the entry for [`StoreAction::ProposeSkip`]. `log_tail` is the last term of the log that survived the recovery, and
+    /// the number of entries at its end that no majority of the disks held, if that is known.
+    pub fn build_skip(&self, era: Era, unix_time_us: u64, log_tail: Option<(Term, u64)>) -> Command {
+        let replicated = log_tail.and_then(|(term, count)| self.get_state()?.find_replicated_revision(term, count));
+        let committed_revision = self.committed_revision.max(replicated.unwrap_or(0));
+        Command::SkipRevisionsAfter { era, unix_time_us, committed_revision }
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
@@ -176,6 +188,9 @@ impl StoreNode {
     /// Replaces the state, and returns the previous replica, which can take long to drop.
     pub fn restore_state(&mut self, state: State) -> Option<Replica> {
         self.stop_leading();
+        if !state.is_skip_due() {
+            self.committed_revision = state.revision;
+        }
         let effects = EffectLog::new(&state, self.effect_log_limit_bytes);
         let previous = self.replica.replace(Replica { state, effects });
         self.feed_witnesses();
@@ -198,7 +213,14 @@ impl StoreNode {
         }
         let replica = self.replica.as_mut().expect("a snapshot is restored before any entry is applied");
         let (history, lease_revision) = (replica.state.history, replica.state.leases.get_revision());
+        let acknowledged_revision = match request.as_ref().map(|request| &request.command) {
+            Some(&Command::Acknowledge { through, .. }) => through,
+            _ => 0,
+        };
         let (result, changed) = replica.state.apply(term, request);
+        if !replica.state.is_skip_due() {
+            self.committed_revision = self.committed_revision.max(acknowledged_revision);
+        }
         if replica.state.history != history {
             replica.effects = EffectLog::new(&replica.state, self.effect_log_limit_bytes);
             self.actions.extend(self.leader.take().map(|_| StoreAction::CancelWatches));

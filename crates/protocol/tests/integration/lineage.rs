@@ -36,6 +36,8 @@ struct World {
     /// Otherwise proposals are lost.
     is_committing: bool,
     is_skip_committing: bool,
+    /// What a recovery learns from the disks.
+    log_tail: Option<(Term, u64)>,
     now: Time,
     is_watch_resolved: bool,
 }
@@ -54,6 +56,7 @@ impl World {
             connected_count: 3,
             is_committing: true,
             is_skip_committing: true,
+            log_tail: Some((TERM, 0)),
             now: Time::ZERO,
             is_watch_resolved: false,
         };
@@ -165,7 +168,7 @@ impl World {
                     StoreAction::Propose(command) if self.is_committing => self.commit(command),
                     StoreAction::ProposeSkip(era) if self.is_committing && self.is_skip_committing => {
                         let unix_time_us = self.get_state().history + now.as_micros().az::<u64>();
-                        self.commit(Command::SkipRevisions { era, unix_time_us });
+                        self.commit(self.node.build_skip(era, unix_time_us, self.log_tail));
                     }
                     StoreAction::SendToWitness(link, message) => {
                         if let Some(reply) = self.witnesses[link.az::<usize>()].handle_message(&message, now) {

@@ -154,7 +154,11 @@ impl Cluster {
             StoreAction::ProposeSkip(era) => {
                 self.count("skip proposals");
                 let unix_time_us = self.get_state().history + az::cast::<_, u64>(self.now.as_micros());
-                self.propose(node, Command::SkipRevisions { era, unix_time_us }.into());
+                // The simulated voters have no disks of their own, so only the log shows what was committed.
+                if let Some(skip) = self.stores[node].machine.as_ref().map(|it| it.build_skip(era, unix_time_us, None))
+                {
+                    self.propose(node, skip.into());
+                }
             }
             StoreAction::Resolve(watch, resolution) => self.resolve_watch(node, watch, resolution.is_met),
             StoreAction::TransferLeadership(voters) if self.get_leader() == Some(node) => {

@@ -1,7 +1,8 @@
 //! The revisions that a recovery skips.
 
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::LEVEL_2;
+use epochwall_protocol::command::{Author, Idempotency, LEVEL_2, Request};
+use epochwall_protocol::state::{AuditNote, AuditScope};
 
 use super::*;
 
@@ -130,5 +131,82 @@ fn a_skip_advances_the_audit_sequence_and_reports_no_gap() {
             assert!(state.audit.get_last_sequence() > lost.audit.get_last_sequence() + 1_000_000);
             assert_eq!(state.audit.get_dropped_through(None), disk.audit.get_dropped_through(None));
         }
+    }
+}
+
+/// Applies a write that the audit trail records, and returns its revision and sequence.
+fn commit_audited_write(world: &mut World, port: u16) -> (Revision, u64) {
+    let (method, path, body) = Default::default();
+    let request = Request {
+        idempotency: Some(Idempotency { key: port.into(), fingerprint: 0 }),
+        author: Some(Author { name: parse_id("alice"), is_tenant: false, unix_time_ms: 0 }),
+        audit: Some(Box::new(AuditNote { scope: AuditScope::Cluster, method, path, body, body_size_bytes: 0 })),
+        ..put_policy("other.unused", [port]).into()
+    };
+    let revision = world.node.apply_entry(world.term, Some(request), world.now).0.unwrap().revision;
+    (revision, world.get_state().audit.get_last_sequence())
+}
+
+/// Elects the same node in `term`, so that it keeps what it has learned from the log.
+fn recover_in_place(world: &mut World, term: Term) {
+    world.term = term;
+    world.node.handle_raft_status(Some(term), Vec::new(), world.now);
+    let _ = world.node.apply_entry(term, None, world.now);
+    // It proves nothing of the era before.
+    world.commit(Command::Acknowledge { through: world.get_state().revision, except: Vec::new() });
+}
+
+#[test]
+fn a_skip_covers_the_entries_that_neither_the_disks_nor_the_log_prove_committed() {
+    // Six writes follow an acknowledgement of the first two. No lost write had the revision after the last proven one.
+    for (log_tail, is_recovered_twice, expected_count) in [
+        (Some((TERM, 0)), false, 0),
+        (Some((TERM, 1)), false, 0),
+        (Some((TERM, 4)), false, 3),
+        (Some((TERM, 100)), false, 6),
+        (None, false, 6),
+        (Some((RECOVERY_TERM, 0)), true, 6),
+    ] {
+        let mut world = World::start();
+        let mut writes = Vec::from([1, 2].map(|port| commit_audited_write(&mut world, port)));
+        world.commit(Command::Acknowledge { through: writes[1].0, except: Vec::new() });
+        writes.extend((3..9).map(|port| commit_audited_write(&mut world, port)));
+        recover_in_place(&mut world, RECOVERY_TERM);
+        if is_recovered_twice {
+            recover_in_place(&mut world, 2 * RECOVERY_TERM);
+        }
+        world.log_tail = log_tail;
+        world.run_for(LEASE / 10);
+        let skipped: Vec<_> = writes.iter().filter(|(revision, _)| world.get_state().is_skipped(*revision)).collect();
+        assert!(skipped.into_iter().eq(&writes[writes.len() - expected_count..]), "log_tail={log_tail:?}");
+    }
+}
+
+#[test]
+fn only_a_reader_that_may_have_read_lost_audit_records_gets_a_gap() {
+    for (tail_count, expected_gaps) in [(0, [false, false, true]), (1, [false, true, true])] {
+        let mut world = World::start();
+        let [(_, first), (_, last)] = [1, 2].map(|port| commit_audited_write(&mut world, port));
+        recover_in_place(&mut world, RECOVERY_TERM);
+        world.log_tail = Some((TERM, tail_count));
+        world.run_for(LEASE / 10);
+        let mut snapshot = Vec::new();
+        world.get_state().write_snapshot(&mut snapshot).unwrap();
+        let audit = Tables::read_snapshot(&mut &snapshot[..]).unwrap().audit;
+        let end = audit.get_last_sequence();
+        let expected_ends = expected_gaps.map(|has_gap| has_gap.then_some(end));
+        assert_eq!([first, last, last + 1].map(|after| audit.find_skip_end(after)), expected_ends);
+        assert_eq!(audit.find_skip_end(end), None);
+    }
+}
+
+#[test]
+fn a_skip_without_any_proof_covers_no_earlier_history() {
+    for mut state in create_states() {
+        let was_restored = state.is_restored_history();
+        let _ = state.apply(2 * TERMS_PER_ERA, None);
+        let skip = Command::SkipRevisionsAfter { era: 2, unix_time_us: HISTORY + SECOND_US, committed_revision: 0 };
+        state.apply(2 * TERMS_PER_ERA, Some(skip.into())).0.unwrap();
+        assert_eq!(state.is_restored_history(), was_restored);
     }
 }

@@ -1,0 +1,84 @@
+//! What `/v1/changes` and the audit trail say of the writes around a recovery.
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use serde_json::{Value, json};
+
+use crate::client::fixture::{TestCluster, User, create_rule, wait_until};
+use crate::history::{STORES, power_off};
+
+/// Without a host or a relay, no node proves a loss.
+fn start_cluster(store_count: usize) -> TestCluster {
+    let mut config = ClusterConfig::new(store_count, 0, 0).with_lease_ms(2000);
+    config.options.witnesses = Some(0);
+    TestCluster::start(&config)
+}
+
+fn write_policy(operator: &User, port: u16) -> Value {
+    let request = format!("PUT /v1/policies/acme.port-{port}");
+    operator.send(&request, json!({"rules": [create_rule(port)]})).expect(200)["revision"].clone()
+}
+
+#[test]
+fn a_surviving_revision_is_confirmed_only_if_a_majority_of_the_disks_holds_it() {
+    for (is_majority_empty, expected_status) in [(false, 200), (true, 410)] {
+        let cluster = start_cluster(3);
+        let operator = cluster.get_operator();
+        let (leader, follower) = cluster.find_leader_and_follower();
+        // Each commit then needs both other disks.
+        power_off(&cluster, &[&follower]);
+        let operator = operator.with_store(&leader);
+        let [.., revision] = [1, 2, 3].map(|port| write_policy(&operator, port));
+        power_off(&cluster, &Vec::from_iter(STORES.into_iter().filter(|store| *store != follower)));
+        for store in STORES {
+            let disk = if is_majority_empty && store != leader { RestartDisk::Empty } else { RestartDisk::Current };
+            cluster.restart_node(store, disk).unwrap();
+        }
+        operator.run("policy list").expect(0, "acme.port-3");
+        operator.send(&format!("GET /v1/changes/{revision}"), Value::Null).expect(expected_status);
+
+        // The same write has another way to its confirmation.
+        let policy = json!({"rules": [create_rule(3)]});
+        let repeat = operator.send("PUT /v1/policies/acme.port-3?wait=false", policy.clone());
+        assert_eq!(repeat.expect(if is_majority_empty { 200 } else { 202 })["revision"], revision);
+        std::fs::write(cluster.get_directory().join("policy.json"), policy.to_string()).unwrap();
+        operator.run("policy apply acme.port-3 policy.json").expect(0, "");
+    }
+}
+
+#[test]
+fn a_rollback_of_the_disk_is_a_gap_only_for_a_reader_of_the_lost_records() {
+    let cluster = start_cluster(1);
+    let operator = cluster.get_operator();
+    write_policy(&operator, 1);
+    let surviving_cursor = operator.get("/v1/audit")["next"].clone();
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    write_policy(&operator, 2);
+    let lost_cursor = operator.get("/v1/audit")["next"].clone();
+    power_off(&cluster, &["store-0"]);
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    operator.run(&format!("audit list --fail-on-gap --after {surviving_cursor}")).expect(0, "");
+    operator.run(&format!("audit list --fail-on-gap --after {lost_cursor}")).expect(1, "a recovery may have lost");
+}
+
+#[test]
+fn a_host_write_that_waits_for_a_recovery_commits_after_the_skip() {
+    let mut config = ClusterConfig::new(3, 0, 1).with_lease_ms(2000);
+    config.options.witnesses = Some(0);
+    let cluster = TestCluster::start(&config);
+    let (survivor, _) = cluster.find_leader_and_follower();
+    let others: Vec<_> = STORES.into_iter().filter(|store| *store != survivor).collect();
+    let operator = cluster.get_operator().with_store(&survivor);
+    power_off(&cluster, &others);
+    wait_until("the survivor does not lead", || {
+        !operator.send("GET /v1/cluster", Value::Null).text.contains("\"leader\":\"")
+    });
+    let revisions = std::thread::scope(|scope| {
+        let send_cordon = || operator.send("PUT /v1/hosts/host-0/cordon", Value::Null).expect(200)["revision"].clone();
+        let writes = [(); 16].map(|()| scope.spawn(send_cordon));
+        others.iter().for_each(|store| cluster.restart_node(store, RestartDisk::Current).unwrap());
+        writes.map(|write| write.join().unwrap())
+    });
+    for revision in revisions {
+        operator.run(&format!("cluster wait {revision}")).expect(0, "is enforced");
+    }
+}
