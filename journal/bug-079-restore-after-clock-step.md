@@ -10,4 +10,4 @@
 - **Case.** `restore_clock_step`.
 - **Cost.** The history's id can differ from the one that `store init` printed. If the first such node connects after 30 s or an election, the store still stops.
 
-**Still open.** The case `late_host_stops_restore_after_clock_step` shows what remains, as an expected failure.
+A later fix covers [a node that connects after that](bug-late-node-stops-restore.md).

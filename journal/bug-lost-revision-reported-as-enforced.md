@@ -23,7 +23,7 @@ The independent tester of this fix, a model, found five more faults. Each headin
 
 **`write_waiting_for_recovery_is_reported_as_lost`** (a regression; fixed). A cordon that waited across a power loss was confirmed, and its
 revision then got 410. Writes under `/v1/hosts` and `/v1/cluster` bypass the suspension, and committed between the election and the skip.
-They now wait for the skip. Only the case tests this. Cost: up to one tick, and a read barrier for each such write during a suspension.
+They now wait for the skip. Test: `a_host_write_that_waits_for_a_recovery_*`. Cost: up to one tick, and a read barrier for each such write during a suspension.
 
 **`early_initial_clock_makes_recovery_look_like_restore`** (a regression; fixed). After `store init` in 1970, a skip took the revision beyond
 the history's id, which the API took for a restore: every earlier revision got 410. `is_restored_history` now compares the revision before
@@ -33,10 +33,10 @@ the first skip. Test: `a_skip_beyond_the_id_of_a_first_history_is_no_restore`.
 lost. It now advances the sequence by as much. It reports no gap, because `--fail-on-gap` would then fail at each plain power loss; only a reader
 [beyond the surviving records](bug-audit-copy-keeps-lost-records.md) gets one. Test: `a_skip_advances_the_audit_sequence_and_reports_no_gap`.
 
-**`clock_step_at_recovery_stops_later_restore`** (a regression; narrowed, and **open**). A restored history's revisions count microseconds, so
+**`clock_step_at_recovery_stops_later_restore`** (a regression; narrowed, and [later fixed](bug-late-node-stops-restore.md)). A restored history's revisions count microseconds, so
 the jump for a clock that is behind put them 12 to 25 days ahead of the time, and a restore in that period could stop. That jump is now 2^31
 to 2^32 there, at most 72 minutes. Test: `a_skip_with_an_early_clock_stays_behind_a_restore_two_hours_later`. The case restores within
-seconds, and still fails. A jump that small would not exceed the lost revisions, which trades a stop for a wrong answer. A clock that is ahead
+seconds, and still failed. A jump that small would not exceed the lost revisions, which trades a stop for a wrong answer. A clock that is ahead
 is not bounded: a limit would keep a skip from exceeding an earlier, lost one. Cost: with a clock that is behind, a skip exceeds a lost
 skip only if that was shorter than its own jump.
 

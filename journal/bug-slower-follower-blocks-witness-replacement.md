@@ -11,7 +11,8 @@ the follower's replies come after the append stream's timeout, so its matched in
 
 **Tried and failed.** The first change alone passed the case, and failed with 4 s for each `fdatasync`.
 
-**Tests.** `an_announcement_outlasts_a_voter_that_takes_longer_than_a_lease_to_store_it`, `a_voter_confirms_a_durable_entry_outside_its_append_stream`.
+**Tests.** `an_announcement_outlasts_a_voter_that_takes_longer_than_a_lease_to_store_it`, `a_voter_confirms_a_durable_entry_outside_its_append_stream`,
+`the_wait_for_every_voter_ends_although_a_matched_index_stands_still`.
 
 **Cases.** `slower_follower_blocks_witness_replacement`, also with `--slowest`.
 

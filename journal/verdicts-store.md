@@ -10,7 +10,6 @@
 | Slow elections at a round trip of 70 ms | [Reproduced and fixed](bug-distant-voters-split-votes.md) | Run |
 | `uncommitted_revocation_blocks_election` | No fix. The entry may be committed on the voter that is down, so the node that holds it must keep it. If that node accepted the other's vote, it would win, commit the entry, and cut that voter off. One revoked and one dead voter are two failures of three | Read. The case remains as an expected failure |
 | `moved_witnesses_suspend_recovery` | No safe fix. A witness has no disk, so one that has moved looks like a replacement whose predecessor is cut off and still renews for a host with lost entries. The assumption of one process for each id and address allows that | Read. The case remains |
-| `late_host_stops_restore_after_clock_step` | Not fixed. A later history id means either a clock step or a newer restore that has replaced this one, and moving beyond that would stop the cluster in use. No automatic rule can tell them apart. An attestation could replace the third restore; that was not attempted | Read. The case remains |
 | A spare address in `--stores` drops traffic after a short power loss | No safe fix. The recovery waits for that address, so no leader registers the restarted witnesses. A spare address looks like a voter that only lost entries added, and which may now belong to a working majority. A witness that extended leases without a leader could outlast a fence that its predecessor confirmed to that majority | Run: the script exits with 1 with the spare address, and with 0 without. The rest is read |
 | A host that was absent from a recovery can stop the store later | No fix without verifiable claims: an honest one must be believed however late it returns. Its first new session ends that, and so does the revocation of its certificate | Read |
 | Recovery with 5 to 4 and 2 to 3 voters | Fixed with [bug 2](bug-002-recovery-trusts-uncommitted-removal.md) | Run: `the_first_entry_of_every_change_names_the_old_and_the_new_voters` |

@@ -16,6 +16,8 @@ from api_driver import require, run_script
 from fault_driver import Cluster, wait_until
 
 PAUSE_SECONDS = 32
+# A history that begins again waits out the old leases for 30 s.
+OUTCOME_TIMEOUT_SECONDS = 30 + 20
 
 
 class ClockCluster(Cluster):
@@ -60,7 +62,7 @@ def check_promise(is_control):
             status.update({"suspension": None, **cluster.get_status()})
             return is_stopped() or status.get("live_host_count") == 1
 
-        require(wait_until(has_outcome, 20) is not None, f"the store neither serves nor stops: {status}")
+        require(wait_until(has_outcome, OUTCOME_TIMEOUT_SECONDS) is not None, f"no session and no stop: {status}")
         return is_stopped(), f"live hosts: {status['live_host_count']}; suspension: {status['suspension']}"
 
 

@@ -5,15 +5,18 @@ Trigger: the voters' disks return to their state after `store init`. Within seco
 moves. The old host-0, which was paused, then connects, less than 30 s after the start.
 Expected (C10; docs/store.md: "It believes a host that it does not list for 30 s"): the store stops, and reports the loss.
 Got: host-0 drops its VM and joins, and the store reports nothing. --control: the leadership does not move.
+--placed: a new host also gets a VM before the leadership moves.
 """
 
 import shutil
 import signal
+import sys
 
 from fault_driver import read_clock, wait_until
 from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, require, run_check
 
 BELIEF_SECONDS = 30
+IS_PLACED = "--placed" in sys.argv
 
 
 class ImagedCluster(Cluster):
@@ -34,7 +37,12 @@ def list_violations():
             cluster.replace_disk(store, cluster.image if store == "store-0" else None)
         start = read_clock()
         cluster.start_nodes(*nodes)
-        cluster.wait_until_ready(live_host_count=0)
+        if IS_PLACED:
+            cluster.add_host()
+        new_host_count = int(IS_PLACED)
+        cluster.wait_until_ready(live_host_count=new_host_count)
+        if IS_PLACED:
+            cluster.create_vm("placed", "host-1", [ALLOW_RULE])
         cluster.call_api("PUT", "/v1/policies/acme.new", {"rules": []})
         if not IS_CONTROL:
             leader = cluster.get_status()["leader"]
@@ -43,7 +51,7 @@ def list_violations():
 
         def has_outcome():
             status = cluster.get_status()
-            return status.get("suspension") or status.get("live_host_count") == 1
+            return status.get("suspension") or status.get("live_host_count") == new_host_count + 1
 
         require(wait_until(has_outcome, 15) is not None, "host-0 neither joined nor stopped the store")
         elapsed_seconds = read_clock() - start

@@ -2,19 +2,27 @@
 
 Trigger: one backup is restored twice, the first time with the clock one hour ahead (needs Debian's libfaketime). The host
 is paused for the first 32 s of the second restore.
-Expected: the host gets a session in the second restore, as it does if it connects at once.
+Expected: the host gets a session in the second restore, after at most the attestation that the store asks for. Without one,
+the store cannot tell this from a newer restore that has replaced it.
 Got: the store stops, and the operator has to restore a third time.
-`--control` does not pause the host.
+`--control` does not pause the host. With `--served`, the operator gives up on the host, and the store serves before it returns.
 """
 
 import glob
+import re
 import signal
+import sys
 import time
 
 from api_driver import require, run_script
-from fault_driver import Cluster, wait_until
+from fault_driver import Cluster, enter_namespaces, wait_until
 
 PAUSE_SECONDS = 32
+HAS_SERVED = "--served" in sys.argv
+# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
+enter_namespaces()
+if HAS_SERVED:
+    sys.argv.remove("--served")
 
 
 def check_promise(is_control):
@@ -34,7 +42,10 @@ def check_promise(is_control):
         cluster.clear_runtime_directories(*cluster.stores)
         cluster.restore_backup(backup_file, "--confirm-stopped")
         require(wait_until(cluster.get_status, 20) is not None, "the second restore has no leader")
-        time.sleep(PAUSE_SECONDS)
+        if HAS_SERVED:
+            cluster.attest_restore()
+        else:
+            time.sleep(PAUSE_SECONDS)
         cluster.signal_nodes(signal.SIGCONT, "host-0")
         status = {}
 
@@ -46,6 +57,10 @@ def check_promise(is_control):
             return is_stopped() or status.get("live_host_count") == 1
 
         require(wait_until(has_outcome, 20) is not None, f"the store neither serves nor stops: {status}")
+        if is_stopped() and (match := re.search(r"fence-witnesses (\d+)", status["suspension"])):
+            require(not is_control, f"the store asks for an attestation: {status}")
+            cluster.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")
+            require(wait_until(has_outcome, 20) is not None, f"the attested store neither serves nor stops: {status}")
         return is_stopped(), f"live hosts: {status['live_host_count']}; suspension: {status['suspension']}"
 
 

@@ -11,13 +11,15 @@ import concurrent.futures
 import sys
 
 from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
+from fault_driver import build_rule, enter_namespaces, wait_until
 from operator_driver import OperatorCluster
 
 TAIL_WRITE_COUNT = 30
 # The cut-off leader takes writes for half of this time.
 STORE_FLAGS = ["--election-timeout-ms", "4000"]
 IS_ROLLBACK = "--rollback" in sys.argv
+# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
+enter_namespaces()
 if IS_ROLLBACK:
     sys.argv.remove("--rollback")
 
@@ -39,11 +41,15 @@ def check_promise(is_control):
             statuses = list(pool.map(send_write, range(0 if is_control else TAIL_WRITE_COUNT)))
         require(200 not in statuses, "the cut-off leader confirmed a write")
         cluster.stop_nodes(old_leader)
-        cluster.block_links([])
 
+        # The cut-off leader's own entries may precede its writes.
+        for index in range(TAIL_WRITE_COUNT // 3):
+            cluster.call_api("PUT", f"/v1/policies/other.lost{index}", {"rules": []}, store=others[0])
         status, change = cluster.send_request("PUT", "/v1/policies/acme.web?wait=false", {"rules": []}, store=others[0])
         require(status == 202, f"the revocation got {status}: {change}")
         cluster.stop_nodes(*others)
+        # Any earlier, the kernel would deliver what the old leader's sockets still hold.
+        cluster.block_links([])
         cluster.clear_runtime_directories(*cluster.stores)
         for store in others:
             cluster.replace_disk(store, images[store])

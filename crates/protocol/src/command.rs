@@ -334,6 +334,7 @@ pub enum Command {
         expected_epoch: Epoch,
     },
     /// Moves a restored history that has never served to the id `history`, which exceeds what other nodes hold.
+    /// For one that has stopped, it is an operator's attestation.
     RestartHistory {
         history: crate::HistoryId,
     },

@@ -238,6 +238,11 @@ impl Lineage {
             || self.absent_hosts.as_ref().is_some_and(|absent| host.is_none_or(|host| absent.contains(&host)))
     }
 
+    /// Returns whether a recovery or the restore of this history has ever been verified.
+    pub fn was_verified(&self) -> bool {
+        self.absent_hosts.is_some()
+    }
+
     pub(crate) fn record_verification(&mut self, absent_hosts: OrdSet<HostIndex>) {
         self.continuity = Continuity::Verified;
         self.serving_era = self.era;

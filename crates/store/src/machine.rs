@@ -230,6 +230,7 @@ impl StateMachine for Machine {
     const MAX_PREVIEWED_BYTES: usize = MAX_ACCESS_ENTRY_BYTES;
 
     fn preview_entry(&self, position: usize, data: &[u8]) {
+        self.core.lock().node.record_stored_entries();
         // `apply` reports an undecodable entry, if it is committed.
         if let (Some(snapshot), Ok(request)) = (self.core.lock().node.get_state(), Request::decode(data)) {
             let mut access = self.logged_access.lock();

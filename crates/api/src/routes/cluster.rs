@@ -45,6 +45,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             Cluster {
                 leader: Some(store.get_id().clone()),
                 suspension: leader.get_suspension().map(ToString::to_string),
+                hosts_blocking_witness_set: leader.list_uninformed_hosts(state),
                 relays: relays.collect(),
                 lease: describe_leases(state, &leader.list_witnesses(state, now)),
                 waiting_change_count: leader.list_pending_revisions().len(),
@@ -99,6 +100,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         history_id: state.history,
         feature_level: state.feature_level,
         suspension: None,
+        hosts_blocking_witness_set: Vec::new(),
         members: members.collect(),
         relays: Vec::new(),
         lease: describe_leases(state, &[]),

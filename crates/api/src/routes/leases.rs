@@ -41,7 +41,8 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
 /// Drops a witness set after its longest lease, without its members' confirmation.
 ///
 /// The caller asserts that a majority of the set is stopped, and stays stopped until the call returns. Otherwise a host
-/// may go on forwarding under old rules.
+/// may go on forwarding under old rules. For the set that a stopped restore names, the caller also asserts that no newer
+/// restore has replaced this one, which then begins again under a later id.
 #[utoipa::path(post, path = "/v1/cluster/witness-sets/{id}/fence", tag = "cluster", params(("id" = u64, Path)),
     responses((status = 200, description = "Nothing waits for the set any more.", body = Change)))]
 pub async fn fence_witness_set(
@@ -54,6 +55,11 @@ pub async fn fence_witness_set(
     let find_result = |state: &State| Ok(idempotency.and_then(|idempotency| state.find_repeated_result(idempotency)));
     let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
     let store = &call.api.store;
+    let restarted_history = call.read_local_state(|state| Ok(state.find_attestable_history()))?;
+    if let Some(history) = restarted_history.filter(|&history| lease::get_unlisted_set_id(history) == id) {
+        // That entry attests the new history's unlisted set, so the rest is a repeat.
+        call.commit(Command::RestartHistory { history }).await?;
+    }
     // A new leader takes every witness for unhealthy until its status has arrived.
     tokio::time::sleep(store.read_leader(|leader, _, now| leader.get_witness_wait(now))?).await;
     let (settings, is_attestable, history) = store.read_leader(|leader, state, now| {

@@ -35,7 +35,9 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
         let is_safe_read = is_restored && !is_backup && request.method() == Method::GET;
         while let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) {
             let (code, summary) = match suspension {
-                Suspension::Stopped(_) => ("history-stopped", "the store has stopped, and needs its operator"),
+                Suspension::Stopped(_) | Suspension::StoppedRestore { .. } => {
+                    ("history-stopped", "the store has stopped, and needs its operator")
+                }
                 _ if Instant::now() >= call.deadline => ("history-unverified", "the store is still recovering"),
                 _ => {
                     sleep(POLL_INTERVAL).await;

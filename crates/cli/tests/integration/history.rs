@@ -346,7 +346,7 @@ fn a_restore_waits_for_hosts_whose_lease_is_longer_than_its_backups() {
     ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
     cluster.kill_node("relay-0").unwrap();
     restore("--confirm-stopped");
-    ["host-0", "host-1"].iter().for_each(|host| wait_for_suspension(&cluster, host));
+    ["host-0", "host-1"].iter().for_each(|host| drop(wait_for_suspension(&cluster, host)));
     let operator = cluster.get_operator();
     assert_eq!(operator.get("/v1/vms/acme-vm")["host"], "host-0");
     let revoke = |query| operator.send(&format!("PUT /v1/policies/acme.web{query}"), json!({"rules": []}));
@@ -416,6 +416,33 @@ fn a_restore_with_an_earlier_history_id_raises_the_epochs_by_itself() {
 
     cluster.kill_node("store-0").unwrap();
     start_store_from(&cluster, "earlier");
+    wait_for_restore(&cluster);
+    wait_for_later_epoch(&cluster, later_epoch);
+    revoke_rules(&cluster);
+}
+
+#[test]
+fn an_attestation_restarts_a_restore_that_a_late_host_has_stopped() {
+    let cluster = start_cluster(1, 0);
+    cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
+    let first_epoch = wait_for_later_epoch(&cluster, 0);
+    cluster.kill_node("store-0").unwrap();
+    restore_backup(&cluster, "earlier", "--confirm-stopped");
+    restore_backup(&cluster, "later", "--confirm-stopped");
+    start_store_from(&cluster, "later");
+    wait_for_restore(&cluster);
+    let later_epoch = wait_for_later_epoch(&cluster, first_epoch);
+
+    let late_nodes = ["host-0", "host-1", "relay-0"];
+    late_nodes.iter().for_each(|node| cluster.pause_node(node).unwrap());
+    cluster.kill_node("store-0").unwrap();
+    start_store_from(&cluster, "earlier");
+    // The next leader is not the history's first.
+    wait_for_suspension(&cluster, "does not list: host-");
+    cluster.kill_node("store-0").unwrap();
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    late_nodes.iter().for_each(|node| cluster.resume_node(node).unwrap());
+    attest_suspension(&cluster.get_operator(), "the restored store has stopped");
     wait_for_restore(&cluster);
     wait_for_later_epoch(&cluster, later_epoch);
     revoke_rules(&cluster);

@@ -81,6 +81,9 @@ pub struct Cluster {
     /// Why the store serves no policies or VMs, after a recovery or a restore. Null in normal operation.
     #[serde(default)]
     pub suspension: Option<String>,
+    /// No dedicated witness set is installed until more hosts have received its announcement. These are the first that have not.
+    #[serde(default)]
+    pub hosts_blocking_witness_set: Vec<Id>,
     pub members: Vec<Member>,
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,

@@ -126,3 +126,23 @@ async fn a_voter_that_kept_running_learns_the_vacated_addresses() {
     let expected: Vec<_> = members[1..].iter().map(|member| (member.id.clone(), member.address.clone())).collect();
     assert_eq!(cluster.get_consensus(0).list_vacated_addresses().await, expected);
 }
+
+#[tokio::test]
+async fn the_wait_for_every_voter_ends_although_a_matched_index_stands_still() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    // Each reply of store 2 comes after the append stream's timeout, for as long as new entries arrive.
+    *cluster.get_disk_faults(2).latency.lock() = Duration::from_secs(3);
+    cluster.write_entry(0).await;
+    let leader = cluster.get_consensus(0).clone();
+    let write_entries = async {
+        loop {
+            cluster.write_entry(0).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        result = tokio::time::timeout(super::TEST_TIMEOUT, leader.wait_for_every_voter()) => assert_eq!(result, Ok(true)),
+        never = write_entries => never,
+    }
+    *cluster.get_disk_faults(2).latency.lock() = Duration::ZERO;
+}

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::delivery::Deliveries;
 use super::proposals::ProposalTimer;
+use super::verification::NAMED_HOST_LIMIT;
 use crate::command::{Command, LEVEL_3};
 use crate::state::State;
 use crate::{HostIndex, Revision, Time};
@@ -48,6 +49,18 @@ impl HostQuorum {
             self.await_revision(state, deliveries, revision);
         }
         self.awaited.is_none()
+    }
+
+    /// Returns the first hosts that lack the awaited announcement, of the earliest list without a majority.
+    pub fn list_awaited_hosts(&self, state: &State, deliveries: &Deliveries) -> Vec<HostIndex> {
+        let Some((revision, _)) = self.awaited else { return Vec::new() };
+        let Some(list) = find_uninformed_list(state, deliveries, revision) else { return Vec::new() };
+        let is_listed = |host: &HostIndex| {
+            !state.get_host(*host).is_removed
+                && state.recent_joins.get(host).is_none_or(|&join| join <= list.last_revision)
+        };
+        let hosts = (0..).take(state.hosts.len()).filter(is_listed);
+        hosts.filter(|&host| deliveries.get_received(host) < revision).take(NAMED_HOST_LIMIT).collect()
     }
 
     fn await_revision(&mut self, state: &State, deliveries: &Deliveries, revision: Revision) {
@@ -161,6 +174,16 @@ mod tests {
             add_hosts(&mut state, earlier_count..5);
             assert_eq!(find_awaited_host(&state, [0, 2, 3, 4]), expected_host);
         }
+    }
+
+    #[test]
+    fn only_the_uninformed_hosts_of_the_list_without_a_majority_are_named() {
+        let (mut state, mut quorum) = (create_state(3), HostQuorum::default());
+        add_hosts(&mut state, 3..8);
+        let deliveries = deliver_last_entry(&state, [0, 3, 4, 5, 6]);
+        quorum.await_revision(&state, &deliveries, state.revision);
+        assert_eq!(quorum.list_awaited_hosts(&state, &deliveries), [1, 2]);
+        assert!(quorum.list_awaited_hosts(&state, &deliver_last_entry(&state, 1..7)).is_empty());
     }
 
     #[test]

@@ -224,6 +224,15 @@ impl Leader {
         self.host_quorum.awaited.map(|(revision, host)| (revision, state.get_host(host).id.clone()))
     }
 
+    /// Returns the first hosts that a witness set's announcement waits for, or none if no set waits for hosts.
+    pub fn list_uninformed_hosts(&self, state: &State) -> Vec<Id> {
+        if !self.fencing.fencer.has_chosen_set() {
+            return Vec::new();
+        }
+        let hosts = self.host_quorum.list_awaited_hosts(state, &self.deliveries);
+        hosts.into_iter().map(|host| state.get_host(host).id.clone()).collect()
+    }
+
     pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
         if let Some((watch, resolution)) = self.watches.poll_resolution() {
             return Some(StoreAction::Resolve(watch, resolution));

@@ -15,8 +15,10 @@ use super::acknowledgements::Acknowledgements;
 use super::proposals::ProposalTimer;
 use super::unlisted_sets::UnlistedSets;
 use crate::command::{Command, LEVEL_3};
-use crate::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus, WitnessView};
-use crate::lineage::{Continuity, Position, Proof, choose_later_history};
+use crate::lease::{
+    LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus, WitnessView, get_unlisted_set_id,
+};
+use crate::lineage::{Continuity, Position, Proof};
 use crate::messages::AbandonedSession;
 use crate::state::State;
 use crate::{HistoryId, HostIndex, Time, add_drift_margin};
@@ -24,8 +26,6 @@ use crate::{HistoryId, HostIndex, Time, add_drift_margin};
 /// For this long, a restore's first leader takes a later history for a wall clock that was behind at `store init`. After that,
 /// or under another leader, a newer restore may have replaced this one. A leader can believe an unlisted host for as long.
 const RESTART_WINDOW: Duration = Duration::from_secs(30);
-/// Revisions must stay exact in JSON, whatever a host claims.
-const MAX_RESTARTED_HISTORY: HistoryId = 1 << 52;
 /// The greatest number of hosts that a [`Suspension`] names.
 pub(super) const NAMED_HOST_LIMIT: usize = 5;
 
@@ -34,6 +34,16 @@ pub(super) const NAMED_HOST_LIMIT: usize = 5;
 pub enum Suspension {
     #[error("{0}")]
     Stopped(Proof),
+    /// `set` is the unlisted set of the history under which the restore would begin again.
+    #[error(
+        "the restored store has stopped, because {} holds revision {} of history {}, which is not behind its own; either a \
+         wall clock was wrong, or a newer restore has replaced this one; if none has, {}",
+        .proof.node,
+        .proof.position.revision,
+        .proof.position.history,
+        describe_attestation(*.set)
+    )]
+    StoppedRestore { proof: Proof, set: SetId },
     /// The stop is not yet in the log, so a new leader would not know of it.
     #[error("the store is stopping, because its log lacks an entry that {} holds", .0.node)]
     Stopping(Proof),
@@ -86,6 +96,8 @@ pub(crate) struct Verification {
     is_starting: bool,
     /// This leader is within [`RESTART_WINDOW`], whether or not it is the first.
     is_new_leader: bool,
+    /// When this node saw the history begin, if it did. Cleared after [`RESTART_WINDOW`].
+    pub history_started_at: Option<Time>,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
     unlisted_sets: UnlistedSets,
@@ -109,6 +121,7 @@ impl Verification {
             started_at: now,
             is_starting: !state.leases.has_registrations(),
             is_new_leader: true,
+            history_started_at: None,
             witnesses: BTreeMap::new(),
             lease_end: now,
             earlier_store: None,
@@ -127,7 +140,10 @@ impl Verification {
     }
 
     pub fn is_stopped(&self) -> bool {
-        matches!(self.suspension, Some(Suspension::Stopping(_) | Suspension::Stopped(_)))
+        matches!(
+            self.suspension,
+            Some(Suspension::Stopping(_) | Suspension::Stopped(_) | Suspension::StoppedRestore { .. })
+        )
     }
 
     /// Takes what a relay or a witness holds.
@@ -185,9 +201,12 @@ impl Verification {
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
         // A directory from before the cluster's first start looks new, and only a host that it has never listed can tell.
         // Any unused agent key can make that claim, so it counts only while the store is starting or has nothing to lose.
-        // A later leader does not know when the store started, so it relies on the absence of placements.
-        let may_be_starting =
-            || self.is_starting || self.is_new_leader && state.vms.values().all(|vm| vm.grants.is_empty());
+        // A later leader that has restarted does not know when the store started, so it relies on the absence of placements.
+        let may_be_starting = || {
+            self.is_starting
+                || self.history_started_at.is_some()
+                || self.is_new_leader && state.vms.values().all(|vm| vm.grants.is_empty())
+        };
         let proves_earlier_start = || {
             position.history == state.history
                 && (may_be_starting() || state.vms.is_empty() && state.policies.is_empty())
@@ -246,6 +265,7 @@ impl Verification {
     fn update_suspension(&mut self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Command> {
         self.is_new_leader = now < self.started_at + RESTART_WINDOW;
         self.is_starting &= self.is_new_leader;
+        self.history_started_at.take_if(|time| now >= *time + RESTART_WINDOW);
         let stopped_set_count = state.leases.list_sets().iter().filter(|set| set.status == SetStatus::Stopped).count();
         let has_new_attestation = std::mem::replace(&mut self.stopped_set_count, stopped_set_count) < stopped_set_count;
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
@@ -270,11 +290,12 @@ impl Verification {
         }
     }
 
-    /// Returns the id under which a restore that is still starting can go on, although `position` is beyond its own.
+    /// Returns the id under which a restore can go on without an operator, although `position` is beyond its own.
     fn plan_restart(&self, state: &State, position: Position) -> Option<HistoryId> {
-        let is_starting = self.is_starting && state.lineage.continuity == Continuity::Restored;
-        let history = choose_later_history(position.history.max(position.revision), state.history);
-        (is_starting && position.history != state.history && history <= MAX_RESTARTED_HISTORY).then_some(history)
+        // A history that this one descends from is no newer restore, whatever the clocks said.
+        let is_source = state.restore_sources.iter().any(|source| source.history == position.history);
+        let is_allowed = (self.is_starting || is_source) && state.lineage.continuity == Continuity::Restored;
+        state.choose_restarted_history(position).filter(|_| is_allowed)
     }
 
     fn find_suspension(
@@ -287,7 +308,10 @@ impl Verification {
         let lease = add_drift_margin(state.leases.get_longest_lease());
         let continuity = &state.lineage.continuity;
         if let Continuity::Stopped(proof) = continuity {
-            return Some(Suspension::Stopped(proof.clone()));
+            return Some(match state.find_attestable_history() {
+                Some(history) => Suspension::StoppedRestore { proof: proof.clone(), set: get_unlisted_set_id(history) },
+                None => Suspension::Stopped(proof.clone()),
+            });
         }
         if let Some(proof) = &self.proof {
             return Some(Suspension::Stopping(proof.clone()));

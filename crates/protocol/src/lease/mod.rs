@@ -29,6 +29,7 @@ pub use renewer::{Renewer, RenewerAction};
 pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
 pub use table::{
     ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE,
+    get_unlisted_set_id,
 };
 pub use timing::{BACKLOG_TIMEOUT, LISTING_DELAY, STATUS_INTERVAL, STATUS_TIMEOUT};
 pub use witness::{Witness, WitnessCounters, WitnessPhase};

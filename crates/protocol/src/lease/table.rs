@@ -23,6 +23,11 @@ pub const MAX_RAISED_LEASE: Duration = Duration::from_secs(30);
 
 pub type ClusterSecret = [u8; 32];
 
+/// Returns the id of the set that stands for every witness that the source of the restored `history` does not list.
+pub fn get_unlisted_set_id(history: HistoryId) -> SetId {
+    history - 1
+}
+
 /// A session and a revision, ordered in that way: a host's claim, or the lowest claim that witnesses approve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Floor {
@@ -204,7 +209,12 @@ impl LeaseTable {
             set.status = if is_stopped { SetStatus::Stopped } else { SetStatus::OtherHistory };
         }
         let status = SetStatus::OtherHistory;
-        sets.push(WitnessSet { id: history - 1, kind: SetKind::Unlisted, members: Vec::new(), status });
+        sets.push(WitnessSet {
+            id: get_unlisted_set_id(history),
+            kind: SetKind::Unlisted,
+            members: Vec::new(),
+            status,
+        });
         let settings = table.edit_settings(history);
         settings.max_lease = self.settings.max_lease;
         settings.first_set_id = history;

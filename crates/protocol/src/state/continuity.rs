@@ -5,8 +5,11 @@ use az::Az;
 use super::{State, Tables};
 use crate::command::{LEVEL_3, Outcome, Refusal};
 use crate::lease::SetStatus;
-use crate::lineage::{Continuity, Era, Position, Proof};
+use crate::lineage::{Continuity, Era, Position, Proof, choose_later_history};
 use crate::{HistoryId, HostIndex, Revision, Term};
+
+/// Revisions must stay exact in JSON, whatever a host claims.
+const MAX_RESTARTED_HISTORY: HistoryId = 1 << 52;
 
 impl Tables {
     pub fn get_position(&self) -> Position {
@@ -22,6 +25,20 @@ impl Tables {
     /// Returns whether the entries that are applied include `position`, or replace its history.
     pub fn is_contained(&self, position: Position) -> bool {
         !self.is_divergent(position) && (position.history != self.history || position.revision <= self.revision)
+    }
+
+    /// Returns the id under which a restore that has never served can begin again, beyond `position` of another history.
+    pub fn choose_restarted_history(&self, position: Position) -> Option<HistoryId> {
+        let is_unserved = !self.restore_sources.is_empty() && !self.lineage.was_verified();
+        let history = choose_later_history(position.history.max(position.revision), self.history);
+        let is_valid = self.revision < history && history <= MAX_RESTARTED_HISTORY;
+        (is_unserved && position.history != self.history && is_valid).then_some(history)
+    }
+
+    /// Returns the id under which this stopped restore begins again, once an operator attests that no newer one has replaced it.
+    pub fn find_attestable_history(&self) -> Option<HistoryId> {
+        let Continuity::Stopped(proof) = &self.lineage.continuity else { return None };
+        self.choose_restarted_history(proof.position)
     }
 }
 
@@ -60,13 +77,14 @@ impl State {
 
     /// No host has had a session of this history, so it can begin again as if `store init` had chosen `history`.
     pub(super) fn restart_history(&mut self, term: Term, history: HistoryId) -> Result<Outcome, Refusal> {
-        if self.lineage.continuity != Continuity::Restored || history <= self.revision {
+        let is_attested = self.find_attestable_history() == Some(history);
+        if !is_attested && (self.lineage.continuity != Continuity::Restored || history <= self.revision) {
             return Err(Refusal::Void);
         }
         let mut tables = self.clone().start_history(history);
         (tables.restore, tables.restore_sources) = (self.restore.clone(), self.restore_sources.clone());
         (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
-        if self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
+        if is_attested || self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
             tables.leases.attest_unlisted_set();
         }
         *self = tables.into();

@@ -94,6 +94,10 @@ pub struct StoreNode {
     applied_term: Term,
     /// The snapshot or a later entry shows that the log had committed this revision before any recovery that has yet to skip.
     committed_revision: Revision,
+    /// The log had entries when the process started, so applying its first one does not show when the history began.
+    has_stored_entries: bool,
+    /// When this node last applied an entry from before the history's first witness registration.
+    history_started_at: Option<Time>,
     /// The term in which Raft has elected this node, while it has.
     elected_term: Option<Term>,
     voters: Vec<Id>,
@@ -116,6 +120,8 @@ impl StoreNode {
             leader: None,
             applied_term: 0,
             committed_revision: 0,
+            has_stored_entries: false,
+            history_started_at: None,
             elected_term: None,
             voters: Vec::new(),
             relays: RelayLinks::default(),
@@ -185,6 +191,11 @@ impl StoreNode {
         }
     }
 
+    /// Call this before any entry is applied, if the node's log held entries when its process started.
+    pub fn record_stored_entries(&mut self) {
+        self.has_stored_entries = true;
+    }
+
     /// Replaces the state, and returns the previous replica, which can take long to drop.
     pub fn restore_state(&mut self, state: State) -> Option<Replica> {
         self.stop_leading();
@@ -213,6 +224,9 @@ impl StoreNode {
         }
         let replica = self.replica.as_mut().expect("a snapshot is restored before any entry is applied");
         let (history, lease_revision) = (replica.state.history, replica.state.leases.get_revision());
+        if !self.has_stored_entries && !replica.state.leases.has_registrations() {
+            self.history_started_at = Some(now);
+        }
         let acknowledged_revision = match request.as_ref().map(|request| &request.command) {
             Some(&Command::Acknowledge { through, .. }) => through,
             _ => 0,
@@ -352,6 +366,7 @@ impl StoreNode {
         let Some(replica) = self.replica.as_ref().filter(|_| self.leader.is_none()) else { return };
         if self.elected_term == Some(self.applied_term) {
             let leader = self.leader.insert(Leader::new(self.config, self.applied_term, &replica.state, now));
+            leader.verification.history_started_at = self.history_started_at;
             self.relays.list_links().for_each(|link| leader.announce_leadership(&replica.state, link));
         }
     }

@@ -73,11 +73,16 @@ impl World {
 
     /// Starts a new store node on `state`, and watches the entry that elects it.
     fn elect(&mut self, state: State, term: Term) {
-        let (history, now) = (state.history, self.now);
         self.node = create_node();
+        self.node.restore_state(state);
+        self.start_term(term);
+    }
+
+    /// Elects a node that has no links yet.
+    fn start_term(&mut self, term: Term) {
+        let (history, now) = (self.get_state().history, self.now);
         self.term = term;
         self.is_watch_resolved = false;
-        self.node.restore_state(state);
         self.node.handle_raft_status(Some(term), Vec::new(), now);
         let _ = self.node.apply_entry(term, None, now);
         let (leader, replica) = self.node.get_leader_mut().unwrap();
@@ -379,6 +384,29 @@ fn a_later_leader_believes_an_unlisted_host_at_first_unless_a_vm_is_placed() {
         world.send_event(9, build_abandoned_event(position, LEASE));
         world.run_for(LEASE / 10);
         assert_eq!(world.is_stopped(), is_stop_expected, "has_placed_vm={has_placed_vm}, delay={delay_seconds} s");
+    }
+}
+
+#[test]
+fn a_later_leader_that_saw_the_history_begin_believes_an_unlisted_host_although_a_vm_is_placed() {
+    for (is_replay, delay_seconds, is_stop_expected) in [(false, 20, true), (false, 31, false), (true, 20, false)] {
+        let mut world = World::start();
+        world.connected_count = 0;
+        world.node = create_node();
+        world.node.restore_state(Fixture::new().state);
+        if is_replay {
+            world.node.record_stored_entries();
+        }
+        world.commit(Command::Lease(LeaseCommand::RegisterWitness { id: parse_id("other"), nonce: 1, replaces: None }));
+        assert!(world.get_state().vms.values().any(|vm| !vm.grants.is_empty()));
+        world.now += Duration::from_secs(delay_seconds);
+        world.start_term(TERM + 1);
+        world.run_for(LEASE / 10);
+        let position = Position { history: world.get_state().history, era: 5, revision: 9, term: 0 };
+        world.send_event(9, HostEvent::Attached { host: parse_id("new"), is_primary: true });
+        world.send_event(9, build_abandoned_event(position, LEASE));
+        world.run_for(LEASE / 10);
+        assert_eq!(world.is_stopped(), is_stop_expected, "is_replay={is_replay}, delay={delay_seconds} s");
     }
 }
 

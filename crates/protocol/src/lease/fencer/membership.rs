@@ -67,7 +67,7 @@ pub(super) struct Membership {
     first_revision: Option<Revision>,
     announced_at: Option<Time>,
     /// The dedicated witnesses that would improve on the current set. This leader's announcement of them is not retired.
-    chosen_members: Vec<Member>,
+    pub chosen_members: Vec<Member>,
     /// When each old set has surely granted its last lease, and when its retirement was last proposed.
     retirements: BTreeMap<SetId, (Time, Option<Time>)>,
 }

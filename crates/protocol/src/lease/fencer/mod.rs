@@ -333,6 +333,11 @@ impl Fencer {
         self.membership.get_status_wait(now)
     }
 
+    /// Returns whether the last tick has chosen a better dedicated set than the current one.
+    pub fn has_chosen_set(&self) -> bool {
+        !self.membership.chosen_members.is_empty()
+    }
+
     fn update_tags(&mut self, table: &LeaseTable) {
         let members = table.list_sets().iter().map(|set| &set.members);
         if !members.clone().eq(&self.sets.0) {

@@ -1,5 +1,7 @@
 //! What a restored store waits for before it serves.
 
+use epochwall_protocol::lineage::choose_later_history;
+
 use super::*;
 
 const HISTORY: u64 = 1000;
@@ -209,6 +211,52 @@ fn a_restore_that_is_starting_moves_beyond_revisions_that_were_issued_before() {
             assert!(state.vms["vm"].latest_epoch > revision && state.history > revision);
             assert_eq!(state.restore.as_ref().unwrap().backup_revision, backup_revision);
             world.elect(state, RECOVERY_TERM + 1);
+            world.request_sessions(0..3);
+            world.run_for(MAX_RAISED_LEASE);
+            assert!(!world.is_watch_resolved);
+            world.run_for(LEASE / 5);
+            assert!(world.is_watch_resolved);
+        }
+    }
+}
+
+#[test]
+fn a_restore_moves_beyond_the_revisions_of_its_source_however_late_it_learns_of_them() {
+    let (mut world, source) = restore_world();
+    world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
+    world.run_for(2 * MAX_RAISED_LEASE);
+    let position = Position { revision: 2 * HISTORY, ..source };
+    world.send_event(1, build_abandoned_event(position, LEASE));
+    world.run_for(LEASE);
+    assert!(!world.is_stopped() && world.get_state().history > position.revision);
+}
+
+#[test]
+fn an_attestation_restarts_a_stopped_restore_only_if_it_has_never_served() {
+    for has_served in [false, true] {
+        let (mut world, _) = restore_world();
+        world.run_for(if has_served { 2 * MAX_RAISED_LEASE } else { LEASE });
+        assert_eq!(world.is_watch_resolved, has_served);
+        world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
+        let position = Position { history: 2000, era: 0, revision: 2500, term: 0 };
+        world.send(RelayToStore::Position(position));
+        world.run_for(LEASE);
+        // Neither an election nor a recovery ends the stop, or changes the command.
+        let history = choose_later_history(position.revision, HISTORY);
+        world.elect(world.get_state().clone(), 2 * RECOVERY_TERM);
+        let proof = Proof { node: parse_id("relay-0"), position };
+        let expected = match has_served {
+            true => Suspension::Stopped(proof),
+            false => Suspension::StoppedRestore { proof, set: history - 1 },
+        };
+        assert_eq!(world.get_suspension(), Some(&expected));
+        world.commit(Command::RestartHistory { history: history + 1 });
+        assert!(world.is_stopped());
+        world.commit(Command::RestartHistory { history });
+        assert_eq!(world.is_stopped(), has_served);
+        if !has_served {
+            assert!(world.get_state().vms["vm"].latest_epoch > position.revision);
+            world.elect(world.get_state().clone(), 2 * RECOVERY_TERM + 1);
             world.request_sessions(0..3);
             world.run_for(MAX_RAISED_LEASE);
             assert!(!world.is_watch_resolved);

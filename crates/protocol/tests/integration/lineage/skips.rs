@@ -135,13 +135,13 @@ fn a_skip_advances_the_audit_sequence_and_reports_no_gap() {
 }
 
 /// Applies a write that the audit trail records, and returns its revision and sequence.
-fn commit_audited_write(world: &mut World, port: u16) -> (Revision, u64) {
+fn commit_audited_write(world: &mut World, priority: u32) -> (Revision, u64) {
     let (method, path, body) = Default::default();
     let request = Request {
-        idempotency: Some(Idempotency { key: port.into(), fingerprint: 0 }),
+        idempotency: Some(Idempotency { key: priority.into(), fingerprint: 0 }),
         author: Some(Author { name: parse_id("alice"), is_tenant: false, unix_time_ms: 0 }),
         audit: Some(Box::new(AuditNote { scope: AuditScope::Cluster, method, path, body, body_size_bytes: 0 })),
-        ..put_policy("other.unused", [port]).into()
+        ..put_policy("other.unused", [priority]).into()
     };
     let revision = world.node.apply_entry(world.term, Some(request), world.now).0.unwrap().revision;
     (revision, world.get_state().audit.get_last_sequence())
@@ -168,9 +168,9 @@ fn a_skip_covers_the_entries_that_neither_the_disks_nor_the_log_prove_committed(
         (Some((RECOVERY_TERM, 0)), true, 6),
     ] {
         let mut world = World::start();
-        let mut writes = Vec::from([1, 2].map(|port| commit_audited_write(&mut world, port)));
+        let mut writes = Vec::from([1, 2].map(|priority| commit_audited_write(&mut world, priority)));
         world.commit(Command::Acknowledge { through: writes[1].0, except: Vec::new() });
-        writes.extend((3..9).map(|port| commit_audited_write(&mut world, port)));
+        writes.extend((3..9).map(|priority| commit_audited_write(&mut world, priority)));
         recover_in_place(&mut world, RECOVERY_TERM);
         if is_recovered_twice {
             recover_in_place(&mut world, 2 * RECOVERY_TERM);
@@ -186,7 +186,7 @@ fn a_skip_covers_the_entries_that_neither_the_disks_nor_the_log_prove_committed(
 fn only_a_reader_that_may_have_read_lost_audit_records_gets_a_gap() {
     for (tail_count, expected_gaps) in [(0, [false, false, true]), (1, [false, true, true])] {
         let mut world = World::start();
-        let [(_, first), (_, last)] = [1, 2].map(|port| commit_audited_write(&mut world, port));
+        let [(_, first), (_, last)] = [1, 2].map(|priority| commit_audited_write(&mut world, priority));
         recover_in_place(&mut world, RECOVERY_TERM);
         world.log_tail = Some((TERM, tail_count));
         world.run_for(LEASE / 10);

@@ -1,0 +1,10 @@
+# Verdicts on recoveries and restores
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| `uncommitted_tail_confirms_lost_revision` | [Fixed](bug-uncommitted-tail-confirms-lost-revision.md) | Run, also with `--rollback` |
+| An audit exporter's copy keeps lost records | [Reproduced and fixed](bug-audit-copy-keeps-lost-records.md) | Run |
+| The loss of an initial image goes unnoticed after a placement and an election | [Reproduced and fixed](bug-election-ends-belief-in-old-hosts.md) | Run |
+| `clock_step_at_recovery_stops_later_restore` | [Fixed](bug-late-node-stops-restore.md), without an operator | Run |
+| `late_host_stops_restore_after_clock_step` | [An attestation](bug-late-node-stops-restore.md) replaces the further restore. Open once the store has served (`--served`) | Run |
+| `cluster status` does not name a witness set that waits for hosts | [Fixed](bug-status-omits-blocked-witness-set.md) | Run |
