@@ -210,3 +210,22 @@ fn a_skip_without_any_proof_covers_no_earlier_history() {
         assert_eq!(state.is_restored_history(), was_restored);
     }
 }
+
+/// A known issue: the entries of an uncommitted tail keep their revisions as versions.
+#[test]
+#[should_panic(expected = "the version of a lost write matches")]
+fn version_of_a_lost_write_does_not_match_a_surviving_write() {
+    let [mut surviving, _] = create_states();
+    let mut lost = surviving.clone();
+    let committed_revision = surviving.revision;
+    let _ = lost.apply(TERMS_PER_ERA + 1, None);
+    let lost_version = lost.apply(TERMS_PER_ERA + 1, Some(put_policy("acme.web", [1]).into())).0.unwrap().revision;
+    for priority in [2, 3] {
+        surviving.apply(TERMS_PER_ERA, Some(put_policy("acme.web", [priority]).into())).0.unwrap();
+    }
+    let _ = surviving.apply(2 * TERMS_PER_ERA, None);
+    let skip = Command::SkipRevisionsAfter { era: 2, unix_time_us: HISTORY + SECOND_US, committed_revision };
+    surviving.apply(2 * TERMS_PER_ERA, Some(skip.into())).0.unwrap();
+    let request = Request { expected_version: Some(lost_version), ..put_policy("acme.web", [4]).into() };
+    assert!(surviving.apply(2 * TERMS_PER_ERA, Some(request)).0.is_err(), "the version of a lost write matches");
+}
