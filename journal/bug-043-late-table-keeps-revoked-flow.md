@@ -18,4 +18,4 @@ That left one order: the rule is revoked before the flow's first packet on the t
 
 A staged or late VM keeps up to 32 rule versions, and while its table is late a packet without an entry takes up to 33 more searches. Table labels and takeover format 3, which no release has, gained fields.
 
-**Still open.** The host may lack the version that allowed the flow: after a restart of its agent, a further migration, or 32 more changes. The case `restart_reopens_revoked_udp_flow` shows that, as an expected failure. A fix needs those versions from the store or in the table's file.
+The versions were lost with the process, until [a later fix](bug-restart-reopens-revoked-flow.md).

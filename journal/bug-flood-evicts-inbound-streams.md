@@ -9,8 +9,8 @@
 **Fix.** They are evicted only while the other classes have less than 1/16 of the table. Without a reserve, each handshake would evict the previous one in a table of forged streams.
 The table also remembers the local port of each evicted stream until the stream would have expired. A new outbound UDP flow from such a port needs an ingress rule too, for its whole life.
 A second independent tester found that this missed other protocols than UDP, and the eviction of revoked entries, which 0.2 lets reopen too. Both now count: `a_revoked_stream_stays_cut_after_its_eviction`, and the cases
-`evicted_esp_stream_outlives_rule` and `evicted_revoked_stream_reopens`. A port cannot tell a reply from a new flow there, so it drops both: the known issue `eviction_drops_permitted_outbound_flow`.
+`evicted_esp_stream_outlives_rule` and `evicted_revoked_stream_reopens`. A port cannot tell a reply from a new flow there, so it dropped both. [Ranges of evicted flows](bug-evicted-flows-are-forgotten.md) have replaced the ports.
 
 **Tests.** `unanswered_packets_displace_excess_streams_only_up_to_their_reserve`, `an_evicted_stream_does_not_outlive_its_rule_as_an_outbound_flow`. Cases: `full_table_of_streams_keeps_revoked_flow`, and `flood_evicts_inbound_streams`, also with `--revoke`.
 
-**Cost.** The ports do not move with the table, so the effect remains after a migration or restart: the known issue `full_table_of_streams_keeps_revoked_flow --take-over`. `vm explain` does not know them either. The earlier fix stays, because without it any remote sender can block all of a UDP server's new connections.
+**Cost.** The earlier fix stays, because without it any remote sender can block all of a UDP server's new connections.

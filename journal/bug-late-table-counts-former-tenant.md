@@ -10,4 +10,6 @@
 
 **Tests.** `late_entries_of_a_former_tenant_are_marked_at_their_import`. Case: `late_table_counts_former_tenant`.
 
-**Cost.** By reading: that epoch is only in memory, so the entries still count if the agent restarts, or the VM moves again, between the change and the delivery. So do the entries that a source of release 0.2 sends after a change during the staging.
+**Cost.** By reading: the entries that a source of release 0.2 sends after a change during the staging still count, as they do while the VM is on that host.
+
+**Later.** The target's knowledge of the change was lost with its process, and did not reach the next host. The notice before a released table now has a hash of the sender's tenant, and the receiver marks the entries if its own differs. That costs each handoff a 48-byte message. Test: `late_entries_do_not_count_for_a_tenant_that_got_the_vm_before_a_restart`. Variants of the case with a restart or a move did not show it on the earlier build, and were not kept.

@@ -4,14 +4,16 @@ Trigger: a UDP server has streams in 98% of its table, here of 4,096 entries, an
 permitted port. The server sends on each stream, and the streams' ingress rule is removed with 200.
 Expected (B10): the clients' datagrams are dropped from the acknowledgement on.
 Got: the SYNs evict streams until they have 1/16 of the table, and the server's datagrams reopen those as outbound flows.
-`--control` sends fewer SYNs than the table has free entries. `--take-over` replaces the agent after the SYNs.
+`--control` sends fewer SYNs than the table has free entries. After the SYNs, `--take-over` replaces the agent,
+`--restart` stops and starts it, `--crash` kills and starts it, and `--migrate` moves the VM.
 """
 
+import signal
 import subprocess
 import sys
 import time
 
-from fault_driver import CLIENT_PORT, get_address
+from fault_driver import CLIENT_PORT, get_address, wait_until
 from known_driver import IS_CONTROL, Cluster, require, run_check
 from packet_driver import (
     EGRESS,
@@ -26,6 +28,7 @@ from packet_driver import (
 from packet_driver import Cluster as ProbeCluster
 
 MAX_CONNECTIONS, CLIENT_ADDRESS, CLIENT_PORTS = 4096, "198.18.0.1", range(10000, 14000)
+LAST_HOST = "host-1" if "--migrate" in sys.argv else "host-0"
 
 
 class Prober:
@@ -35,15 +38,15 @@ class Prober:
         return get_address(host), CLIENT_PORT
 
 
-def count_drops(packets):
-    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
-    require("no_reply" not in verdicts, "host-0 did not answer a probe")
+def count_drops(packets, host="host-0"):
+    verdicts = get_verdicts(Prober(), host, "vm", packets, window_size=32)
+    require("no_reply" not in verdicts, f"{host} did not answer a probe")
     return len(verdicts) - verdicts.count("forwarded")
 
 
 def list_violations():
     role_flags = {"host": ["--max-connections", str(MAX_CONNECTIONS)]}
-    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=1) as cluster:
+    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=2) as cluster:
         rules = [build_rule("quic", 443, "allow", protocol="udp"), build_rule("ssh", 22, "allow")]
         cluster.create_vm("vm", "host-0", rules + [EGRESS_RULE])
         requests = [(build_udp_frame(CLIENT_ADDRESS, VM_ADDRESS, port, 443), INGRESS) for port in CLIENT_PORTS]
@@ -56,9 +59,16 @@ def list_violations():
         if "--take-over" in sys.argv:
             directory = cluster.get_data_directory("host-0")
             subprocess.run([cluster.binary, "local", "restart", "--data-directory", directory], check=True)
-        require(count_drops(replies) == 0, "a permitted datagram of the guest was dropped")
+        if "--restart" in sys.argv or "--crash" in sys.argv:
+            cluster.stop_nodes("host-0", signal_number=signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
+            cluster.start_nodes("host-0")
+        if "--migrate" in sys.argv:
+            epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
+            cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
+        require(wait_until(lambda: cluster.is_forwarded(LAST_HOST, "vm", 443), 20) is not None, "the gate did not open")
+        require(count_drops(replies, LAST_HOST) == 0, "a permitted datagram of the guest was dropped")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["quic"]})
-        forwarded_count = len(requests) - count_drops(requests)
+        forwarded_count = len(requests) - count_drops(requests, LAST_HOST)
         return [f"{forwarded_count} revoked streams are forwarded"] if forwarded_count else []
 
 

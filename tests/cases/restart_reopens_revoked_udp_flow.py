@@ -5,8 +5,11 @@ Trigger: the link between a migration's hosts fails, and a peer opens a flow on 
 rule is removed with 200, and the agent of host-1 restarts. Only then does the guest send the flow's first packet on host-1.
 Expected: host-1 drops the peer's packets.
 Got: the new process does not know the removed rule, so the reply creates an egress entry.
---control: the agent does not restart.
+--control: the agent does not restart. In place of the restart, --take-over replaces the agent, and --move migrates the VM again.
 """
+
+import subprocess
+import sys
 
 from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
 from known_driver import IS_CONTROL, require, run_check
@@ -16,7 +19,7 @@ VM_PORT = 5000
 
 
 def list_violations():
-    with Cluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, host_count=3) as cluster:
 
         def send_reply(host, vm_port):
             return cluster.send_probe(host, "vm", vm_port, EGRESS)[0] == FORWARDED
@@ -27,12 +30,19 @@ def list_violations():
         require(wait_until(lambda: cluster.is_forwarded("host-0", "vm", VM_PORT), 10) is not None, "no flow opened")
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
-        if not IS_CONTROL:
+        host = "host-2" if "--move" in sys.argv else "host-1"
+        if "--move" in sys.argv:
+            epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": host})["epoch"]
+            cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
+        elif "--take-over" in sys.argv:
+            directory = cluster.get_data_directory(host)
+            subprocess.run([cluster.binary, "local", "restart", "--data-directory", directory], check=True)
+        elif not IS_CONTROL:
             cluster.stop_nodes("host-1")
             cluster.start_nodes("host-1")
-        require(wait_until(lambda: send_reply("host-1", VM_PORT + 1), 20) is not None, "the gate did not open")
-        is_reopened = any(send_reply("host-1", VM_PORT) for _ in range(5))
-        return ["host-1 forwards the revoked flow"] if is_reopened else []
+        require(wait_until(lambda: send_reply(host, VM_PORT + 1), 20) is not None, "the gate did not open")
+        is_reopened = any(send_reply(host, VM_PORT) for _ in range(5))
+        return [f"{host} forwards the revoked flow"] if is_reopened else []
 
 
 run_check(list_violations)

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
+use epochwall_datapath::{RuleVersion, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
+use epochwall_protocol::state::GrantState;
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
@@ -26,6 +28,9 @@ impl AgentNode {
         self.release_file.set_releases(core.agent.get_completed_releases());
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
+        }
+        if !core.tables.is_empty() {
+            core.table_files.loss_time = None;
         }
         let deadline = core.agent.get_next_deadline();
         if core.deadline.replace(deadline) != Some(deadline) {
@@ -67,7 +72,11 @@ impl AgentNode {
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
             AgentAction::AddEarlierRules { vm, gate } => {
+                core.tables[&vm].save_rules(convert_rules(&gate));
                 core.tables[&vm].add_earlier_rules(core.convert_gate(vm.clone(), gate));
+            }
+            AgentAction::SaveRules { vm, gate } => {
+                core.tables.get(&vm).into_iter().for_each(|table| table.save_rules(convert_rules(&gate)))
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
@@ -104,7 +113,7 @@ impl AgentNode {
                     }
                 };
                 let vm = handoff.vm.clone();
-                transfer.finish(handoff);
+                transfer.finish(handoff, core.traffic.hash_tenant(&vm));
                 transfer.set_traffic(self.sample_traffic(core, &vm, false));
                 core.traffic.mark_handed_off(vm.clone());
                 core.transfers.insert(vm, transfer);
@@ -115,6 +124,17 @@ impl AgentNode {
                 }
             }
         }
+    }
+}
+
+fn convert_rules(Gate { policies, tiers, sets, .. }: &Gate<Index>) -> RuleVersion {
+    let tiers = epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count };
+    let policies = policies.iter().enumerate();
+    RuleVersion {
+        policies: policies
+            .filter_map(|(position, (_, index))| Some((tiers.get_tier(position), index.1.clone()?)))
+            .collect(),
+        sets: sets.clone(),
     }
 }
 
@@ -129,7 +149,13 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 
 impl AgentCore {
     pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
-        self.create_table(datapath, &vm);
+        // A table of another history is not inherited, although its guest may still run.
+        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(self.table_files.loss_time);
+        let table = self.create_table(datapath, &vm);
+        // The source of a staged VM has its connections.
+        if let Some(time) = loss_time.filter(|_| self.agent.get_grant_state(&vm) != Some(GrantState::Staged)) {
+            table.record_loss(time);
+        }
         self.traffic.start_history(vm.clone());
         self.follow_tenant(&vm);
     }

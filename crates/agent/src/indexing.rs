@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
+use epochwall_datapath::MAX_SAVED_ITEM_COUNT;
 use epochwall_policy::{RuleDelta, RuleSet};
 use epochwall_protocol::agent::{BuildPriority, EditJob, RuleIndex};
 use tokio::sync::oneshot;
@@ -16,8 +17,9 @@ const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
 const REBUILD_NICE_INCREMENT: i32 = 10;
 
+/// The index, and its rules if they are few enough to be saved with a late table.
 #[derive(Clone)]
-pub struct Index(pub Arc<PolicyIndex>);
+pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>);
 
 impl Index {
     /// Patches the index of `base` unless most of the rules are new.
@@ -26,13 +28,16 @@ impl Index {
             let delta = base_rules.compute_delta(rules);
             (delta.added.len() <= rules.len() / 2).then(|| index.0.apply_large_delta(&delta))?
         });
-        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))))
+        let saved_rules = (rules.len() <= MAX_SAVED_ITEM_COUNT).then(|| rules.clone());
+        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))), saved_rules)
     }
 }
 
 impl RuleIndex for Index {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        self.0.apply_delta(delta).map(|index| Self(Arc::new(index)))
+        let index = self.0.apply_delta(delta)?;
+        let rules = self.1.as_ref().and_then(|rules| rules.apply_delta(delta).ok());
+        Some(Self(Arc::new(index), rules.filter(|rules| rules.len() <= MAX_SAVED_ITEM_COUNT)))
     }
 
     fn needs_rebuild(&self) -> bool {

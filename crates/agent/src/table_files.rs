@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use az::WrappingAs;
-use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION};
+use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TableLabel;
 
@@ -29,6 +29,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 /// The file in the data directory that names the runtime directory of the last process.
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
+/// The file in the data directory that names the boot in which a process has tables that it has not saved.
+const UNSAVED_RECORD_NAME: &str = "unsaved-tables";
 /// Change it with the encoding of [`TableLabel`].
 const LABEL_EXTENSION: &str = "label3";
 
@@ -41,11 +43,14 @@ pub(crate) struct TableFiles {
     labels: BTreeMap<Id, TableLabel>,
     /// True after [`AgentCore::save_tables`].
     pub is_saved: bool,
+    /// When this process found that a crash had lost the tables. It is taken once the VMs have new ones.
+    pub loss_time: Option<Duration>,
 }
 
 impl TableFiles {
     /// The agent works without the runtime directory, so an error is only logged.
     pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str) -> Self {
+        let has_kept_directory = find_directory(runtime_directory, data_directory, |_| Ok(())).is_ok();
         let directory =
             find_directory(runtime_directory, data_directory, create_private_directory).inspect_err(|error| {
                 tracing::warn!(
@@ -63,7 +68,17 @@ impl TableFiles {
             .filter(|path| identify_file(path) != runtime_directory.as_ref().and_then(identify_file))
             .collect();
         earlier_directories.dedup();
-        Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new(), is_saved: false }
+        let record = fs::read_to_string(data_directory.join(UNSAVED_RECORD_NAME));
+        let has_crashed = record.is_ok_and(|name| name == get_file_name(&saved_directory));
+        let loss_time = (has_crashed && !has_kept_directory && earlier_directories.is_empty()).then(read_clock);
+        Self {
+            runtime_directory,
+            earlier_directories,
+            saved_directory,
+            labels: BTreeMap::new(),
+            is_saved: false,
+            loss_time,
+        }
     }
 
     /// Removes the tables of the last stop if an agent has run since, as one of release 0.2 can without removing
@@ -106,6 +121,9 @@ impl TableFiles {
         {
             tracing::warn!(%error, "cannot record --runtime-directory; a start with another one will not find the tables");
         }
+        if let Err(error) = fs::write(data_directory.join(UNSAVED_RECORD_NAME), get_file_name(&self.saved_directory)) {
+            tracing::warn!(%error, "cannot write {UNSAVED_RECORD_NAME}; the next process will not detect lost tables");
+        }
         let is_saved_directory = |path: &PathBuf| get_file_name(path).starts_with(SAVED_DIRECTORY_PREFIX);
         let paths = list_paths(data_directory).filter(is_saved_directory).chain(self.earlier_directories.clone());
         paths.for_each(|path| drop(fs::remove_dir_all(path)));
@@ -130,7 +148,10 @@ impl TableFiles {
 
 /// Tells `table` whether another host has yet to deliver entries.
 pub(crate) fn apply_label(table: &ConnectionTable, label: &TableLabel) {
-    table.set_fence_time(label.get_fence_time());
+    // The completion of the table needs the fence time of the delivery that it ends.
+    if label.get_delivery_deadline().is_some() {
+        table.set_fence_time(label.get_fence_time());
+    }
     table.set_delivery_deadline(label.get_delivery_deadline());
 }
 
@@ -255,6 +276,9 @@ impl AgentCore {
             }
         }
         files.is_saved = true;
+        if files.loss_time.is_none() {
+            let _ = fs::remove_file(files.saved_directory.with_file_name(UNSAVED_RECORD_NAME));
+        }
         if files.saved_directory.is_dir()
             && let Err(error) = files.copy_lock_file()
         {

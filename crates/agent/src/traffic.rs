@@ -7,12 +7,13 @@ use std::time::SystemTime;
 use az::SaturatingAs;
 use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
-use epochwall_datapath::{DropRecord, PacketCounters, VmCounters};
+use epochwall_datapath::{DropRecord, PacketCounters, VmCounters, compute_stable_hash};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::state::GrantState;
 use epochwall_protocol::{Epoch, Revision, Time};
 
 use crate::local::{convert_counters, describe_drops};
+use crate::transfer_source::TenantHash;
 use crate::{AgentCore, AgentNode};
 
 const DROP_LIMIT: usize = 128;
@@ -101,6 +102,10 @@ impl TrafficHistories {
     /// Takes the tenant from the label of a table that an earlier process left.
     pub fn restore_tenant(&mut self, vm: &Id, tenant: &Id) {
         self.vms.entry(vm.clone()).or_default().tenant.get_or_insert_with(|| tenant.clone());
+    }
+
+    pub fn hash_tenant(&self, vm: &Id) -> TenantHash {
+        Some(compute_stable_hash(self.vms.get(vm)?.tenant.as_ref()?.as_str().as_bytes()).to_le_bytes())
     }
 
     pub fn mark_handed_off(&mut self, vm: Id) {

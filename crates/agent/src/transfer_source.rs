@@ -76,10 +76,13 @@ pub(crate) enum TargetMessage {
     HandoffConfirmed,
 }
 
+/// A hash of the tenant that a released table's unmarked entries count for. Its encoding is all zeros if that is unknown.
+pub(crate) type TenantHash = Option<[u8; 4]>;
+
 /// Returns the chunk that precedes a table with `caveats`.
-fn encode_caveats(caveats: TableCaveats) -> Bytes {
+fn encode_caveats(caveats: TableCaveats, tenant_hash: TenantHash) -> Bytes {
     let mut payload = [0; 32];
-    postcard::to_slice(&caveats, &mut payload).expect("the caveats take at most 27 bytes");
+    postcard::to_slice(&(caveats, tenant_hash), &mut payload).expect("the caveats take at most 27 bytes");
     encode_notice(payload).into()
 }
 
@@ -103,6 +106,7 @@ struct ChannelState {
     link: Option<LinkState>,
     /// Set once the VM is released, with the time of that.
     handoff: Option<(Handoff, Instant)>,
+    tenant_hash: TenantHash,
 }
 
 struct LinkState {
@@ -167,7 +171,8 @@ impl Transfer {
     ///
     /// The caller keeps the transfer in `AgentCore::transfers`, so that the VM's next one cancels it. After an abort they would
     /// share the table, and each attempt to deliver this handoff would consume changes that the next one needs.
-    pub fn finish(&self, handoff: Handoff) {
+    pub fn finish(&self, handoff: Handoff, tenant_hash: TenantHash) {
+        self.channel.state.lock().tenant_hash = tenant_hash;
         self.channel.state.lock().handoff = Some((handoff, Instant::now()));
         self.channel.send_table(ConnectionTable::export_changes);
     }
@@ -203,7 +208,7 @@ impl Channel {
             while !matches!(receiver.receive().await?, TargetMessage::Version(Some(_))) {}
         }
         // Release 0.2 sends no notice, so this one tells the target that the figures restart at a change of tenant.
-        sender.send(&SourceMessage::Chunk(encode_caveats(TableCaveats::default())));
+        sender.send(&SourceMessage::Chunk(encode_caveats(TableCaveats::default(), None)));
         self.state.lock().link =
             Some(LinkState { sender: sender.clone(), backlog: VecDeque::new(), unanswered_count: 0 });
         self.send_table(ConnectionTable::export_all);
@@ -293,10 +298,9 @@ impl Channel {
 
     /// Sends what `export` returns, if a link is open, and then the handoff if there is one.
     fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
-        let ChannelState { link: Some(link), handoff } = &mut *self.state.lock() else { return };
+        let ChannelState { link: Some(link), handoff, tenant_hash } = &mut *self.state.lock() else { return };
         let mut chunks = export(&self.table);
-        let caveats = handoff.as_ref().map(|(handoff, _)| handoff.caveats);
-        let notice = caveats.filter(|caveats| *caveats != TableCaveats::default()).map(encode_caveats);
+        let notice = handoff.as_ref().map(|(handoff, _)| encode_caveats(handoff.caveats, *tenant_hash));
         let handoff = handoff.clone().map(|(handoff, _)| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
         self.send_messages(link, notice.into_iter().chain(chunks).map(SourceMessage::Chunk).chain(handoff));
     }

@@ -14,7 +14,7 @@ use epochwall_transport::{Link, Listener, Receiver, Sender, services};
 use tokio::time::timeout;
 
 use crate::AgentNode;
-use crate::transfer_source::{Destination, SourceMessage, TargetMessage};
+use crate::transfer_source::{Destination, SourceMessage, TargetMessage, TenantHash};
 
 /// How long a link may take to name its grant, and how long this host may take to learn of that grant.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,7 +78,7 @@ impl AgentNode {
         let Destination { history, vm, epoch } = destination;
         let (mut is_copy_whole, mut caveats) = (true, TableCaveats::default());
         let (mut is_copy_confirmed, mut handoff_version) = (false, None);
-        let mut has_notice = false;
+        let (mut has_notice, mut tenant_hash) = (false, None);
         loop {
             let message = match receiver.receive().await? {
                 // The source's grant may be removed by now, so its handoff admits this.
@@ -92,7 +92,8 @@ impl AgentNode {
                 }
                 SourceMessage::Chunk(chunk) => match decode_notice(&chunk) {
                     Some(payload) => {
-                        caveats = postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
+                        (caveats, tenant_hash) =
+                            postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
                         has_notice = true;
                         continue;
                     }
@@ -111,7 +112,7 @@ impl AgentNode {
             );
             match message {
                 SourceMessage::Chunk(chunk) => {
-                    is_copy_whole &= self.merge_chunk(destination, &chunk, caveats);
+                    is_copy_whole &= self.merge_chunk(destination, &chunk, caveats, tenant_hash);
                     // The source then copies the whole table again.
                     if !is_copy_whole && std::mem::take(&mut is_copy_confirmed) {
                         sender.send(&TargetMessage::MergeFailed);
@@ -126,7 +127,7 @@ impl AgentNode {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
                     if let Some(chunk) = last_chunk {
-                        self.merge_chunk(destination, &chunk, caveats);
+                        self.merge_chunk(destination, &chunk, caveats, tenant_hash);
                     }
                     let handoff = Handoff { caveats: std::mem::take(&mut caveats), ..handoff };
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
@@ -142,10 +143,18 @@ impl AgentNode {
     }
 
     /// Returns whether every connection of `chunk` is now in the VM's table.
-    fn merge_chunk(&self, Destination { vm, epoch, .. }: &Destination, chunk: &[u8], caveats: TableCaveats) -> bool {
+    fn merge_chunk(
+        &self,
+        Destination { vm, epoch, .. }: &Destination,
+        chunk: &[u8],
+        caveats: TableCaveats,
+        tenant_hash: TenantHash,
+    ) -> bool {
         let (table, has_former_tenant) = {
             let core = self.core.lock();
-            (core.tables.get(vm).cloned(), core.traffic.precedes_tenant_change(vm, *epoch))
+            let has_other_tenant =
+                tenant_hash.zip(core.traffic.hash_tenant(vm)).is_some_and(|(other, own)| other != own);
+            (core.tables.get(vm).cloned(), has_other_tenant || core.traffic.precedes_tenant_change(vm, *epoch))
         };
         let table = table.context("the VM has no connection table");
         // A source that has kept its own table has the newer state of every connection in the copy.

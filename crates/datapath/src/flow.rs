@@ -108,8 +108,13 @@ impl FlowKey {
 #[inline]
 pub(crate) fn compute_nic_tag(nic: Option<&str>) -> u32 {
     const MAX_TAG: u32 = (1 << (u64::BITS - FlowKey::NIC_TAG_SHIFT)) - 1;
-    let add_byte = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-    nic.map_or(0, |name| name.bytes().fold(0x811c_9dc5, add_byte) % MAX_TAG + 1)
+    nic.map_or(0, |name| compute_stable_hash(name.as_bytes()) % MAX_TAG + 1)
+}
+
+/// FNV-1a. Every process and release gets the same result.
+#[inline]
+pub fn compute_stable_hash(bytes: &[u8]) -> u32 {
+    bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
 /// Whether no other NIC of `identity` has the tag of `nic`, and would share its connections.

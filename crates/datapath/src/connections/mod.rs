@@ -3,7 +3,9 @@
 mod bitmap;
 mod entry;
 mod entry_array;
+mod evicted;
 mod index;
+mod saved_rules;
 mod store;
 mod tcp;
 mod transfer;
@@ -20,12 +22,15 @@ use bytes::Bytes;
 pub(crate) use entry::Entry;
 use entry::{OriginCertainty, Timeouts};
 use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
+use evicted::FlowRange;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use saved_rules::RuleFragment;
 pub(crate) use store::ConnectionStore;
+use transfer::TableContent;
 pub use transfer::{ImportError, decode_notice, encode_notice};
 
 use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::{EarlierRules, VmState};
+use crate::filter::{EarlierRules, RuleVersion, VmState};
 use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
@@ -50,6 +55,8 @@ pub struct ConnectionTable {
     has_earlier_epoch: AtomicBool,
     /// Locked after `state`.
     earlier_rules: Mutex<EarlierRules>,
+    /// The versions that another process has saved in the table. Locked after `state`.
+    imported_rules: Mutex<EarlierRules>,
 }
 
 impl ConnectionTable {
@@ -63,6 +70,7 @@ impl ConnectionTable {
             fence_time: AtomicU64::new(u64::MAX),
             has_earlier_epoch,
             earlier_rules,
+            imported_rules: Mutex::default(),
         }
     }
 
@@ -104,9 +112,9 @@ impl ConnectionTable {
     ///
     /// An imported connection is judged under this host's rules before any of its packets passes.
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
-        let records = transfer::decode_chunk(chunk)?;
-        self.lock().connections.inherit_removals(&records);
-        self.import_records(&records)
+        let content = transfer::decode_chunk(chunk, to_milliseconds(read_clock()))?;
+        self.lock().connections.inherit_removals(&content.records);
+        self.import_content(content)
     }
 
     /// Call this when the VM changes its tenant. The present entries then count in [`VmCounters::former_tenant_connections`].
@@ -122,10 +130,10 @@ impl ConnectionTable {
     /// As [`Self::import`], for a chunk of another host. That host's handoff does not confirm its uncertain origins.
     /// If `has_former_tenant` is set, the chunk's entries are marked as by [`Self::mark_former_tenant`].
     pub fn import_from_peer(&self, chunk: &[u8], has_former_tenant: bool) -> Result<(), ImportError> {
-        let mut records = transfer::decode_chunk(chunk)?;
-        records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
-        records.iter_mut().for_each(|record| record.has_former_tenant |= has_former_tenant);
-        self.import_records(&records)
+        let mut content = transfer::decode_chunk(chunk, to_milliseconds(read_clock()))?;
+        content.records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
+        content.records.iter_mut().for_each(|record| record.has_former_tenant |= has_former_tenant);
+        self.import_content(content)
     }
 
     /// Call this when the table passes to another epoch, which admits no delivery for the previous one. The origins that
@@ -133,9 +141,15 @@ impl ConnectionTable {
     pub fn abandon_delivery(&self) {
         self.has_earlier_epoch.store(true, Ordering::Relaxed);
         self.access_state(|VmState { connections, .. }| {
-            connections.resolve_pending_origins(OriginCertainty::Inherited);
+            connections.resolve_pending_origins(OriginCertainty::Inherited, 0, 0);
             connections.closed_keys.clear();
         });
+    }
+
+    /// Says that the VM had a table until `time`, whose entries are lost. Until they would have expired, new flows are treated as
+    /// under [`Self::set_delivery_deadline`], and nothing confirms their origins.
+    pub fn record_loss(&self, time: Duration) {
+        self.lock().connections.record_loss(to_milliseconds(time), to_milliseconds(read_clock()));
     }
 
     /// Whether the table has passed from one epoch to another on this host.
@@ -157,7 +171,9 @@ impl ConnectionTable {
         self.delivery_deadline.store(deadline.map_or(0, |time| time.as_millis().saturating_as()), Ordering::Relaxed);
         if deadline.is_none() {
             // The table's records have corrected every origin that was wrong.
-            self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Certain));
+            let now = to_milliseconds(read_clock());
+            let delay = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
+            self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Certain, delay, now));
         } else {
             // A later process finds the deadline only with the table's file, so an unused table needs one too.
             drop(self.lock());
@@ -178,11 +194,21 @@ impl ConnectionTable {
         self.earlier_rules.lock().add_version(gate);
     }
 
+    /// Keeps `version` with the entries until the table is complete. A table that imports them treats it as in
+    /// [`Self::add_earlier_rules`].
+    pub fn save_rules(&self, version: RuleVersion) {
+        let bytes = version.encode();
+        self.lock().connections.save_version(&bytes);
+    }
+
     /// Frees what the table keeps for a late delivery, if it awaits none.
     pub fn free_delivery_state(&self) {
         if !self.is_incomplete(to_milliseconds(read_clock())) {
-            let closed_keys = self.access_state(|state| std::mem::take(&mut state.connections.closed_keys));
-            let rules = std::mem::take(&mut *self.earlier_rules.lock());
+            let closed_keys = self.access_state(|state| {
+                state.connections.truncate_saved_versions(0);
+                std::mem::take(&mut state.connections.closed_keys)
+            });
+            let rules = [&self.earlier_rules, &self.imported_rules].map(|rules| std::mem::take(&mut *rules.lock()));
             drop((closed_keys, rules));
         }
     }
@@ -191,7 +217,7 @@ impl ConnectionTable {
     pub(crate) fn may_lack_entry(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
         let idle_time = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
         idle_time < Timeouts::new(&self.config).get_longest_lifetime(key)
-            && self.earlier_rules.lock().has_allowed(key, origin)
+            && [&self.earlier_rules, &self.imported_rules].iter().any(|rules| rules.lock().has_allowed(key, origin))
     }
 
     #[inline]
@@ -230,19 +256,28 @@ impl ConnectionTable {
         while file.by_ref().take((FILE_CHUNK_LENGTH * size_of::<Entry>()) as u64).read_to_end(&mut bytes)? > 0 {
             let now = to_milliseconds(read_clock());
             let entries = bytes.chunks_exact(size_of::<Entry>()).map(bytemuck::pod_read_unaligned);
-            let records: Vec<_> = entries.filter_map(|entry| transfer::Record::from_entry(&entry, now)).collect();
-            result = result.and(self.import_records(&records));
+            let records: Vec<_> =
+                entries.clone().filter_map(|entry| transfer::Record::from_entry(&entry, now)).collect();
+            let ranges: Vec<_> = entries.clone().filter_map(|entry| FlowRange::from_slot(&entry)).collect();
+            let fragments = entries.filter_map(|entry| RuleFragment::from_slot(&entry)).collect();
+            result = result.and(self.import_content(TableContent { records, ranges, fragments }));
             bytes.clear();
         }
         result.map_err(io::Error::other)
     }
 
-    fn import_records(&self, records: &[transfer::Record]) -> Result<(), ImportError> {
+    fn import_content(&self, TableContent { records, ranges, fragments }: TableContent) -> Result<(), ImportError> {
         let mut state = self.lock();
         let VmState { connections, policies, .. } = &mut *state;
-        let result = connections.import_records(records, to_milliseconds(read_clock()));
+        let now = to_milliseconds(read_clock());
+        ranges.into_iter().for_each(|range| connections.add_range(range, now));
+        let versions = Vec::from_iter(fragments.into_iter().filter_map(|fragment| connections.add_fragment(fragment)));
+        let result = connections.import_records(&records, now);
         policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
+        for gate in versions.iter().filter_map(|bytes| RuleVersion::decode_gate(bytes, Self::new(self.config))) {
+            self.imported_rules.lock().add_version(gate);
+        }
         result
     }
 
@@ -257,7 +292,8 @@ impl ConnectionTable {
             let mut entries =
                 connections.find_on_all_nics(key).filter(|&index| connections.get(index).expiry > now).peekable();
             if entries.peek().is_none() {
-                return is_revoked && self.is_incomplete(now) && self.may_lack_entry(&key, origin, now);
+                let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(&key, origin, now);
+                return is_revoked && (connections.may_be_evicted(&key, origin, now) || may_be_late());
             }
             entries.any(|index| {
                 let entry = connections.get(index);

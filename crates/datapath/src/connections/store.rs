@@ -1,6 +1,6 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::path::Path;
 use std::task::Waker;
 
@@ -13,9 +13,11 @@ use super::entry::{
     Timeouts,
 };
 use super::entry_array::EntryArray;
+use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
 use super::index::HashIndex;
+use super::saved_rules::{MAX_FRAGMENT_SLOTS, SavedVersions};
 use crate::ConnectionConfig;
-use crate::flow::{Flow, FlowKey};
+use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::memory::prefetch;
 
 /// The entries checked for expiry before the table grows by one.
@@ -33,11 +35,13 @@ const REVOCATION_STRIDE: u64 = 2_654_435_761;
 const EVICTABLE_RESERVE_DIVISOR: usize = 16;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
+const MAX_SLOTS: usize = MAX_RANGE_SLOTS + MAX_FRAGMENT_SLOTS;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
-    /// The length is the VM's limit.
+    /// Has room for `limit` connections, and for the slots of `evicted_flows` and `saved_versions` among them.
     pub(super) entries: EntryArray,
+    pub(super) limit: usize,
     /// The entries from this index on have never been used.
     pub(super) used_count: u32,
     free_indexes: Vec<u32>,
@@ -63,8 +67,11 @@ pub(crate) struct ConnectionStore {
     nic_tags: BTreeSet<u32>,
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
-    /// For each protocol and local port of an evicted stream, the time at which the last such stream would have expired.
-    evicted_stream_expiries: BTreeMap<(u8, u16), u64>,
+    pub(super) evicted_flows: EvictedFlows,
+    pub(super) saved_versions: SavedVersions,
+    /// The entries that serve as slots, including `free_slots`.
+    slot_count: usize,
+    pub(super) free_slots: Vec<u32>,
     /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
     /// Whether another host has yet to deliver entries, as of the current batch.
@@ -75,8 +82,8 @@ pub(crate) struct ConnectionStore {
     sweep_cursor: u32,
     next_full_sweep: u64,
     revocation_cursor: u32,
-    /// How many entries the search for revoked ones has yet to visit.
-    unsearched_count: u32,
+    /// The end of the indexes that the search for revoked entries visits, and how many are left. `None` until it starts.
+    revocation_search: Option<(u32, u32)>,
     pub created_count: u64,
     pub evicted_count: u64,
     /// The number of entries with [`FORMER_TENANT`].
@@ -86,8 +93,10 @@ pub(crate) struct ConnectionStore {
 impl ConnectionStore {
     /// The entries are in a new file at `path`, if there is one.
     pub fn new(config: &ConnectionConfig, path: Option<&Path>) -> Self {
+        let limit = config.max_connections.max(1) as usize;
         Self {
-            entries: EntryArray::new(config.max_connections.max(1) as usize, path),
+            entries: EntryArray::new(limit + MAX_SLOTS, path),
+            limit,
             used_count: 0,
             free_indexes: Vec::new(),
             index: HashIndex::with_capacity(0, false),
@@ -101,7 +110,10 @@ impl ConnectionStore {
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
-            evicted_stream_expiries: BTreeMap::new(),
+            evicted_flows: EvictedFlows::default(),
+            saved_versions: SavedVersions::new(),
+            slot_count: 0,
+            free_slots: Vec::new(),
             has_uncertain_origins: false,
             removed_keys: Vec::new(),
             exported_removals: VecDeque::new(),
@@ -110,7 +122,7 @@ impl ConnectionStore {
             sweep_cursor: 0,
             next_full_sweep: 0,
             revocation_cursor: 0,
-            unsearched_count: 0,
+            revocation_search: Some((0, 0)),
             created_count: 0,
             evicted_count: 0,
             former_tenant_count: 0,
@@ -119,7 +131,7 @@ impl ConnectionStore {
 
     /// Includes expired entries that have not been reclaimed.
     pub fn get_entry_count(&self) -> usize {
-        self.used_count as usize - self.free_indexes.len()
+        self.used_count as usize - self.free_indexes.len() - self.slot_count
     }
 
     #[inline(always)]
@@ -281,7 +293,7 @@ impl ConnectionStore {
             self.evictable[class as usize].set(index, is_member);
         } else if self.get(index).is_inbound_stream() {
             // Inbound streams get at most half of the room that the other unevictable entries leave.
-            let room = self.entries.len() - self.get_entry_count() + self.count_evictable();
+            let room = self.limit - self.get_entry_count() + self.count_evictable();
             let is_protected = self.protected_streams.get_count() <= room;
             self.protected_streams.set(index, is_member && is_protected);
             self.evictable[EvictionClass::ExcessStream as usize].set(index, is_member && !is_protected);
@@ -355,12 +367,27 @@ impl ConnectionStore {
             self.sweep(SWEEP_STEP, now);
         }
         if self.free_indexes.is_empty() {
-            if (self.used_count as usize) < self.entries.len() {
+            if self.get_entry_count() < self.limit {
                 return Some(self.append());
             }
             self.evict(now);
         }
         self.free_indexes.pop()
+    }
+
+    /// Returns `None` only after an import of ranges with ports that their protocol lacks.
+    pub(super) fn allocate_slot(&mut self) -> Option<u32> {
+        self.free_slots.pop().or_else(|| {
+            (self.slot_count < MAX_SLOTS).then(|| {
+                self.slot_count += 1;
+                self.append()
+            })
+        })
+    }
+
+    pub(super) fn write_slot(&mut self, slot: u32, content: Entry) {
+        *self.get_mut(slot) = content;
+        self.changed.set(slot, true);
     }
 
     fn append(&mut self) -> u32 {
@@ -378,7 +405,7 @@ impl ConnectionStore {
     /// Makes the hash index large enough for `entry_count` entries.
     #[inline]
     pub(super) fn reserve(&mut self, entry_count: usize) {
-        let entry_count = entry_count.min(self.entries.len());
+        let entry_count = entry_count.min(self.limit);
         if entry_count > self.index.get_capacity() {
             self.index = HashIndex::with_capacity(entry_count, entry_count > MAX_SMALL_PAGE_ENTRIES);
             for (entry, index) in self.entries.iter().zip(0..self.used_count).filter(|(entry, _)| entry.expiry != 0) {
@@ -407,7 +434,7 @@ impl ConnectionStore {
     fn evict(&mut self, now: u64) {
         let stream_class = EvictionClass::ExcessStream as usize;
         let other_count = self.count_evictable() - self.evictable[stream_class].get_count();
-        let has_reserve = other_count >= self.entries.len().div_ceil(EVICTABLE_RESERVE_DIVISOR);
+        let has_reserve = other_count >= self.limit.div_ceil(EVICTABLE_RESERVE_DIVISOR);
         let classes = (0..EvictionClass::COUNT).rev().filter(|&class| class != stream_class || !has_reserve);
         let class = classes.max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
         let set = &self.evictable[class];
@@ -419,29 +446,10 @@ impl ConnectionStore {
                 self.index.prefetch_bucket(self.hash_key(&later_entry.key));
             }
             self.eviction_cursors[class] = index + 1;
-            self.evicted_count += 1;
-            if class == stream_class {
-                self.record_evicted_stream(index);
-            }
-            self.remove(index);
+            self.evict_entry(index, now);
         } else if now >= self.next_full_sweep {
             self.next_full_sweep = now + FULL_SWEEP_INTERVAL;
             self.sweep(self.used_count, now);
-        }
-    }
-
-    /// Whether a packet of the VM that has no entry may belong to an inbound stream that was evicted.
-    #[inline]
-    pub fn may_be_evicted_stream(&self, key: &FlowKey, now: u64) -> bool {
-        self.evicted_stream_expiries.get(&get_local_endpoint(key)).is_some_and(|&expiry| now < expiry)
-    }
-
-    /// Only a flow that the remote side opened, and whose packets do not show that, can reopen with the wrong origin.
-    fn record_evicted_stream(&mut self, index: u32) {
-        let entry @ &Entry { key, expiry, .. } = self.get(index);
-        if entry.get_origin() == Direction::Ingress && !key.shows_origin() {
-            let latest_expiry = self.evicted_stream_expiries.entry(get_local_endpoint(&key)).or_default();
-            *latest_expiry = expiry.max(*latest_expiry);
         }
     }
 
@@ -452,26 +460,31 @@ impl ConnectionStore {
 
     /// Call this when entries may have become revoked.
     pub fn restart_revocation_search(&mut self) {
-        self.unsearched_count = self.entries.len().az::<u32>();
+        self.revocation_search = None;
     }
 
     /// Returns the next entry to check for revocation, while the table is full and short of evictable entries.
     #[inline]
     pub fn find_revocation_candidate(&mut self) -> Option<u32> {
-        if self.get_entry_count() < self.entries.len()
-            || self.unsearched_count == 0
-            || self.count_evictable() > self.entries.len() / 2
-        {
+        if self.get_entry_count() < self.limit || self.count_evictable() > self.limit / 2 {
             return None;
         }
-        self.unsearched_count -= 1;
-        self.revocation_cursor =
-            ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(self.used_count)).az::<u32>();
-        Some(self.revocation_cursor)
+        let (end, unsearched_count) = self.revocation_search.get_or_insert((self.used_count, self.used_count));
+        while *unsearched_count > 0 {
+            *unsearched_count -= 1;
+            self.revocation_cursor =
+                ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(*end)).az::<u32>();
+            if self.entries[self.revocation_cursor as usize].expiry != 0 {
+                return Some(self.revocation_cursor);
+            }
+        }
+        None
     }
 
-    pub fn evict_revoked_entry(&mut self, index: u32) {
-        self.record_evicted_stream(index);
+    #[inline]
+    pub fn evict_entry(&mut self, index: u32, now: u64) {
+        let entry = *self.get(index);
+        self.record_eviction(&entry, now);
         self.evicted_count += 1;
         self.remove(index);
     }
@@ -481,13 +494,16 @@ impl ConnectionStore {
         self.has_uncertain_origins = true;
     }
 
-    /// Gives `certainty` to every entry that is [`OriginCertainty::Pending`].
-    pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty) {
+    /// Gives `certainty` to every entry that is [`OriginCertainty::Pending`], unless the other host may have forgotten
+    /// its flow: by an eviction, or by an expiry in the `delay` since that host last forwarded.
+    pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty, delay: u64, now: u64) {
         if std::mem::take(&mut self.has_uncertain_origins) {
             for index in 0..self.used_count {
-                let entry = self.get_mut(index);
+                let entry = &mut self.entries[index as usize];
                 if entry.expiry != 0 && entry.get_origin_certainty() == OriginCertainty::Pending {
-                    entry.set_origin_certainty(certainty);
+                    let may_be_forgotten = delay >= self.timeouts.get_timeout(&Entry::new(entry.key, 0))
+                        || self.evicted_flows.may_contain(&entry.key, reverse_direction(entry.get_origin()), now);
+                    entry.set_origin_certainty(if may_be_forgotten { OriginCertainty::Inherited } else { certainty });
                     entry.generation = 0;
                     self.changed.set(index, true);
                 }
@@ -509,9 +525,4 @@ impl ConnectionStore {
     pub fn clear_generations(&mut self) {
         self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.generation = 0);
     }
-}
-
-/// Returns the protocol and the VM's port.
-fn get_local_endpoint(key: &FlowKey) -> (u8, u16) {
-    (key.get_protocol(), key.get_ports(Direction::Egress)[0])
 }

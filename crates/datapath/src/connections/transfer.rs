@@ -8,17 +8,23 @@
 //! sequence number, their [`Entry::get_sequence_offset`] as its local address, and the flags [`KNOWN_NIC`],
 //! [`UNCERTAIN_ORIGIN`], [`INHERITED_UNCERTAINTY`] and [`BEFORE_TENANT_CHANGE`]. Release 0.2 writes none, and reads one
 //! as the removal of an entry that cannot exist.
+//!
+//! A [`FlowRange`] is two such removals with [`RANGE_TRANSPORT`], one for its first client and one for its last. Each has the
+//! client's port as its local port, and its address as the remote one. Their sequence numbers are the service and the
+//! remaining milliseconds. A [`RuleFragment`] is one such removal, with its version's id as the sequence number.
 
 use std::task::{Context, Poll};
 
-use az::WrappingAs;
+use az::{SaturatingAs, WrappingAs};
 use bytes::{Buf, BufMut};
-use epochwall_policy::protocol;
+use epochwall_policy::{Direction, protocol};
 
 use super::entry::{
     ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, MOVED, OriginCertainty, RESET,
     STATE_FLAGS,
 };
+use super::evicted::{Client, FlowRange};
+use super::saved_rules::RuleFragment;
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
 
@@ -31,6 +37,8 @@ const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
 const CONTEXT_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
 /// An IPv6 echo of protocol 0, which has its payload in place of the addresses.
 const NOTICE_TRANSPORT: u64 = FlowKey::ECHO | FlowKey::IPV6;
+/// An IPv6 echo of protocol 255.
+const RANGE_TRANSPORT: u64 = FlowKey::ECHO | FlowKey::IPV6 | 0xff << 32;
 const NOTICE_LENGTH: usize = 32;
 const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
@@ -104,6 +112,16 @@ impl Record {
         (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
 
+    fn from_client((address, port): Client, next_sequence: u32) -> Self {
+        let key = FlowKey::new(Direction::Egress, true, 0, [0, address], [0; 2]);
+        let key = FlowKey { transport: RANGE_TRANSPORT | u64::from(port), ..key };
+        Self { flags: 0, next_sequence, ..Self::create_removal(key) }
+    }
+
+    fn get_client(&self) -> Client {
+        (self.key.get_addresses(Direction::Ingress)[0], self.key.transport.wrapping_as())
+    }
+
     pub fn inherit_uncertainty(&mut self) {
         if self.origin_certainty == OriginCertainty::Pending {
             self.origin_certainty = OriginCertainty::Inherited;
@@ -175,12 +193,20 @@ pub fn decode_notice(chunk: &[u8]) -> Option<[u8; NOTICE_LENGTH]> {
     (encode_notice(payload) == chunk).then_some(payload)
 }
 
-pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
+/// What a chunk or a part of a file holds.
+pub(super) struct TableContent {
+    pub records: Vec<Record>,
+    pub ranges: Vec<FlowRange>,
+    pub fragments: Vec<RuleFragment>,
+}
+
+pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, ImportError> {
     let (&version, mut input) = chunk.split_first().ok_or(ImportError::Malformed(0))?;
     if version != FORMAT_VERSION {
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
+    let (mut ranges, mut fragments) = (Vec::new(), Vec::new());
     let (mut nic_tag, mut context_flags, mut sequence_offset) = (0, 0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
@@ -188,6 +214,12 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
         if record.key.transport == CONTEXT_KEY.transport {
             sequence_offset = record.key.local[0].wrapping_as();
             (nic_tag, context_flags) = (record.next_sequence, record.flags);
+        } else if let Some(fragment) = RuleFragment::new(record.key, record.next_sequence) {
+            fragments.push(fragment);
+        } else if record.key.transport & !0xffff == RANGE_TRANSPORT {
+            let end = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
+            let (service, expiry) = (record.next_sequence, now + u64::from(end.next_sequence));
+            ranges.push(FlowRange { service, first: record.get_client(), last: end.get_client(), expiry });
         } else {
             records.push(Record {
                 key: record.key.with_nic_tag(nic_tag),
@@ -203,7 +235,7 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
             });
         }
     }
-    Ok(records)
+    Ok(TableContent { records, ranges, fragments })
 }
 
 impl ConnectionStore {
@@ -275,6 +307,12 @@ impl ConnectionStore {
             let Some(index) = self.take_next_change(cursor) else { break };
             let entry = &mut self.entries[index as usize];
             if entry.expiry == 0 {
+                if let Some(range) = FlowRange::from_slot(entry).filter(|range| now < range.expiry) {
+                    Record::from_client(range.first, range.service).encode(&mut chunk);
+                    Record::from_client(range.last, (range.expiry - now).saturating_as()).encode(&mut chunk);
+                } else if let Some(RuleFragment { key, version_id }) = RuleFragment::from_slot(entry) {
+                    Record { flags: 0, next_sequence: version_id, ..Record::create_removal(key) }.encode(&mut chunk);
+                }
                 continue;
             }
             // Only an entry that has forwarded here gets slack, so that repeated moves add none.
@@ -315,7 +353,7 @@ impl ConnectionStore {
         }
         match rejected_count {
             0 => Ok(()),
-            _ => Err(ImportError::TableFull { rejected_count, limit: self.entries.len() }),
+            _ => Err(ImportError::TableFull { rejected_count, limit: self.limit }),
         }
     }
 
@@ -347,7 +385,11 @@ impl ConnectionStore {
             return Some(());
         }
         let Some(index) = index else {
-            return if is_removal { Some(()) } else { self.insert(imported, hash, now).map(drop) };
+            if !is_removal && self.insert(imported, hash, now).is_none() {
+                self.record_eviction(&imported, now);
+                return None;
+            }
+            return Some(());
         };
         let timeout = self.timeouts.get_timeout(self.get(index));
         let entry = self.get_mut(index);
@@ -357,6 +399,11 @@ impl ConnectionStore {
         if is_removal {
             if !has_local_traffic {
                 self.remove(index);
+            } else if entry.get_origin_certainty() == OriginCertainty::Pending
+                && entry.get_origin() != imported.get_origin()
+            {
+                // The record may have expired after the local entry's first packet, which was then a reply.
+                self.update_entry(index, |entry| entry.set_origin_certainty(OriginCertainty::Inherited));
             }
         } else if !has_local_traffic {
             imported.flags |= entry.flags & EXPORTED;

@@ -1,13 +1,74 @@
 //! The rule versions under which another host may have opened connections whose entries have not arrived.
 
-use epochwall_policy::{Action, Direction};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochwall_address_set::AddressSet;
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::{Action, Direction, Id, Reference, RuleSet, Tier};
+use serde::{Deserialize, Serialize};
 
 use super::policies::{PolicyTracker, Query};
-use crate::Gate;
 use crate::flow::FlowKey;
+use crate::{ConnectionTable, Gate, Tiers};
 
 /// Bounds the memory of the versions, and the searches for one packet. The oldest are dropped.
-const MAX_VERSION_COUNT: usize = 32;
+pub(crate) const MAX_VERSION_COUNT: usize = 32;
+/// Bounds the memory of a [`RuleVersion`] in a table, and the time to save it and to index it again.
+pub(crate) const MAX_ENCODED_LENGTH: usize = 32 * 1024;
+/// A policy with more rules, or a set with more members, is left out of it.
+pub const MAX_SAVED_ITEM_COUNT: usize = 1024;
+
+/// The rules of a gate, in a form that another process can index. Table files and chunks have its encoding.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RuleVersion {
+    /// In evaluation order.
+    pub policies: Vec<(Tier, RuleSet)>,
+    pub sets: Vec<(Reference, AddressSet)>,
+}
+
+impl RuleVersion {
+    /// Leaves out the largest policies and sets until the rest fits in [`MAX_ENCODED_LENGTH`].
+    pub(crate) fn encode(mut self) -> Vec<u8> {
+        let get_size = |set: &AddressSet| set.len() * size_of::<u128>();
+        let mut size_limit = MAX_ENCODED_LENGTH;
+        loop {
+            let is_kept = |count, size| count <= MAX_SAVED_ITEM_COUNT && size < size_limit;
+            self.policies.retain(|(_, rules)| is_kept(rules.len(), rules.get_encoded_size()));
+            self.sets.retain(|(_, set)| !set.is_empty() && is_kept(set.len(), get_size(set)));
+            let sizes = self.policies.iter().map(|(_, rules)| rules.get_encoded_size());
+            if sizes.chain(self.sets.iter().map(|(_, set)| get_size(set))).sum::<usize>() <= MAX_ENCODED_LENGTH {
+                let bytes = postcard::to_stdvec(&self).expect("a rule version has no unserializable field");
+                if bytes.len() <= MAX_ENCODED_LENGTH {
+                    return bytes;
+                }
+            }
+            size_limit /= 2;
+        }
+    }
+
+    /// Returns `None` if `bytes` are malformed. The gate must never be opened.
+    pub(crate) fn decode_gate(bytes: &[u8], connections: ConnectionTable) -> Option<Gate> {
+        let Self { policies, sets } = postcard::from_bytes(bytes).ok()?;
+        (policies.len() < u8::MAX.into()).then_some(())?;
+        let id = Id::new("saved").ok()?;
+        let count_policies = |tier| policies.iter().filter(|(other, _)| *other == tier).count();
+        let mut sets = BTreeMap::from_iter(sets);
+        for rule in policies.iter().flat_map(|(_, rules)| rules.iter_rules_with_references()) {
+            rule.iter_references().for_each(|reference| _ = sets.entry(reference.clone()).or_default());
+        }
+        Some(Gate {
+            epoch: 0,
+            version: 0,
+            identity: Arc::default(),
+            policies: policies.iter().map(|(_, rules)| (id.clone(), Arc::new(PolicyIndex::build(rules)))).collect(),
+            tiers: Tiers { fleet_count: count_policies(Tier::Fleet), operator_count: count_policies(Tier::Operator) },
+            sets: sets.into_iter().collect(),
+            connections: Arc::new(connections),
+            vm: id,
+        })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct EarlierRules(Vec<(Gate, PolicyTracker)>);

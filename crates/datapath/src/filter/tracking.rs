@@ -7,6 +7,7 @@ use epochwall_policy::{Action, Direction};
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
+use crate::connections::ConnectionStore;
 use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
@@ -119,14 +120,14 @@ impl VmState {
         queries[0].get_entry_action()
     }
 
-    /// The first packet of a new entry may be a reply in a flow whose entry is still on another host. The revocation of
-    /// that flow's rule must cut this entry too.
+    /// The first packet of a new entry may be a reply in a flow whose entry is lost, or still on another host. The
+    /// revocation of that flow's rule must cut this entry too.
     #[cold]
-    fn check_origin(&mut self, context: &Context<'_>, entry_index: u32) {
+    fn check_origin(&mut self, context: &Context<'_>, entry_index: u32, mark_origin: fn(&mut ConnectionStore, u32)) {
         let entry = self.connections.get(entry_index);
         if !entry.key.shows_origin() && self.classify_reverse(context, &entry.key, entry.get_origin()) == Action::Allow
         {
-            self.connections.mark_origin_uncertain(entry_index);
+            mark_origin(&mut self.connections, entry_index);
             PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
         }
     }
@@ -157,8 +158,8 @@ impl VmState {
         for (index, query) in iter_bits(selected).zip(&queries) {
             self.policies.prefetch_hit_count(query);
             let Packet { flow, hash, frame_index } = &packets[index];
-            let may_be_evicted =
-                direction == Direction::Egress && self.connections.may_be_evicted_stream(&flow.key, now);
+            let may_be_evicted = matches!(query.get_action(), Some(Action::Allow | Action::AllowStateless))
+                && self.connections.may_be_evicted(&flow.key, reverse_direction(direction), now);
             verdicts[usize::from(*frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
@@ -180,8 +181,10 @@ impl VmState {
                         if may_be_evicted {
                             self.connections.mark_origin_unknown(entry_index);
                             PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
+                        } else if self.connections.may_be_lost(&flow.key, now) {
+                            self.check_origin(context, entry_index, ConnectionStore::mark_origin_unknown);
                         } else if is_incomplete {
-                            self.check_origin(context, entry_index);
+                            self.check_origin(context, entry_index, ConnectionStore::mark_origin_uncertain);
                         }
                         Verdict::Forward
                     }
@@ -202,7 +205,7 @@ impl VmState {
         {
             self.revocation_budget -= 1;
             if !self.is_entry_permitted(context, entry_index) {
-                self.connections.evict_revoked_entry(entry_index);
+                self.connections.evict_entry(entry_index, context.now);
             }
         }
         self.connections.open(flow, hash, context.direction, context.now)

@@ -155,3 +155,23 @@ fn only_a_flow_that_starts_before_the_delivery_deadline_needs_both_rules() {
     vm.assert_dropped(&early_reply, ConnectionRevoked);
     vm.assert_forwarded(&late_reply);
 }
+
+#[test]
+fn a_table_confirms_no_origin_of_a_flow_whose_entry_may_have_expired_before_the_delivery() {
+    let (rules, request) =
+        ([allow_port(Ingress, 53), allow_port(Egress, 0)], Packet::create_udp(IPV4, Ingress, [9, 53], 0));
+    for (delay_seconds, has_expired_record, is_confirmed) in [(31, false, false), (2, true, false), (2, false, true)] {
+        let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&rules));
+        target.gate.connections.set_fence_time(target.pipeline.now - Duration::from_secs(delay_seconds));
+        target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+        target.assert_forwarded(&request.to_reply());
+        if has_expired_record {
+            source.pipeline.now -= Duration::from_secs(31);
+            source.assert_forwarded(&request);
+        }
+        target.import_chunks(&source.gate.connections.export_all());
+        target.gate.connections.set_delivery_deadline(None);
+        target.set_rules(&rules[1..]);
+        assert_eq!(target.send_packet(&request) == crate::verdict::Verdict::Forward, is_confirmed);
+    }
+}

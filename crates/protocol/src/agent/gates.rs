@@ -7,6 +7,9 @@ use super::session::Session;
 use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
 use crate::{Revision, Time};
 
+/// A VM with more dependencies saves its rule versions only once it may forward.
+const MAX_STAGED_SAVE_DEPENDENCIES: usize = 64;
+
 /// Keeps the last replacement for each VM and position. Each VM's highest version comes last, and becomes its gate's.
 fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
     replacements.reverse();
@@ -64,6 +67,14 @@ impl<I: RuleIndex> Agent<I> {
             vm.versions.set_history_kept(permitted_epoch.is_none() || is_table_late);
             if permitted_epoch.is_some() {
                 self.actions.extend(vm.take_earlier_rules(id));
+            }
+            // Many staged VMs with many sets would make each change of a shared policy too slow.
+            let is_saved = permitted_epoch.is_some() || vm.dependencies.ids.len() <= MAX_STAGED_SAVE_DEPENDENCIES;
+            if is_table_late
+                && is_saved
+                && let Some(gate) = vm.versions.take_unsaved_gate()
+            {
+                self.deferred_actions.push(AgentAction::SaveRules { vm: id.clone(), gate });
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));

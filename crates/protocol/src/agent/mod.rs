@@ -139,6 +139,12 @@ pub enum AgentAction<I> {
         vm: Id,
         gate: Gate<I>,
     },
+    /// Another host may create entries under the rules of `gate`, and they may be late. Keep the rules with the VM's table,
+    /// because a later process or host gets no [`Self::AddEarlierRules`] for them.
+    SaveRules {
+        vm: Id,
+        gate: Gate<I>,
+    },
     /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
     SetGates {
         lease_deadline: Time,

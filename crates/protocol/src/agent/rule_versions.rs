@@ -59,6 +59,8 @@ pub(super) struct RuleVersions<I> {
     history: Option<VecDeque<RuleVersion<I>>>,
     /// No later version is added to `history`.
     history_limit: Revision,
+    /// The last version that [`Self::take_unsaved_gate`] has returned.
+    saved_version: Option<Revision>,
 }
 
 impl<I> Default for RuleVersions<I> {
@@ -68,6 +70,7 @@ impl<I> Default for RuleVersions<I> {
             has_changed: false,
             history: Some(VecDeque::new()),
             history_limit: Revision::MAX,
+            saved_version: None,
         }
     }
 }
@@ -201,6 +204,14 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Starts or continues to keep the superseded versions, or forgets them.
     pub fn set_history_kept(&mut self, is_kept: bool) {
         self.history = is_kept.then(|| self.history.take().unwrap_or_default());
+    }
+
+    /// Returns the first version once, if it is complete and within the limit of the history.
+    pub fn take_unsaved_gate(&mut self) -> Option<Gate<I>> {
+        let first = self.versions.front().filter(|first| first.version <= self.history_limit)?;
+        let gate = (self.saved_version != Some(first.version)).then(|| first.build_gate(0))??;
+        self.saved_version = Some(gate.version);
+        Some(gate)
     }
 
     /// Returns the versions that were superseded since the last call.

@@ -220,6 +220,7 @@ impl<I: RuleIndex> Agent<I> {
                         && label.is_same_vm(&vm.view)
                     {
                         new_record.state.label.predecessors = label.predecessors.clone();
+                        new_record.state.label.relay = label.relay.clone().filter(|_| own.state == GrantState::Staged);
                     }
                     self.table_records.insert(id.clone(), new_record);
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
@@ -254,7 +255,13 @@ impl<I: RuleIndex> Agent<I> {
             spec_version: Some(vm.view.spec_version),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
-            relay: record.state.label.relay.clone().filter(|_| is_same_epoch),
+            // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.
+            relay: record
+                .state
+                .label
+                .relay
+                .clone()
+                .filter(|_| (is_same_epoch || is_undecided) && vm.grants.permitted_epoch.is_none()),
         };
         self.edit_table_label(id, |old| *old = label);
     }

@@ -44,6 +44,8 @@ struct AgentProcess {
     early_handoffs: Vec<usize>,
     /// The versions of each [`AgentAction::AddEarlierRules`].
     earlier_versions: BTreeMap<Id, Vec<Revision>>,
+    /// The versions of each [`AgentAction::SaveRules`].
+    saved_versions: BTreeMap<Id, Vec<Revision>>,
 }
 
 impl Cluster {
@@ -82,8 +84,9 @@ impl Cluster {
         if let Some(position) = position {
             agent.inherit_position(position);
         }
-        let (links, datagrams, handoffs, early_handoffs, earlier_versions) = Default::default();
-        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs, earlier_versions });
+        let (links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions) = Default::default();
+        machine.process =
+            Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -120,6 +123,12 @@ impl Cluster {
     pub fn list_earlier_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
         let process = self.agents[&node].process.as_ref();
         process.and_then(|process| process.earlier_versions.get(vm)).cloned().unwrap_or_default()
+    }
+
+    /// Returns the rule versions that the node's process has saved with the table of `vm`.
+    pub fn list_saved_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
+        let process = self.agents[&node].process.as_ref();
+        process.and_then(|process| process.saved_versions.get(vm)).cloned().unwrap_or_default()
     }
 
     /// Returns whether the host has no process, and no session that a successor could resume.
@@ -270,6 +279,9 @@ impl Cluster {
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
             AgentAction::AddEarlierRules { vm, gate } => {
                 self.get_process(node).earlier_versions.entry(vm).or_default().push(gate.version);
+            }
+            AgentAction::SaveRules { vm, gate } => {
+                self.get_process(node).saved_versions.entry(vm).or_default().push(gate.version);
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);

@@ -165,6 +165,7 @@ impl Host {
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::LabelTable { .. }
             | AgentAction::AddEarlierRules { .. }
+            | AgentAction::SaveRules { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

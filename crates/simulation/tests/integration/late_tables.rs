@@ -104,3 +104,13 @@ fn late_table_keeps_its_deadline_through_an_abort_of_the_next_migration() {
         assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), Some(deadline));
     });
 }
+
+#[test]
+fn target_saves_each_version_from_the_staging_to_the_end_of_the_sources_grant() {
+    run_scenario(Config::default(), |scenario| {
+        let expected = [cut_over_without_handoff(scenario, supersede_version), supersede_version(scenario)];
+        supersede_version(scenario);
+        assert_eq!(scenario.list_saved_versions(scenario.target, "vm"), expected);
+        assert!(scenario.list_saved_versions(scenario.source, "vm").is_empty());
+    });
+}

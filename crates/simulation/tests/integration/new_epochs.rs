@@ -136,3 +136,32 @@ fn late_table_is_delivered_after_an_aborted_migration_back_to_its_source() {
         assert_late_table_is_admitted(scenario, epoch);
     });
 }
+
+#[test]
+fn late_table_reaches_the_next_host_although_the_vm_is_staged_on_the_relaying_one() {
+    for (decision, is_delivered_first) in [(Abort, true), (Abort, false), (Cutover, true), (Cutover, false)] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+            let epoch = lose_handoff(scenario);
+            scenario.migrate(target, third);
+            let staged_epoch = scenario.stage(target);
+            let deliver_table = |scenario: &mut Scenario| {
+                scenario.restart_node(source, Exit::Upgrade);
+                scenario.wait(LEASE);
+            };
+            if is_delivered_first {
+                deliver_table(scenario);
+            }
+            scenario.finish(staged_epoch, decision);
+            scenario.wait_for_convergence();
+            if !is_delivered_first {
+                deliver_table(scenario);
+            }
+            let host = if decision == Abort { third } else { target };
+            assert!(
+                has_connections(scenario, host, epoch),
+                "{decision:?}, {is_delivered_first}: the late table is lost"
+            );
+        });
+    }
+}

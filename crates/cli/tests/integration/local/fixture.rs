@@ -89,6 +89,28 @@ impl Fixture {
         result.unwrap();
     }
 
+    /// Replaces the VM's rules by one for egress to UDP port 53 and, if `has_service`, one for ingress to UDP port 5000.
+    pub fn set_udp_rules(&self, has_service: bool) {
+        let rules = [("egress", "53"), ("ingress", "5000")].map(|(direction, ports)| {
+            json!({"id": direction, "priority": 1, "direction": direction, "action": "allow", "protocol": "udp",
+                "destination_ports": ports})
+        });
+        let policy: PolicyRules = from_value(json!({"rules": rules[..=usize::from(has_service)]})).unwrap();
+        let result = self.runtime.block_on(async {
+            self.cluster.create_client().unwrap().put_policy("t.base", &policy.rules, &WriteOptions::default()).await
+        });
+        result.unwrap();
+    }
+
+    /// Gives the VM to `tenant`, without a policy.
+    pub fn change_tenant(&self, tenant: &str) {
+        let spec = from_value(json!({"tenant": tenant, "policies": []})).unwrap();
+        let result = self.runtime.block_on(async {
+            self.cluster.create_client().unwrap().put_vm("vm", &spec, &WriteOptions::default()).await
+        });
+        result.unwrap();
+    }
+
     /// Returns the command that started the agent of `host`.
     pub fn create_agent_command(&self, host: &str) -> Command {
         let arguments = &self.cluster.get_manifest().find_node(host).unwrap().command;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod fixture;
+mod flow_origins;
 mod handoff;
 mod ports;
 mod restart;

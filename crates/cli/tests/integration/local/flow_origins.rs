@@ -1,0 +1,77 @@
+//! What a host knows of a VM's flows while it lacks their entries.
+
+use epochwall_harness::cluster::RestartDisk;
+use epochwall_policy::{Direction, PacketHeader};
+
+use super::fixture::{Fixture, create_inbound_header};
+use crate::client::fixture::wait_until;
+
+/// The egress rule for port 53 allows this reply too.
+fn is_reply_forwarded(fixture: &Fixture, host: &str, vm_port: u16) -> bool {
+    let PacketHeader { source, destination, .. } = create_inbound_header(vm_port);
+    let header = PacketHeader {
+        source: destination,
+        destination: source,
+        protocol: 17,
+        source_port: vm_port,
+        destination_port: 53,
+    };
+    fixture.send_packet(host, Direction::Egress, &header).is_forwarded()
+}
+
+fn start_agent(fixture: &Fixture, host: &str) {
+    fixture.cluster.restart_node(host, RestartDisk::Current).unwrap();
+    wait_until("the gate is open", || fixture.run_command(host, "local wait vm").status.success());
+}
+
+/// Calls `open_flows` while `host-1` is staged and stopped, cuts over, and stops `host-0`. Its table is then late.
+fn cut_over_without_table(fixture: &Fixture, open_flows: impl FnOnce()) {
+    let epoch = fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].as_u64().unwrap();
+    fixture.cluster.stop_node("host-1").unwrap();
+    open_flows();
+    fixture.commit_decision(epoch, true);
+    let is_released = || fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(23)).epoch == 0;
+    wait_until("host-0 has released the VM", is_released);
+    fixture.cluster.stop_node("host-0").unwrap();
+    start_agent(fixture, "host-1");
+}
+
+#[test]
+fn restarted_agent_knows_the_rules_under_which_a_late_table_has_flows() {
+    let fixture = Fixture::start();
+    fixture.set_udp_rules(true);
+    cut_over_without_table(&fixture, || ());
+    fixture.cluster.stop_node("host-1").unwrap();
+    fixture.set_udp_rules(false);
+    start_agent(&fixture, "host-1");
+    fixture.cluster.take_over_agent("host-1").unwrap();
+    assert_eq!([5000, 5001].map(|port| is_reply_forwarded(&fixture, "host-1", port)), [false, true]);
+}
+
+#[test]
+fn flow_that_may_continue_one_of_a_lost_table_ends_with_its_ingress_rule() {
+    for is_lost in [false, true] {
+        let fixture = Fixture::start();
+        fixture.set_udp_rules(true);
+        fixture.cluster.kill_node("host-0").unwrap();
+        if is_lost {
+            fixture.cluster.clear_runtime_directory("host-0").unwrap();
+        }
+        start_agent(&fixture, "host-0");
+        assert!(is_reply_forwarded(&fixture, "host-0", 5000));
+        fixture.set_udp_rules(false);
+        assert_eq!(is_reply_forwarded(&fixture, "host-0", 5000), !is_lost);
+    }
+}
+
+#[test]
+fn late_entries_do_not_count_for_a_tenant_that_got_the_vm_before_a_restart() {
+    let fixture = Fixture::start();
+    cut_over_without_table(&fixture, || fixture.send_query("host-0", 4000));
+    fixture.change_tenant("other");
+    fixture.cluster.take_over_agent("host-1").unwrap();
+    fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    let has_entry = || fixture.read_json("host-1", "local counters vm")["connections"] == 1;
+    wait_until("the late table has arrived", has_entry);
+    assert_eq!(fixture.read_json("host-1", "vm drops vm")["connections"], 0);
+}

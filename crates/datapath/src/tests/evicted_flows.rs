@@ -1,0 +1,147 @@
+//! What a table keeps of the flows that it has evicted.
+
+use std::fs::File;
+use std::time::Duration;
+
+use epochwall_policy::Direction::{self, Egress, Ingress};
+use epochwall_policy::Rule;
+
+use super::fixture::{TestVm, allow_port};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::flow::tcp_flag::SYN;
+use crate::flow::{FlowKey, reverse_direction, to_bits};
+
+const IPV4: [&str; 2] = FAMILIES[0];
+
+fn create_rules() -> [Rule; 2] {
+    Direction::ALL.map(|direction| allow_port(direction, 0))
+}
+
+/// Opens a flow for each pair of `ports`, and returns the replies.
+fn open_flows(
+    vm: &mut TestVm,
+    ends: [&'static str; 2],
+    origin: Direction,
+    ports: impl Iterator<Item = [u16; 2]>,
+) -> Vec<Packet> {
+    let requests = ports.map(|ports| Packet::create_udp(ends, origin, ports, 0));
+    requests.inspect(|request| vm.assert_forwarded(request)).map(|request| request.to_reply()).collect()
+}
+
+#[test]
+fn an_evicted_flow_stays_revoked_after_an_export_a_crash_and_a_stop() {
+    for (ends, origin) in FAMILIES.into_iter().flat_map(|ends| Direction::ALL.map(|origin| (ends, origin))) {
+        let (directory, mut vm) = (tempfile::tempdir().unwrap(), TestVm::with_limit(&create_rules(), 10));
+        let (table, path) = (vm.gate.connections.clone(), directory.path().join("table"));
+        table.set_file_path(Some(path.clone()));
+        let mut replies = open_flows(&mut vm, ends, origin, (1000..1050).map(|port| [port, 53]));
+        let mut chunks = table.export_all();
+        replies.extend(open_flows(&mut vm, ends, origin, (1050..1100).map(|port| [port, 53])));
+        chunks.extend(table.export_changes());
+        let mut saved_bytes = Vec::new();
+        table.write_file(&mut saved_bytes).unwrap();
+
+        let copies = [(); 3].map(|()| TestVm::with_limit(&[allow_port(reverse_direction(origin), 0)], 10));
+        copies[0].import_chunks(&chunks);
+        copies[1].gate.connections.import_file(File::open(path).unwrap()).unwrap();
+        copies[2].gate.connections.import_file(&saved_bytes[..]).unwrap();
+        for mut copy in copies {
+            assert_eq!(copy.gate.connections.get_counters().connections, 10);
+            replies.iter().for_each(|reply| copy.assert_dropped(reply, ConnectionRevoked));
+            copy.assert_forwarded(&Packet::create_udp(ends, origin, [999, 53], 0).to_reply());
+            copy.advance_seconds(40);
+            replies.iter().for_each(|reply| copy.assert_forwarded(reply));
+        }
+    }
+}
+
+#[test]
+fn an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects() {
+    for connection_count in [0, 10] {
+        let (mut source, mut target) = (TestVm::new(&create_rules()), TestVm::with_limit(&[allow_port(Egress, 0)], 10));
+        (0..connection_count).for_each(|port| drop(source.connect(IPV4, Egress, [port, 22])));
+        let replies = open_flows(&mut source, IPV4, Ingress, (1000..1100).map(|port| [port, 53]));
+        let result = target.gate.connections.import(&source.gate.connections.export_all()[0]);
+        assert_eq!(result.is_ok(), connection_count == 0);
+        replies.iter().for_each(|reply| target.assert_dropped(reply, ConnectionRevoked));
+    }
+}
+
+#[test]
+fn a_late_table_does_not_confirm_the_origin_of_a_flow_that_its_source_has_evicted() {
+    let (mut source, mut target) = (TestVm::with_limit(&create_rules(), 10), TestVm::new(&create_rules()));
+    let reply = open_flows(&mut source, IPV4, Ingress, [[9, 53]].into_iter()).remove(0);
+    (0..10).for_each(|port| source.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)));
+    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    target.assert_forwarded(&reply);
+    target.import_chunks(&source.gate.connections.export_all());
+    target.gate.connections.set_delivery_deadline(None);
+    target.set_rules(&[allow_port(Egress, 0)]);
+    target.assert_dropped(&reply, ConnectionRevoked);
+}
+
+#[test]
+fn a_query_finds_the_drops_that_an_eviction_causes() {
+    let mut vm = TestVm::with_limit(&create_rules(), 1);
+    open_flows(&mut vm, IPV4, Ingress, [[9, 53], [10, 53]].into_iter());
+    let addresses = IPV4.map(|address| to_bits(address.parse().unwrap()));
+    for (port, is_expected) in [(8, false), (9, true)] {
+        let header = FlowKey::new(Egress, false, 17, addresses, [53, port]).to_header(Ingress);
+        assert_eq!(vm.gate.connections.has_connection(Ingress, &header, true), is_expected);
+    }
+}
+
+#[test]
+fn a_flood_over_every_port_loses_no_flow_and_covers_no_peer_outside_its_addresses() {
+    let mut vm = TestVm::with_limit(&create_rules(), 10);
+    let mut replies = open_flows(&mut vm, IPV4, Ingress, (1000..20_000).map(|port| [port, 53]));
+    replies.extend(open_flows(&mut vm, IPV4, Ingress, (1000..=u16::MAX).map(|port| [9999, port])));
+    let mut target = TestVm::with_limit(&[allow_port(Egress, 0)], 10);
+    let chunks = vm.gate.connections.export_all();
+    assert!(chunks.concat().len() < 2 << 20);
+    target.import_chunks(&chunks);
+    replies.iter().for_each(|reply| target.assert_dropped(reply, ConnectionRevoked));
+    for port in [53, 2000, 60_000] {
+        target.assert_forwarded(&Packet::create_udp([IPV4[0], "192.0.2.77"], Egress, [port, 9999], 0));
+    }
+}
+
+#[test]
+fn continual_evictions_do_not_keep_an_old_flow_in_a_range() {
+    let mut vm = TestVm::with_limit(&create_rules(), 1);
+    let old_reply = open_flows(&mut vm, IPV4, Ingress, (1000..11_000).map(|port| [port, 53])).remove(9000);
+    for _ in 0..40 {
+        vm.advance_seconds(10);
+        open_flows(&mut vm, IPV4, Ingress, (10_500..10_503).map(|port| [port, 53]));
+    }
+    vm.set_rules(&[allow_port(Egress, 0)]);
+    vm.assert_forwarded(&old_reply);
+}
+
+/// A known issue: beyond the exact ranges, a range covers flows that never existed.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn outbound_flow_between_many_evicted_flows_is_forwarded() {
+    let mut vm = TestVm::with_limit(&create_rules(), 10);
+    open_flows(&mut vm, IPV4, Ingress, (1000..11_000).map(|port| [2 * port, 53]));
+    vm.set_rules(&[allow_port(Egress, 0)]);
+    vm.assert_forwarded(&Packet::create_udp(IPV4, Egress, [53, 21_001], 0));
+}
+
+#[test]
+fn a_flow_that_may_continue_one_of_a_lost_table_needs_both_rules() {
+    let (source, mut vm) = (TestVm::new(&[]), TestVm::new(&[allow_port(Ingress, 53), allow_port(Egress, 0)]));
+    source.gate.connections.record_loss(vm.pipeline.now);
+    vm.import_chunks(&source.gate.connections.export_all());
+    let [reply, own_request, later_request] =
+        [[53, 9], [54, 9], [53, 10]].map(|ports| Packet::create_udp(IPV4, Egress, ports, 0));
+    vm.advance_seconds(170);
+    [&reply, &own_request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
+    vm.advance_seconds(20);
+    vm.assert_forwarded(&later_request);
+    vm.gate.connections.set_delivery_deadline(None);
+    vm.set_rules(&[allow_port(Egress, 0)]);
+    vm.assert_dropped(&reply, ConnectionRevoked);
+    [&own_request, &later_request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
+}

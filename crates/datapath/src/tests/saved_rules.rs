@@ -1,0 +1,90 @@
+//! The rule versions that move with an incomplete table.
+
+use std::fs::File;
+use std::time::Duration;
+
+use epochwall_address_set::AddressSet;
+use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::{Action, Reference, Rule, RuleSet, Tier};
+
+use super::fixture::{TestVm, allow_port, create_id, create_rule};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::RuleVersion;
+
+const IPV4: [&str; 2] = FAMILIES[0];
+
+fn create_late_vm() -> TestVm {
+    let vm = TestVm::new(&[allow_port(Egress, 0)]);
+    vm.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    vm
+}
+
+fn create_version(rules: impl IntoIterator<Item = Rule>) -> RuleVersion {
+    RuleVersion { policies: vec![(Tier::Tenant, RuleSet::from_rules(Vec::from_iter(rules)).unwrap())], sets: vec![] }
+}
+
+/// Returns a late VM that has imported the export of `vm`.
+fn move_table(vm: &TestVm) -> TestVm {
+    let next = create_late_vm();
+    next.import_chunks(&vm.gate.connections.export_all());
+    next
+}
+
+fn create_reply(port: u16) -> Packet {
+    Packet::create_udp(IPV4, Egress, [port, 9], 0)
+}
+
+#[test]
+fn a_saved_version_survives_crashes_and_moves_until_the_table_is_complete() {
+    let (directory, vm) = (tempfile::tempdir().unwrap(), TestVm::new(&[]));
+    let path = directory.path().join("table");
+    vm.gate.connections.set_file_path(Some(path.clone()));
+    vm.gate.connections.save_rules(create_version((1000..1400).map(|port| allow_port(Ingress, port))));
+    vm.gate.connections.save_rules(create_version([allow_port(Ingress, 53)]));
+    let restarted = create_late_vm();
+    restarted.gate.connections.import_file(File::open(&path).unwrap()).unwrap();
+    for mut copy in [move_table(&move_table(&restarted)), restarted] {
+        [53, 1399].into_iter().for_each(|port| copy.assert_dropped(&create_reply(port), ConnectionRevoked));
+        copy.assert_forwarded(&create_reply(54));
+        assert_eq!(copy.gate.connections.get_counters().connections, 1);
+        copy.gate.connections.set_delivery_deadline(None);
+        move_table(&copy).assert_forwarded(&create_reply(53));
+        copy.assert_forwarded(&create_reply(53));
+    }
+}
+
+#[test]
+fn a_saved_version_keeps_its_denials_tiers_and_sets_beside_a_policy_that_is_too_large() {
+    let reference = Reference::Set(create_id("peers"));
+    let mut version = create_version([Rule { source_reference: Some(reference.clone()), ..allow_port(Ingress, 0) }]);
+    let fleet_rules = vec![create_rule(Ingress, Action::Deny, 54), create_rule(Ingress, Action::Pass, 53)];
+    let denials = [fleet_rules, vec![create_rule(Ingress, Action::Deny, 53)]];
+    version.policies.splice(..0, denials.map(|rules| (Tier::Fleet, RuleSet::from_rules(rules).unwrap())));
+    version.policies.extend(create_version((1000..3000).map(|port| allow_port(Egress, port))).policies);
+    version.sets.push((reference, AddressSet::from_prefixes(&[IPV4[1].parse::<std::net::IpAddr>().unwrap().into()])));
+    let vm = create_late_vm();
+    vm.gate.connections.save_rules(version);
+    let mut next = move_table(&vm);
+    next.assert_dropped(&create_reply(53), ConnectionRevoked);
+    next.assert_forwarded(&create_reply(54));
+    next.assert_forwarded(&Packet::create_udp([IPV4[0], "192.0.2.77"], Egress, [53, 9], 0));
+}
+
+/// A known issue: a table keeps 32 versions.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn late_table_knows_the_first_of_33_rule_versions() {
+    let vm = create_late_vm();
+    (1..=33).for_each(|port| vm.gate.connections.save_rules(create_version([allow_port(Ingress, port)])));
+    move_table(&vm).assert_dropped(&create_reply(1), ConnectionRevoked);
+}
+
+/// A known issue: a saved version lacks large policies.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn moved_late_table_knows_a_large_policy() {
+    let vm = create_late_vm();
+    vm.gate.connections.save_rules(create_version((1..2000).map(|port| allow_port(Ingress, port))));
+    move_table(&vm).assert_dropped(&create_reply(1), ConnectionRevoked);
+}

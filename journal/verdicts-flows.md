@@ -1,0 +1,16 @@
+# Verdicts: flows whose entries are missing
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| The record of evicted flows does not move with the table; short flows and an import's evictions leave none | Reproduced and [fixed](bug-evicted-flows-are-forgotten.md) | Run: the datapath's `evicted_flows`, and the cases |
+| An eviction drops permitted outbound flows from its port | Fixed up to 4,096 flows, and outside the evicted addresses; the rest is a known issue | Run: `eviction_drops_permitted_outbound_flow`, `outbound_flow_between_many_evicted_flows_is_forwarded` |
+| "A full table never evicts a stream" | No fix that also admits new flows | Read: a forged stream has the same packets as a real one. A table that evicts none is blocked by `forged_udp_streams_fill_table`, and exact keys outside it are only a larger table |
+| A restart, takeover or move forgets the earlier rule versions | Reproduced and [fixed](bug-restart-reopens-revoked-flow.md) within limits, which are known issues | Run: `restart_reopens_revoked_udp_flow` in three variants |
+| A late table confirms an origin whose entry has expired | Reproduced and [fixed](bug-expired-late-entry-confirms-origin.md) | Run: `expired_late_entry_confirms_wrong_origin` |
+| A to B (late) to C, and an abort back to B, loses A's table | Fixed earlier | Run in the simulation: `late_table_is_admitted_after_the_vm_has_left_and_returned` |
+| Late entries that arrive in a return's staging are lost at its abort; a staged host forgets to pass them on | Reproduced in the simulation and [fixed](bug-staging-ends-relay.md) | Run in the simulation only |
+| After a return, two hosts await each other until the original deadline | Not changed | Read: it admits nothing, and only makes new flows need both rules for longer |
+| A table that a crash or a restore has lost counts as complete | Reproduced for a crash, and [fixed](bug-lost-table-counts-as-complete.md) | Run: `flow_that_may_continue_one_of_a_lost_table_ends_with_its_ingress_rule`. The restore is only read |
+| The same after a cold move | Refuted | Read: the guest has restarted, so its first packet does open a flow |
+| The same after `MergeFailed` | Fixed with the evicted flows | Run: `an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects` |
+| A late table counts for a new tenant after a restart or a further move | Reproduced for a takeover, and [fixed](bug-late-table-counts-former-tenant.md) | Run: `late_entries_do_not_count_for_a_tenant_that_got_the_vm_before_a_restart`. The move is only read |
