@@ -5,4 +5,4 @@
 - **Cause.** [The earlier fix](bug-refused-token-revocation.md) checked the applied state, so both requests passed the check and were logged.
 - **Fix.** The leader holds one lock from the check until the revocation's result.
 - **Tests.** `node_without_a_leader_accepts_a_token_whose_concurrent_revocation_was_refused`. Case: `concurrent_token_revocations_block_status`.
-- **Cost.** Tokens are revoked one at a time. A request that ends before its entry commits releases the lock, so the next one can still race with that entry.
+- **Cost.** Tokens are revoked one at a time. A request that ends before its entry commits needed [another fix](bug-timed-out-token-revocation.md).

@@ -8,5 +8,5 @@
   with valid chains. A handover for more relays skips a voter that would hand back. A follower's 503 names the forwarding error.
 - **Tests.** `leader_hands_over_*` in `certificates.rs` and `api_certificates.rs`. Cases: `leader_with_untrusted_certificate_blocks_api`, also with `--missing-name`, and `rejected_certificate_causes_no_repeated_handovers`.
 - **Cost.** One handshake per second on the leader, and up to 250 ms before a handover for more relays. Attempts back off to one per minute.
-- **Rejected.** Handing over after a failed connection: where no node reaches its own public address, the leadership would circle. So a leader whose port is blocked still
-  leads; its followers fail `/readyz`. Failing the leader's `/readyz`: clients may use another name, and it may be the only node that serves.
+- **Rejected.** Handing over after a failed connection: where no node reaches its own public address, the leadership would circle. A blocked port has
+  [another fix](bug-blocked-api-port-keeps-leader.md). Failing the leader's `/readyz`: clients may use another name, and it may be the only node that serves.

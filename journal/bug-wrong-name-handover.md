@@ -6,6 +6,12 @@
 
 **Cause.** A handover for reach skips each successor with a rejected certificate, so that the two rules do not alternate.
 
-**Not fixed, and not attempted.** Reach should outrank a wrong name, in both rules. The earlier fix stays: its bug stopped the whole API after one expiry, and this one needs two wrong certificates and a partition.
+**Fix.** A voter is *cut off* if it reaches no dedicated relay and lacks the witnesses, and both rules rank it last. A leader that is cut off hands over
+whatever its successor's certificate. A leader with a wrong name asks each trusted voter, in a request for `/healthz`, and skips one that is cut off.
 
-**Test.** The case `wrong_name_handover_blocks_changes`, as an expected failure.
+**Rejected.** Letting any better reach outrank the name. With only the relays cut off, the case's change was acknowledged in 0.5 s and traffic passed, whereas a
+leader with a wrong name serves no forwarded request (`rejected_certificate_causes_no_repeated_handovers`). So a leader that lacks only the witnesses, or only the relays, stays.
+
+**Tests.** `voter_with_a_wrong_name_outranks_one_that_is_cut_off`. Case: `wrong_name_handover_blocks_changes`.
+
+**Cost.** While such a successor leads, clients must reach it directly, under a name that its certificate has.

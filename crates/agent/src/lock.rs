@@ -92,3 +92,25 @@ impl DirectoryLock {
         self.writes.flush();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns `None` if the kernel has no I/O accounting.
+    fn count_write_calls_of_thread() -> Option<u64> {
+        let text = fs::read_to_string("/proc/thread-self/io").ok()?;
+        text.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse().ok())
+    }
+
+    #[test]
+    fn secrets_are_written_by_another_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = DirectoryLock::acquire(directory.path()).unwrap();
+        let call_count = count_write_calls_of_thread();
+        lock.write_secrets(Vec::new());
+        lock.flush_secrets();
+        assert_eq!(count_write_calls_of_thread(), call_count);
+        assert!(lock.has_earlier_holder());
+    }
+}

@@ -1,4 +1,5 @@
-//! Checks once in each term that this node can forward requests, so that a wrong `api-advertise` fails its readiness.
+//! Checks every second that this node can forward requests. A wrong or blocked `api-advertise` fails its readiness, and
+//! a leader that no check reaches hands over.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,7 +14,9 @@ use crate::Api;
 use crate::dispatch::{FORWARDED_TERM_HEADER, get_leader_url};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// In a request for `/healthz`, asks whether the node is cut off. The response has it if so.
+pub const CUT_OFF_HEADER: &str = "epochwall-cut-off";
 
 pub async fn check_leaders(api: Arc<Api>) {
     let mut statuses = api.store.get_consensus().watch_status();
@@ -22,20 +25,30 @@ pub async fn check_leaders(api: Arc<Api>) {
     };
     loop {
         let target = get_target(&statuses.borrow_and_update());
-        let check_until_success = async {
-            while let Some((term, url)) = &target
-                && let Err(error) = check_leader(&api, *term, url).await
-            {
-                if !api.is_leader_unreachable.swap(true, Ordering::Relaxed) {
-                    tracing::warn!("cannot forward requests to {url}; check the leader's api-advertise: {error:#}");
+        let check_repeatedly = async {
+            let mut has_succeeded = false;
+            while let Some((term, url)) = &target {
+                let result = check_leader(&api, *term, url).await;
+                match &result {
+                    Ok(()) => api.is_leader_unreachable.store(false, Ordering::Relaxed),
+                    // A leader at its connection limit may have closed this one connection.
+                    Err(_) if has_succeeded => {}
+                    Err(error) => {
+                        if !api.is_leader_unreachable.swap(true, Ordering::Relaxed) {
+                            tracing::warn!(
+                                "cannot forward requests to {url}; check the leader's api-advertise: {error:#}"
+                            );
+                        }
+                    }
                 }
-                sleep(RETRY_INTERVAL).await;
+                has_succeeded = result.is_ok();
+                sleep(CHECK_INTERVAL).await;
             }
             api.is_leader_unreachable.store(false, Ordering::Relaxed);
             std::future::pending().await
         };
         tokio::select! {
-            () = check_until_success => {}
+            () = check_repeatedly => {}
             result = statuses.wait_for(|status| get_target(status) != target) => if result.is_err() {
                 return;
             },
@@ -49,4 +62,12 @@ async fn check_leader(api: &Api, term: u64, url: &str) -> anyhow::Result<()> {
     let status = response.ok().with_context(|| format!("no answer within {CHECK_TIMEOUT:?}"))??.status();
     ensure!(status.is_success(), "the server there answers {status}, so it is not the leader");
     Ok(())
+}
+
+/// Returns whether the store node at `url` reports that it is cut off, or does not answer.
+pub async fn is_cut_off(api: Arc<Api>, url: String) -> bool {
+    let request = Request::get(format!("{}/healthz", url.trim_end_matches('/'))).header(CUT_OFF_HEADER, "true");
+    let Ok(request) = request.body(Full::default()) else { return true };
+    let response = timeout(CHECK_TIMEOUT, api.peers.get_client().request(request)).await;
+    !matches!(response, Ok(Ok(response)) if !response.headers().contains_key(CUT_OFF_HEADER))
 }

@@ -30,6 +30,7 @@ mod placement_waits;
 mod policy_writes;
 mod refusals;
 mod responses;
+mod revocation_lock;
 mod routes;
 mod sequencing;
 mod server;
@@ -65,7 +66,7 @@ struct Api {
     operations: openapi::Operations,
     openapi_json: Bytes,
     /// Held from the check of a token's revocation until its result.
-    token_revocation_lock: tokio::sync::Mutex<()>,
+    token_revocation_lock: revocation_lock::RevocationLock,
 }
 
 /// Serves the API until the future is dropped. `ca_file` verifies the leader when a request is forwarded.
@@ -95,6 +96,8 @@ pub async fn serve(
         store,
     });
     tokio::spawn(leader_check::check_leaders(api.clone()));
+    let checker = api.clone();
+    tokio::spawn(api.store.clone().check_own_api(move |url| leader_check::is_cut_off(checker.clone(), url)));
     let connection_gauge = api.metrics.connections.clone();
     server::accept_connections(
         listener,

@@ -193,9 +193,12 @@ impl Call {
                 None => {
                     self.charge_index_work(&std::mem::take(&mut work))?;
                     // A restarted node without a leader honours each revocation in its log, even a refused one.
-                    let _guard = match command {
+                    let guard = match command {
                         Command::RevokeToken { .. } => {
-                            Some(attempt.run_until_deadline(self.api.token_revocation_lock.lock()).await?)
+                            // This entry changes nothing, and follows a revocation that has timed out.
+                            let barrier = Command::Acknowledge { through: 0, except: Vec::new() };
+                            let flush_log = self.api.store.submit(barrier.into(), || ());
+                            Some(attempt.run_until_deadline(self.api.token_revocation_lock.acquire(flush_log)).await??)
                         }
                         _ => None,
                     };
@@ -205,7 +208,11 @@ impl Call {
                     {
                         return Err(Refusal::LastOperatorToken(id.clone()).into());
                     }
-                    attempt.run_until_deadline(attempt.submit(command.clone())).await?
+                    let proposal = attempt.run_until_deadline(attempt.submit(command.clone()));
+                    match guard {
+                        Some(guard) => guard.track_proposal(proposal).await?,
+                        None => proposal.await?,
+                    }
                 }
             };
             let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result

@@ -1,11 +1,14 @@
-//! Moves the leadership away from a node whose certificate API clients and forwarding followers reject.
+//! Moves the leadership away from a node whose certificate API clients reject, or whose API no follower reaches.
 //!
-//! Only a failed verification counts. A node that cannot connect to its own URL may still be reachable from elsewhere.
+//! A node that cannot connect to its own URL may still be reachable from elsewhere, so only the followers' checks show that.
+//! A cut-off voter ranks below a wrong name or a blocked port, here and in a handover for reach, so the two never alternate.
 
 use std::time::Duration;
 
+use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{Consensus, Member};
 use epochwall_policy::Id;
+use epochwall_protocol::command::LEVEL_3;
 use epochwall_transport::{CertificateVerdict, Endpoint};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -15,9 +18,18 @@ use crate::{Machine, Store};
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Changes wait during the handover that this probe precedes.
-const SUCCESSOR_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+const SUCCESSOR_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each follower checks the leader's URL every second.
+const UNREACHED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay between two attempts doubles up to this, which bounds the elections if the leadership keeps returning.
 const MAX_ATTEMPT_DELAY: Duration = Duration::from_secs(60);
+
+/// Whether a follower has lately reached this leader's API.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum ApiAccess {
+    Reached,
+    Unreached,
+}
 
 #[derive(Debug, PartialEq)]
 enum Handover {
@@ -27,60 +39,110 @@ enum Handover {
 }
 
 /// `own` is the leader's verdict, and `others` has those of the other voters.
-fn plan_handover(own: CertificateVerdict, others: &[(Id, CertificateVerdict)]) -> Option<Handover> {
+fn plan_handover(own: CertificateVerdict, access: ApiAccess, others: &[(Id, CertificateVerdict)]) -> Option<Handover> {
     let trusted = others.iter().filter(|(_, verdict)| *verdict == CertificateVerdict::Trusted);
     let successors = Vec::from_iter(trusted.map(|(id, _)| id.clone()));
     // This leader's links are established, but its successor needs new ones to a majority.
-    let verdicts = others.iter().map(|(_, verdict)| *verdict).chain([own]);
+    let verdicts = others.iter().map(|(_, verdict)| *verdict);
     let valid_count = verdicts
         .filter(|verdict| matches!(verdict, CertificateVerdict::Trusted | CertificateVerdict::WrongName))
-        .count();
+        .count()
+        + usize::from(own != CertificateVerdict::Invalid);
     match own {
         _ if successors.is_empty() || 2 * valid_count <= others.len() + 1 => None,
         CertificateVerdict::WrongName => Some(Handover::Transfer(successors)),
         CertificateVerdict::Invalid => Some(Handover::Resign),
-        CertificateVerdict::Trusted | CertificateVerdict::Unknown => None,
+        _ => (access == ApiAccess::Unreached).then_some(Handover::Transfer(successors)),
     }
 }
 
 async fn probe_member(endpoint: &Endpoint, member: Option<&Member>, limit: Duration) -> CertificateVerdict {
     let Some(member) = member else { return CertificateVerdict::Unknown };
-    timeout(limit, endpoint.probe_https_certificate(&member.api_url)).await.unwrap_or(CertificateVerdict::Unknown)
+    timeout(limit, endpoint.probe_https_certificate(&member.api_url, &member.id))
+        .await
+        .unwrap_or(CertificateVerdict::Unknown)
 }
 
-/// Returns whether a transfer to `voter` would replace an accepted certificate with a rejected one.
-pub(crate) async fn is_worse_successor(consensus: &Consensus<Machine>, endpoint: &Endpoint, voter: &Id) -> bool {
+/// Returns whether a transfer to `voter` would replace an API that clients can use with one that they cannot.
+pub(crate) async fn is_worse_successor(
+    consensus: &Consensus<Machine>,
+    endpoint: &Endpoint,
+    access: ApiAccess,
+    voter: &Id,
+) -> bool {
     let members = consensus.watch_status().borrow().members.clone();
     let find_member = |id: &Id| members.iter().find(|member| member.id == *id);
-    probe_member(endpoint, find_member(voter), SUCCESSOR_PROBE_TIMEOUT).await.is_rejected()
+    let verdict = probe_member(endpoint, find_member(voter), SUCCESSOR_PROBE_TIMEOUT).await;
+    (verdict.is_rejected() || verdict == CertificateVerdict::Unknown && access == ApiAccess::Reached)
         && !probe_member(endpoint, find_member(&endpoint.get_identity().id), SUCCESSOR_PROBE_TIMEOUT)
             .await
             .is_rejected()
 }
 
+impl Machine {
+    pub(crate) fn get_api_access(&self) -> ApiAccess {
+        match read_authority_clock() < *self.api_reached_at.lock() + UNREACHED_TIMEOUT {
+            true => ApiAccess::Reached,
+            false => ApiAccess::Unreached,
+        }
+    }
+}
+
 impl Store {
-    pub(crate) async fn check_api_certificate(self, endpoint: Endpoint) {
-        let statuses = self.0.consensus.watch_status();
+    /// Records that a follower has reached this leader at its `api-advertise`.
+    pub fn record_follower_check(&self) {
+        *self.0.machine.api_reached_at.lock() = read_authority_clock();
+    }
+
+    /// See [`epochwall_protocol::store::StoreNode::is_cut_off`].
+    pub fn is_cut_off(&self) -> bool {
+        self.0.machine.core.lock().node.is_cut_off()
+    }
+
+    /// Never returns. `is_cut_off` asks the store node at a URL for its [`Self::is_cut_off`].
+    pub async fn check_own_api<F: Future<Output = bool>>(self, is_cut_off: impl Fn(String) -> F) {
+        let (statuses, endpoint) = (self.0.consensus.watch_status(), &self.0.endpoint);
         let (mut attempt_delay, mut next_attempt_at) = (CHECK_INTERVAL, Instant::now());
         loop {
             sleep(CHECK_INTERVAL).await;
             let status = statuses.borrow().clone();
+            let voters = status.members.iter().filter(|member| member.is_voter && member.id != self.0.id);
+            let voters = Vec::from_iter(voters);
+            if !status.is_leader || voters.is_empty() {
+                self.record_follower_check();
+            }
             if !status.is_leader || Instant::now() < next_attempt_at {
                 continue;
             }
             let own_member = status.members.iter().find(|member| member.id == self.0.id);
-            let own = probe_member(&endpoint, own_member, PROBE_TIMEOUT).await;
-            if !own.is_rejected() {
+            let own = probe_member(endpoint, own_member, PROBE_TIMEOUT).await;
+            // A follower of release 0.2 makes no checks.
+            let access = match self.read_state(|state| state.feature_level >= LEVEL_3) {
+                Some(true) => self.0.machine.get_api_access(),
+                _ => ApiAccess::Reached,
+            };
+            if !own.is_rejected() && access == ApiAccess::Reached {
                 attempt_delay = CHECK_INTERVAL;
                 continue;
             }
-            let mut others = Vec::new();
-            for member in status.members.iter().filter(|member| member.is_voter && member.id != self.0.id) {
-                others.push((member.id.clone(), probe_member(&endpoint, Some(member), PROBE_TIMEOUT).await));
+            let (mut others, mut cut_off_ids) = (Vec::new(), Vec::new());
+            for member in voters {
+                let verdict = probe_member(endpoint, Some(member), PROBE_TIMEOUT).await;
+                if verdict == CertificateVerdict::Trusted
+                    && !self.is_cut_off()
+                    && is_cut_off(member.api_url.clone()).await
+                {
+                    cut_off_ids.push(member.id.clone());
+                }
+                others.push((member.id.clone(), verdict));
             }
             others.shuffle(&mut rand::rng());
-            let handover = plan_handover(own, &others);
-            tracing::warn!(verdict = ?own, ?others, ?handover, "clients reject the certificate at this leader's api-advertise");
+            let mut handover = plan_handover(own, access, &others);
+            if let Some(Handover::Transfer(successors)) = &mut handover {
+                successors.retain(|id| !cut_off_ids.contains(id));
+            }
+            let problem = if own.is_rejected() { "clients reject the certificate at" } else { "no follower reaches" };
+            tracing::warn!(verdict = ?own, ?others, ?cut_off_ids, ?handover, "{problem} this leader's api-advertise");
             if let Some(handover) = handover {
                 self.run_handover(handover).await;
             }
@@ -116,13 +178,20 @@ mod tests {
     #[test]
     fn leader_hands_over_only_to_a_trusted_voter_that_can_link_to_a_majority() {
         let ids = ["a", "b"].map(|id| id.parse::<Id>().unwrap());
-        let plan = |own, others: [_; 2]| plan_handover(own, &Vec::from_iter(ids.iter().cloned().zip(others)));
+        let plan = |own, others: [_; 2]| {
+            plan_handover(own, ApiAccess::Reached, &Vec::from_iter(ids.iter().cloned().zip(others)))
+        };
         assert_eq!(plan(WrongName, [WrongName, Trusted]), Some(Handover::Transfer(vec![ids[1].clone()])));
         assert_eq!(plan(Invalid, [WrongName, Trusted]), Some(Handover::Resign));
         assert_eq!(plan(Invalid, [Invalid, Trusted]), None);
         assert_eq!(plan(Invalid, [Unknown, Trusted]), None);
         assert_eq!(plan(WrongName, [WrongName, WrongName]), None);
         assert_eq!(plan(Unknown, [Trusted, Trusted]), None);
-        assert_eq!(plan_handover(Invalid, &[]), None);
+        assert_eq!(plan_handover(Invalid, ApiAccess::Reached, &[]), None);
+        let plan = |others: [_; 2]| {
+            plan_handover(Unknown, ApiAccess::Unreached, &Vec::from_iter(ids.iter().cloned().zip(others)))
+        };
+        assert_eq!(plan([Unknown, Trusted]), Some(Handover::Transfer(vec![ids[1].clone()])));
+        assert_eq!(plan([Unknown, Unknown]), None);
     }
 }

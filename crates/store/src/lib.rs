@@ -64,6 +64,7 @@ struct Shared {
     write_limits: requests::WriteLimits,
     write_holds: write_holds::WriteHolds,
     renewals: renewals::Renewals,
+    endpoint: Endpoint,
 }
 
 impl Store {
@@ -104,11 +105,11 @@ impl Store {
             write_limits: requests::WriteLimits::default(),
             write_holds: write_holds::WriteHolds::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
+            endpoint: endpoint.clone(),
         }));
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().report_voters());
-        tokio::spawn(store.clone().check_api_certificate(endpoint.clone()));
         tokio::spawn(store.clone().withdraw_uncommitted_revocations(endpoint.clone()));
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)
@@ -130,7 +131,8 @@ impl Store {
         &self.0.id
     }
 
-    /// Returns whether this node is admitted, has replayed its log, knows a leader, and has a state that is not stopped.
+    /// Returns whether this node is admitted, has replayed its log, knows a leader, has a state that is not stopped,
+    /// and has a certificate that has not expired.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
         let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
@@ -139,6 +141,13 @@ impl Store {
             && status.leader.is_some()
             && is_stopped == Some(false)
             && !self.has_undecodable_entry()
+            && !self.has_expired_certificate()
+    }
+
+    /// Established links outlast the certificate, but clients reject it.
+    fn has_expired_certificate(&self) -> bool {
+        let status = self.0.endpoint.get_certificate_status();
+        epochwall_transport::renewal::read_unix_time() > status.expiry
     }
 
     /// Returns the token with `digest` as far as this node knows, which includes the log that it has yet to replay.

@@ -24,7 +24,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::api_certificates::is_worse_successor;
+use crate::api_certificates::{ApiAccess, is_worse_successor};
 use crate::history::read_unix_time_us;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 
@@ -42,6 +42,8 @@ pub struct Machine {
     pub(crate) has_undecodable_entry: AtomicBool,
     /// Empty once the node has caught up. It is locked after `core`.
     pub(crate) logged_access: Mutex<LoggedAccess>,
+    /// When a follower last reached this node's API, or the node was last seen without followers.
+    pub(crate) api_reached_at: Mutex<Time>,
     endpoint: Endpoint,
     timer: Timer,
     body_permits: Arc<Semaphore>,
@@ -99,6 +101,7 @@ impl Machine {
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
             logged_access: Mutex::default(),
+            api_reached_at: Mutex::new(read_authority_clock()),
             endpoint,
             timer,
             body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
@@ -176,7 +179,8 @@ impl Machine {
             StoreAction::CancelWatches => core.watchers.clear(),
             StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {
-                    self.runtime.spawn(transfer_leadership(consensus.clone(), self.endpoint.clone(), voters));
+                    let access = (!core.node.is_cut_off()).then(|| self.get_api_access());
+                    self.runtime.spawn(transfer_leadership(consensus.clone(), self.endpoint.clone(), access, voters));
                 }
             }
         }
@@ -191,10 +195,18 @@ async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
     });
 }
 
-async fn transfer_leadership(consensus: Consensus<Machine>, endpoint: Endpoint, voters: Vec<Id>) {
+/// `access` is `None` if this leader is cut off. Any of `voters` is then better, whatever clients make of its API.
+async fn transfer_leadership(
+    consensus: Consensus<Machine>,
+    endpoint: Endpoint,
+    access: Option<ApiAccess>,
+    voters: Vec<Id>,
+) {
     for voter in voters {
         // It would hand the leadership back.
-        if is_worse_successor(&consensus, &endpoint, &voter).await {
+        if let Some(access) = access
+            && is_worse_successor(&consensus, &endpoint, access, &voter).await
+        {
             continue;
         }
         tracing::warn!(%voter, "another voter reaches more relays or witnesses; transferring the leadership to it");

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use epochwall_policy::Id;
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
 use tokio_rustls::TlsConnector;
 
-use crate::Endpoint;
 use crate::credentials::PROVIDER;
 use crate::socket::connect_stream;
+use crate::{Endpoint, Identity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CertificateVerdict {
@@ -29,9 +30,10 @@ impl CertificateVerdict {
 }
 
 impl Endpoint {
-    /// Completes one TLS handshake at `url`, which is `https://HOST:PORT`. The caller applies a timeout.
-    pub async fn probe_https_certificate(&self, url: &str) -> CertificateVerdict {
-        let Err(error) = self.run_https_handshake(url).await else { return CertificateVerdict::Trusted };
+    /// Completes one TLS handshake at `url`, which is `https://HOST:PORT`. The verdict is `Unknown` if another node than `id`
+    /// answers. The caller applies a timeout.
+    pub async fn probe_https_certificate(&self, url: &str, id: &Id) -> CertificateVerdict {
+        let Err(error) = self.run_https_handshake(url, id).await else { return CertificateVerdict::Trusted };
         let cause = error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
         match cause {
             Some(rustls::Error::InvalidCertificate(
@@ -42,7 +44,7 @@ impl Endpoint {
         }
     }
 
-    async fn run_https_handshake(&self, url: &str) -> anyhow::Result<()> {
+    async fn run_https_handshake(&self, url: &str, id: &Id) -> anyhow::Result<()> {
         let address = url.strip_prefix("https://").context("the URL lacks its scheme")?.trim_end_matches('/');
         let (host, _) = address.rsplit_once(':').context("the URL lacks its port")?;
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
@@ -51,7 +53,9 @@ impl Endpoint {
             .with_root_certificates(Arc::clone(&self.credentials.get_current().verifier.roots))
             .with_no_client_auth();
         let stream = connect_stream(address, self.get_source_address()).await?;
-        TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
+        ensure!(Identity::from_der(certificate)?.id == *id, "another node than {id} answers at {url}");
         Ok(())
     }
 }

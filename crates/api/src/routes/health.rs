@@ -13,15 +13,21 @@ use epochwall_client::types::Problem;
 use crate::Api;
 use crate::dispatch::check_addressee;
 use crate::error::{ApiError, Result};
+use crate::leader_check::CUT_OFF_HEADER;
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
 pub async fn get_health(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
     // A follower asks whether the leader's URL leads to the leader.
-    if check_addressee(&api, &headers) == Some(false) {
-        return Err(ApiError::no_leader());
+    match check_addressee(&api, &headers) {
+        Some(false) => return Err(ApiError::no_leader()),
+        Some(true) => api.store.record_follower_check(),
+        None => {}
     }
-    Ok((api.store.get_consensus().is_isolated_leader().then_some([(ISOLATED_HEADER, "true")]), "ok\n"))
+    // A client's check must not wait for the state's lock.
+    let is_cut_off = headers.contains_key(CUT_OFF_HEADER) && api.store.is_cut_off();
+    let is_isolated = api.store.get_consensus().is_isolated_leader();
+    Ok((is_isolated.then_some([(ISOLATED_HEADER, "true")]), is_cut_off.then_some([(CUT_OFF_HEADER, "true")]), "ok\n"))
 }
 
 /// Succeeds while this node is an admitted voter, has replayed its log, and reaches a leader.

@@ -1,6 +1,8 @@
 //! Writes the log to stderr. A reader that stalls, such as the journal on a stalled disk, does not stop the node.
 
 use std::io::{self, Write};
+use std::time::Duration;
+use std::{panic, process, thread};
 
 use epochwall_transport::WriteQueue;
 
@@ -8,6 +10,28 @@ use super::LogFormat;
 
 /// While stderr is blocked, only this many of the newest lines are kept.
 const LINE_LIMIT: usize = 10_000;
+
+/// How long a failed node waits for stderr to take its last message.
+const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Ends the process with `terminate`, unless it has ended by itself within [`LAST_MESSAGE_TIMEOUT`].
+pub(super) fn start_exit_timer(terminate: fn() -> !) {
+    let _ = thread::Builder::new().name("exit-timer".into()).spawn(move || {
+        thread::sleep(LAST_MESSAGE_TIMEOUT);
+        terminate()
+    });
+}
+
+/// A panic aborts only once its message is written, and its thread may hold a lock that the whole node needs.
+pub(super) fn limit_panic_output() {
+    if cfg!(panic = "abort") {
+        let print_panic = panic::take_hook();
+        panic::set_hook(Box::new(move |information| {
+            start_exit_timer(process::abort);
+            print_panic(information);
+        }));
+    }
+}
 
 /// Each call of `write` must pass one whole line, as the subscriber does.
 pub(super) struct LogOutput(Option<WriteQueue<Vec<u8>>>);

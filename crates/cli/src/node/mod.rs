@@ -40,12 +40,15 @@ pub enum NodeCommand {
 
 impl NodeCommand {
     pub fn run(self) -> Result<()> {
-        match self {
+        log_output::limit_panic_output();
+        let result = match self {
             Self::Store(command) => command.run(),
             Self::Relay(arguments) => relay::run_relay(*arguments),
             Self::Witness(arguments) => witness::run_witness(*arguments),
             Self::Agent(arguments) => agent::run_agent(*arguments),
-        }
+        };
+        // The caller prints the error.
+        result.inspect_err(|_| log_output::start_exit_timer(|| std::process::exit(1)))
     }
 }
 

@@ -161,6 +161,12 @@ impl StoreNode {
         self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action(now))
     }
 
+    /// Returns whether this node reaches no dedicated relay and lacks the witnesses. As the leader, it could neither deliver a
+    /// change through a relay nor wait out a host.
+    pub fn is_cut_off(&self) -> bool {
+        self.reach.relay_count == 0 && !self.reach.has_witnesses
+    }
+
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Time {
         self.leader.as_ref().map_or(self.ping_at, |leader| leader.get_next_deadline().min(self.ping_at))

@@ -170,20 +170,25 @@ fn store_refuses_an_advertised_api_address_that_is_no_https_url() {
     }
 }
 
-/// Installs a certificate on the leader, and waits until another voter leads. `name` defaults to the advertised host.
+/// Replaces the certificate of `store` with one that is never renewed. `name` defaults to the advertised host.
+pub(super) fn install_certificate(cluster: &TestCluster, store: &str, name: Option<&str>, validity: &str) {
+    let certificates = cluster.get_directory().join("certificates");
+    // A directory in place of the file fails each save of a renewal.
+    fs::create_dir(certificates.join(format!("{store}.pem.renewed"))).unwrap();
+    let issue = "certificate issue --authority-directory certificates --output-directory replacement --role store";
+    let name = name.unwrap_or(&cluster.get_manifest().find_node(store).unwrap().machine);
+    cluster.get_operator().run(&format!("{issue} --name {name} --validity {validity} {store}")).expect_json();
+    for name in [format!("{store}.pem"), format!("{store}.key")] {
+        fs::rename(cluster.get_directory().join("replacement").join(&name), certificates.join(name)).unwrap();
+    }
+}
+
+/// Installs a certificate on the leader, and waits until another voter leads.
 fn check_handover(name: Option<&str>, validity: &str) {
     let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
     let (leader, follower) = cluster.find_leader_and_follower();
     let operator = cluster.get_operator().with_store(&follower);
-    let certificates = cluster.get_directory().join("certificates");
-    // A directory in place of the file fails each save of a renewal.
-    fs::create_dir(certificates.join(format!("{leader}.pem.renewed"))).unwrap();
-    let issue = "certificate issue --authority-directory certificates --output-directory replacement --role store";
-    let name = name.unwrap_or(&cluster.get_manifest().find_node(&leader).unwrap().machine);
-    operator.run(&format!("{issue} --name {name} --validity {validity} {leader}")).expect_json();
-    for name in [format!("{leader}.pem"), format!("{leader}.key")] {
-        fs::rename(cluster.get_directory().join("replacement").join(&name), certificates.join(name)).unwrap();
-    }
+    install_certificate(&cluster, &leader, name, validity);
     wait_until("another voter leads", || {
         let reply = operator.send("GET /v1/cluster", Null);
         reply.status == 200 && reply.expect(200)["leader"].as_str().is_some_and(|id| id != leader)

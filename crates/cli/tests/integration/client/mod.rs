@@ -3,6 +3,7 @@
 mod access;
 mod address_sets;
 mod audit;
+mod blocked_output;
 mod certificates;
 mod closed_output;
 mod commands;
@@ -12,6 +13,7 @@ mod evacuations;
 mod failover;
 mod faults;
 pub mod fixture;
+mod handovers;
 mod host_states;
 mod large_policies;
 mod migration_repeats;

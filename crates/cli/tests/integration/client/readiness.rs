@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::fixture::{TestCluster, wait_until};
 
-struct NodeProcess(Child);
+pub(super) struct NodeProcess(pub Child);
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
@@ -16,15 +16,18 @@ impl Drop for NodeProcess {
     }
 }
 
+pub(super) fn restart_with_api_url(cluster: &TestCluster, store: &str, url: &str) -> NodeProcess {
+    let mut command = cluster.get_manifest().find_node(store).unwrap().command.clone();
+    let index = command.iter().position(|argument| argument == "--api-advertise").unwrap();
+    command[index + 1] = url.to_owned();
+    cluster.stop_node(store).unwrap();
+    NodeProcess(Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap())
+}
+
 #[test]
 fn follower_is_not_ready_while_the_url_of_the_leader_leads_to_another_node() {
     let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
-    let manifest = cluster.get_manifest();
-    let mut command = manifest.find_node("store-2").unwrap().command.clone();
-    let index = command.iter().position(|argument| argument == "--api-advertise").unwrap();
-    command[index + 1] = manifest.api[1].clone();
-    cluster.stop_node("store-2").unwrap();
-    let process = NodeProcess(Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap());
+    let process = restart_with_api_url(&cluster, "store-2", &cluster.get_manifest().api[1]);
     let follower = cluster.get_operator().with_store("store-0");
     wait_until("store-2 leads, and store-0 is not ready", || {
         let reply = follower.send("GET /readyz", Null);

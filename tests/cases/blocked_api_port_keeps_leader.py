@@ -1,0 +1,43 @@
+"""A leader whose API port is blocked keeps leading, so no node serves a request.
+
+Trigger: a firewall drops every packet for the leader's API port. Its links to the other nodes work.
+Expected (B14, B15): another voter leads and serves requests, and the leadership then stays there.
+Got: every request fails for as long as the port is blocked.
+`--control` blocks a follower's port. `--from-others` lets the node reach its own port.
+"""
+
+import subprocess
+import sys
+import time
+
+from fault_driver import CLIENT_PORT, get_address, wait_until
+from known_driver import IS_CONTROL, run_check
+from operator_driver import OperatorCluster
+
+
+def list_violations():
+    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+        cluster.run_client("cluster", "transfer-leadership", "store-0")
+        time.sleep(2)
+        address = get_address("store-2" if IS_CONTROL else "store-0")
+        sources = f"ip saddr != {address}" if "--from-others" in sys.argv else ""
+        rule = f"{sources} ip daddr {address} tcp dport {CLIENT_PORT} drop;"
+        script = f"table ip ports {{\nchain input {{\ntype filter hook input priority 0;\n{rule}\n}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+        def is_served():
+            return (
+                cluster.send_request("PUT", "/v1/policies/acme.a?timeout_ms=1000", {"rules": []}, "store-1")[0] == 200
+            )
+
+        elapsed_seconds = wait_until(is_served, 40)
+        print(f"seconds until a write succeeded: {elapsed_seconds}")
+        if elapsed_seconds is None:
+            return ["no write succeeded within 40 s"]
+        first_term = cluster.read_metrics("store-1")["raft_term"]
+        time.sleep(20)
+        election_count = cluster.read_metrics("store-1")["raft_term"] - first_term
+        return [f"{election_count} elections in the next 20 s"] * (election_count > 0)
+
+
+run_check(list_violations)

@@ -1,0 +1,44 @@
+"""After a token revocation has timed out, that of the last operator token enters the log.
+
+Trigger: the followers' disks are slow, and the only two operator tokens revoke themselves with a timeout of 150 ms.
+Expected (I5, J17): one token remains valid, also on a restarted node without a leader.
+Got: the log refuses the second revocation, but such a node honours it, and so accepts no operator token.
+`--control` leaves the disks fast. Needs strace.
+"""
+
+import time
+
+from api_driver import create_token
+from store_driver import StoreCluster, run_case
+
+
+def check_case(is_control):
+    with StoreCluster() as cluster:
+        leader = cluster.find_leader()
+        tokens = {"operator": cluster.token, "second": create_token(cluster, "second", "operator")}
+        tracers = [
+            cluster.delay_log_syncs(store, 900) for store in cluster.stores if store != leader and not is_control
+        ]
+        time.sleep(1)
+        for name, token in tokens.items():
+            print(cluster.send_request("DELETE", f"/v1/tokens/{name}?timeout_ms=150", store=leader, token=token))
+        time.sleep(4)
+        for tracer in tracers:
+            tracer.terminate()
+
+        def list_valid_names(path):
+            return [
+                name for name in tokens if cluster.send_request("GET", path, store=leader, token=tokens[name])[0] == 200
+            ]
+
+        valid_names = list_valid_names("/v1/tokens")
+        cluster.stop_nodes(*cluster.stores)
+        cluster.start_nodes(leader)
+        time.sleep(3)
+        vars(cluster.connections).clear()
+        accepted_names = list_valid_names("/v1/cluster")
+        has_bug = valid_names != ["second"] or accepted_names != ["second"]
+        return has_bug, f"valid tokens: {valid_names}; accepted without a leader: {accepted_names}"
+
+
+run_case(check_case)
