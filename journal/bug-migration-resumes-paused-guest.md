@@ -11,3 +11,10 @@
 **Left.** The driver keeps no state, so a run that starts after the copy still resumes the guest, as does one that misses a pause in the copy's last milliseconds.
 
 **Test.** `guest_that_its_owner_paused_during_the_copy_stays_paused`. **Case.** `migration_resumes_paused_guest`. **Cost.** None.
+
+**A repeat after the copy.** A developer, a model, reproduced that it resumed the guest, because only the killed run had seen the pause. The driver now records the pause in the
+source's tag when it sees it, and in the target's before the handoff. Test: `repeat_after_the_copy_keeps_the_pause_that_the_first_run_saw`. Case: `repeated_migration_resumes_paused_guest`.
+Cost: a guest that is resumed while no driver runs stays paused after the repeat, which reports that.
+
+**Open.** A pause that begins while no driver runs (`--unobserved`). After the copy, the source is `postmigrate` and the target `paused` either way. Leaving the guest paused in doubt
+would break every ordinary repeat.

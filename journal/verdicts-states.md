@@ -12,6 +12,6 @@
 | A leader that reaches exactly half of the relays never hands over | True, as documented, and harmless: hosts move to the relays that it reaches. With two of four cut off, all 320 changes on eight hosts were enforced, the slowest in 1.9 s, and no packet was dropped. A fleet that half of its relays cannot hold was not tried | Ran `leader_with_half_of_relays` |
 | Logging and the write of the session secrets block the event thread | [Both reproduced and fixed](bug-blocked-output-stops-agent.md) | Run |
 | Bug 67 has no Rust test | It has one now, which fails with the scan put back | Test |
-| `port detach` on the source during the copy lowers a vhost-user link | Reproduced, and a known issue; no fix was attempted. Raising every link would override one that its owner has lowered, so the driver has to ask the source QEMU for disconnected back ends during the switchover | Ran `source_port_detach_lowers_link` |
+| `port detach` on the source during the copy lowers a vhost-user link | [Reproduced and fixed](bug-source-port-detach-lowers-link.md) | Ran `source_port_detach_lowers_link` |
 | A failure between the abort and the new staging of a recovered migration | [Fixed](bug-killed-restaging-forgets-target.md) | Ran `killed_restaging_forgets_target` |
 | A cordon refuses the return to the source after a mistaken cutover | No bug: that return is a placement, which a cordon is promised to refuse. The refusal names the command that lifts it | Read |

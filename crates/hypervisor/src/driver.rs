@@ -26,9 +26,10 @@ use tokio::time::timeout;
 
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
 use crate::firewall::{Firewall, convert_aborted_error};
-use crate::identity::check_identity;
+use crate::identity::{NicPort, check_identity};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
+use crate::qmp::QmpError;
 use crate::tag::{Role, Tag};
 
 /// How long the paused VM waits for the direct handoff before the store is asked to cut over.
@@ -69,9 +70,9 @@ impl<F: Firewall> Driver<F> {
         let preparation = match (source, target, *placement) {
             (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
                 self.firewall.check_hosts().await.context("nothing was changed")?;
-                let port_count = self.check_processes().await.context("nothing was changed")?;
+                let ports = self.check_processes().await.context("nothing was changed")?;
                 let copy = self.copy_vm(uri, &pair, cancellation).await;
-                self.check_target_ports(copy, port_count).await
+                self.check_target_ports(copy, &ports).await
             }
             // An earlier run ended before it tagged the source, and its target is gone.
             (Running, Unreachable, Staged(_)) => Err(anyhow!("{pair}")),
@@ -100,29 +101,33 @@ impl<F: Firewall> Driver<F> {
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
                 // The first run has checked that the target had each of the source's ports.
-                let port_count = self.firewall.count_source_ports().await.unwrap_or(0);
+                let mut ports = self.firewall.list_source_ports().await;
+                ports.iter_mut().for_each(|port| port.backend = None);
                 let copy = self.wait_for_copy(cancellation).await.map(|()| epoch);
-                if *placement == Staged(epoch) { self.check_target_ports(copy, port_count).await } else { copy }
+                if *placement == Staged(epoch) { self.check_target_ports(copy, &ports).await } else { copy }
             }
             _ => Err(anyhow!("{pair}")),
         };
         let started_at = Instant::now();
         let opening = async {
             let epoch = preparation?;
+            // A repeat must know of the pause after the source has quit.
+            if self.source.is_paused_by_owner() {
+                self.target.write_tag_with_pause(&self.create_tag(epoch, Role::Target), true).await?;
+            }
             Ok((epoch, self.open_target(epoch).await?))
         };
         let (epoch, is_handed_off) = match opening.await {
             Ok(result) => result,
             Err(error) => return Err(self.roll_back_after_error(error).await),
         };
-        // The source's agent may have been down when the copy ended, and QEMU then sent its NICs with their links down.
-        if !is_handed_off && let Err(error) = self.target.raise_vhost_user_links().await {
+        if let Err(error) = self.raise_target_links(is_handed_off).await {
             return Err(self.roll_back_after_error(error.into()).await);
         }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
         }
-        if self.source.is_paused_by_owner {
+        if self.source.is_paused_by_owner() {
             return self.finish_migration(epoch, None).await;
         }
         self.target.resume_vm().await.context("the target QEMU did not confirm cont; repeat this command")?;
@@ -154,21 +159,24 @@ impl<F: Firewall> Driver<F> {
             (Deferred | Listening, _) if is_source_tagged && source != Running => (Unreachable, false),
             (state, _) => (state, false),
         };
+        if source == Unreachable && is_target_tagged {
+            self.source.has_pause_record = self.target.has_pause_record;
+        }
         Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged })
     }
 
-    /// Every later step trusts the tags that the copy writes. Returns the number of the VM's ports on the target.
-    async fn check_processes(&mut self) -> Result<usize> {
+    /// Every later step trusts the tags that the copy writes. Returns the VM's ports on the target.
+    async fn check_processes(&mut self) -> Result<Vec<NicPort>> {
         let (source, target) = (self.source.read_devices().await?, self.target.read_devices().await?);
         let network = self.firewall.read_network().await?;
         check_identity(&self.vm, &network, &source, &target)?;
-        Ok(network.target_ports.iter().filter(|(owner, _)| *owner == self.vm).count())
+        Ok(network.target_nics)
     }
 
     /// Passes the epoch of a finished `copy` on, unless the target has lost a port meanwhile.
-    async fn check_target_ports(&self, copy: Result<u64>, port_count: usize) -> Result<u64> {
+    async fn check_target_ports(&self, copy: Result<u64>, ports: &[NicPort]) -> Result<u64> {
         let epoch = copy?;
-        self.firewall.find_dead_target_port(port_count).await.map_or(Ok(epoch), |description| Err(anyhow!(description)))
+        self.firewall.find_dead_target_port(ports).await.map_or(Ok(epoch), |description| Err(anyhow!(description)))
     }
 
     fn create_tag(&self, epoch: u64, role: Role) -> Tag {
@@ -238,6 +246,23 @@ impl<F: Firewall> Driver<F> {
         Ok(is_handed_off)
     }
 
+    /// QEMU sets a NIC's link down while its vhost-user back end is disconnected, and that state migrates. A link whose back
+    /// end is connected on the source is down only if its owner has set it so.
+    async fn raise_target_links(&mut self, is_handed_off: bool) -> Result<(), QmpError> {
+        // Without a handoff, the source's agent may have been down when the copy ended, and have returned since.
+        let netdevs = if is_handed_off { self.source.list_vhost_user_netdevs().await.ok() } else { None };
+        if netdevs.as_ref().is_some_and(|netdevs| netdevs.values().all(|is_connected| *is_connected)) {
+            return Ok(());
+        }
+        let source_netdevs = netdevs.unwrap_or_default();
+        for (name, is_connected) in self.target.list_vhost_user_netdevs().await? {
+            if is_connected && source_netdevs.get(&name) != Some(&true) {
+                self.target.raise_link(&name).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn finish_migration(&mut self, epoch: u64, switchover_us: Option<u64>) -> Result<MigrationReport> {
         let announcement = self.target.announce_addresses().await;
         let tagging = self.target.write_tag(&self.create_tag(epoch, Role::Resumed)).await;
@@ -249,14 +274,14 @@ impl<F: Firewall> Driver<F> {
             self.source.quit_process().await?;
         }
         // A repeat has not seen the owner pause the source.
-        let is_paused = self.source.is_paused_by_owner
+        let is_paused = self.source.is_paused_by_owner()
             || switchover_us.is_none() && matches!(self.target.read_state().await, Ok(Loaded | CopyState::Other(_)));
         Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused })
     }
 
     async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
         match self.roll_back_migration().await {
-            Ok(()) if self.source.is_paused_by_owner => {
+            Ok(()) if self.source.is_paused_by_owner() => {
                 convert_aborted_error(error).context("the VM stays paused on its source")
             }
             Ok(()) => convert_aborted_error(error).context("the VM runs on its source"),
@@ -303,7 +328,7 @@ impl<F: Firewall> Driver<F> {
                 let abort = self.firewall.abort_migration(epoch).await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
                 self.discard_target(epoch).await;
-                if source == Sent && !self.source.is_paused_by_owner {
+                if source == Sent && !self.source.is_paused_by_owner() {
                     self.source.resume_vm().await?;
                 }
             }

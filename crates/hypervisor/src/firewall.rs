@@ -10,7 +10,7 @@ use epochwall_client::types::{
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 
-use crate::identity::{Backend, VmNetwork};
+use crate::identity::{Backend, NicPort, VmNetwork};
 
 /// How long a possibly paused VM waits for the store before the target agent's view is used.
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,10 +48,10 @@ pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
     fn read_network(&self) -> impl Future<Output = Result<VmNetwork>>;
-    /// Returns `None` unless the source's agent answers promptly, since the guest may be paused.
-    fn count_source_ports(&self) -> impl Future<Output = Option<usize>>;
-    /// Describes a port of the VM that the target's agent reports as disconnected, or one of `port_count` that it lacks.
-    fn find_dead_target_port(&self, port_count: usize) -> impl Future<Output = Option<String>>;
+    /// Returns the VM's ports. There are none unless the source's agent answers promptly, since the guest may be paused.
+    fn list_source_ports(&self) -> impl Future<Output = Vec<NicPort>>;
+    /// Describes a port of the VM that the target's agent reports as disconnected, or one of `expected` that it lacks.
+    fn find_dead_target_port(&self, expected: &[NicPort]) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
     fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
     /// Fails unless the target's agent is known to run.
@@ -119,6 +119,19 @@ impl ClusterFirewall {
     }
 }
 
+async fn list_ports_promptly(agent: &AgentClient) -> Option<Vec<Port>> {
+    tokio::time::timeout(PORT_LIST_TIMEOUT, agent.list_ports()).await.ok()?.ok()
+}
+
+fn get_backend(port: &Port) -> Option<Backend> {
+    port.spec.tap.clone().map(Backend::Tap).or(port.spec.vhost_user.clone().map(Backend::VhostUser))
+}
+
+fn list_nic_ports(vm: &Id, ports: &[Port]) -> Vec<NicPort> {
+    let ports = ports.iter().filter(|port| port.vm == *vm);
+    ports.map(|port| NicPort { nic: port.nic.clone(), backend: get_backend(port) }).collect()
+}
+
 impl Firewall for ClusterFirewall {
     async fn check_hosts(&self) -> Result<()> {
         let (vm, expected_host) = (&self.vm, &self.target);
@@ -129,7 +142,7 @@ impl Firewall for ClusterFirewall {
         );
         let host = self.target_agent.get_status().await?.host;
         ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
-        if self.find_dead_target_port(0).await.is_some() {
+        if self.find_dead_target_port(&[]).await.is_some() {
             tokio::time::sleep(CARRIER_DELAY).await;
         }
         let target_ports = self.target_agent.list_ports().await?;
@@ -157,24 +170,28 @@ impl Firewall for ClusterFirewall {
             Err(error) if is_unavailable(&error) => Default::default(),
             Err(error) => return Err(error.into()),
         };
-        let get_backend =
-            |Port { vm, spec, .. }| Some((vm, spec.tap.map(Backend::Tap).or(spec.vhost_user.map(Backend::VhostUser))?));
+        let (source_ports, target_ports) =
+            (self.source_agent.list_ports().await?, self.target_agent.list_ports().await?);
+        let list_backends =
+            |ports: &[Port]| ports.iter().filter_map(|port| Some((port.vm.clone(), get_backend(port)?))).collect();
         Ok(VmNetwork {
             macs,
-            source_ports: self.source_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
-            target_ports: self.target_agent.list_ports().await?.into_iter().filter_map(get_backend).collect(),
+            source_ports: list_backends(&source_ports),
+            target_ports: list_backends(&target_ports),
+            source_nics: list_nic_ports(&self.vm, &source_ports),
+            target_nics: list_nic_ports(&self.vm, &target_ports),
         })
     }
 
-    async fn count_source_ports(&self) -> Option<usize> {
-        let ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.source_agent.list_ports()).await.ok()?.ok()?;
-        Some(ports.iter().filter(|port| port.vm == self.vm).count())
+    async fn list_source_ports(&self) -> Vec<NicPort> {
+        list_nic_ports(&self.vm, &list_ports_promptly(&self.source_agent).await.unwrap_or_default())
     }
 
-    async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {
-        let mut ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.list_ports()).await.ok()?.ok()?;
+    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
+        let mut ports = list_ports_promptly(&self.target_agent).await?;
         ports.retain(|port| port.vm == self.vm);
-        let detachment = (ports.len() < port_count).then(|| "it was detached".to_owned());
+        let actual = list_nic_ports(&self.vm, &ports);
+        let detachment = expected.iter().any(|port| !port.is_among(&actual)).then(|| "it was detached".to_owned());
         let reason = ports.into_iter().flat_map(|port| port.disconnections).chain(detachment).next()?;
         Some(format!("the port of VM {} on {} is disconnected ({reason})", self.vm, self.target))
     }
@@ -285,4 +302,22 @@ pub fn convert_aborted_error(error: anyhow::Error) -> anyhow::Error {
 
 fn is_unavailable(error: &ClientError) -> bool {
     matches!(error, ClientError::Unreachable(_)) || error.get_status().is_some_and(|status| status >= 500)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_agent_delays_a_list_of_ports_for_less_than_the_request_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("agent.sock");
+        let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+        let agent = AgentClient::new(path);
+        tokio::select! {
+            biased;
+            _ = agent.list_ports() => panic!("a request without PORT_LIST_TIMEOUT ended first"),
+            ports = list_ports_promptly(&agent) => assert!(ports.is_none()),
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Decides whether a QEMU process belongs to a VM, before a copy tags it with that VM.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -20,6 +20,8 @@ pub struct Devices {
     pub macs: BTreeSet<MacAddress>,
     /// Lacks a back end that QEMU received as a file descriptor.
     pub backends: Vec<Backend>,
+    /// The back end of each NIC, by QEMU's description of that NIC: its id, model and MAC address.
+    pub nic_backends: BTreeMap<String, Backend>,
     pub disk_files: BTreeSet<String>,
 }
 
@@ -31,6 +33,25 @@ pub struct VmNetwork {
     /// The VM and the back end of every port on the source host.
     pub source_ports: Vec<(Id, Backend)>,
     pub target_ports: Vec<(Id, Backend)>,
+    /// The VM's own ports on each host.
+    pub source_nics: Vec<NicPort>,
+    pub target_nics: Vec<NicPort>,
+}
+
+/// The port of one of the VM's NICs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NicPort {
+    /// `None` for the primary NIC.
+    pub nic: Option<Id>,
+    /// `None` if it is unknown.
+    pub backend: Option<Backend>,
+}
+
+impl NicPort {
+    /// Returns whether one of `ports` serves this NIC, through this back end if that is known.
+    pub fn is_among(&self, ports: &[Self]) -> bool {
+        ports.iter().any(|port| port.nic == self.nic && (self.backend.is_none() || port.backend == self.backend))
+    }
 }
 
 /// Fails unless `source` and `target` are known to be QEMU processes of `vm`.
@@ -48,7 +69,28 @@ pub fn check_identity(vm: &Id, network: &VmNetwork, source: &Devices, target: &D
     check_process("source", vm, &network.macs, &network.source_ports, source)?;
     // The target has the source's arguments, and lacks an address that the guest has set.
     check_process("target", vm, &(&network.macs | &source.macs), &network.target_ports, target)?;
-    check_target_taps(vm, network, source, target)
+    check_target_taps(vm, network, source, target)?;
+    check_nic_assignment(vm, network, source, target)
+}
+
+/// Fails if a device of the target QEMU uses the port of another NIC than on the source, and so gets that NIC's rules.
+fn check_nic_assignment(vm: &Id, network: &VmNetwork, source: &Devices, target: &Devices) -> Result<()> {
+    let find_nic = |ports: &[NicPort], backend| {
+        let port = ports.iter().find(|port| port.backend.as_ref() == Some(backend))?;
+        Some(port.nic.as_ref().map_or("the primary NIC".to_owned(), |nic| format!("NIC {nic}")))
+    };
+    for (device, source_backend) in &source.nic_backends {
+        if let Some(backend) = target.nic_backends.get(device)
+            && let Some(expected) = find_nic(&network.source_nics, source_backend)
+            && let Some(actual) = find_nic(&network.target_nics, backend)
+        {
+            ensure!(
+                actual == expected,
+                "the target QEMU connects {expected} of VM {vm} to {backend:?}, the port of {actual}"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// QEMU creates a TAP whose name is mistyped. A QEMU that got a TAP as a file descriptor does not name it, so the target

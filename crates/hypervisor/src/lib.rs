@@ -11,4 +11,4 @@ mod tag;
 
 pub use self::driver::{Driver, MigrationReport};
 pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_aborted_error, convert_late_error};
-pub use self::identity::{Backend, VmNetwork};
+pub use self::identity::{Backend, NicPort, VmNetwork};

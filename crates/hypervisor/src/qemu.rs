@@ -1,5 +1,6 @@
 //! The migration commands and states of one QEMU process.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::identity::{Backend, Devices};
 use crate::qmp::{Monitor, QmpError};
-use crate::tag::Tag;
+use crate::tag::{Role, Tag, TagRecord};
 
 type Result<T> = std::result::Result<T, QmpError>;
 
@@ -43,12 +44,18 @@ pub struct Qemu {
     /// QEMU's reason for the failure of the last migration.
     pub last_failure: Option<String>,
     /// Whether another client's `stop` was in effect when this QEMU was last seen to copy. Its later states hide that.
-    pub is_paused_by_owner: bool,
+    observed_pause: Option<bool>,
+    /// Whether the tag records such a pause, for a later run.
+    pub has_pause_record: bool,
 }
 
 impl Qemu {
     pub fn new(qmp_socket: PathBuf) -> Self {
-        Self { monitor: Monitor::new(qmp_socket), last_failure: None, is_paused_by_owner: false }
+        Self { monitor: Monitor::new(qmp_socket), last_failure: None, observed_pause: None, has_pause_record: false }
+    }
+
+    pub fn is_paused_by_owner(&self) -> bool {
+        self.observed_pause.unwrap_or(self.has_pause_record)
     }
 
     pub async fn read_state(&mut self) -> Result<CopyState> {
@@ -57,7 +64,12 @@ impl Qemu {
 
     /// Both results come from one connection, and so from one process.
     pub async fn read_state_and_tag(&mut self) -> Result<(CopyState, Option<Tag>)> {
-        let query = async |qemu: &mut Self| Ok((qemu.query_state().await?, qemu.query_tag().await?));
+        let query = async |qemu: &mut Self| {
+            let (state, record) = (qemu.query_state().await?, qemu.query_tag().await?);
+            qemu.has_pause_record =
+                state != CopyState::Running && record.as_ref().is_some_and(|record| record.is_paused);
+            Ok((state, record.map(|record| record.tag)))
+        };
         Ok(self.query_if_reachable(query).await?.unwrap_or((CopyState::Unreachable, None)))
     }
 
@@ -72,7 +84,7 @@ impl Qemu {
         Ok(None)
     }
 
-    async fn query_tag(&mut self) -> Result<Option<Tag>> {
+    async fn query_tag(&mut self) -> Result<Option<TagRecord>> {
         let arguments = json!({"path": format!("/objects/{TAG_OBJECT_ID}"), "property": "identity"});
         match self.monitor.execute_command("qom-get", arguments).await {
             Ok(identity) => Ok(serde_json::from_str(identity.as_str().unwrap_or_default()).ok()),
@@ -82,7 +94,27 @@ impl Qemu {
     }
 
     pub async fn write_tag(&mut self, tag: &Tag) -> Result<()> {
-        let identity = json!(tag).to_string();
+        self.write_tag_with_pause(tag, false).await
+    }
+
+    pub async fn write_tag_with_pause(&mut self, tag: &Tag, is_paused: bool) -> Result<()> {
+        self.write_identity(json!(TagRecord { tag: tag.clone(), is_paused }).to_string()).await?;
+        self.has_pause_record = is_paused;
+        Ok(())
+    }
+
+    /// Makes the tag of a source follow its owner's `stop` and `cont`.
+    async fn record_pause(&mut self) -> Result<()> {
+        if let Some(is_paused) = self.observed_pause.filter(|is_paused| *is_paused != self.has_pause_record)
+            && let Some(TagRecord { tag, .. }) = self.query_tag().await?
+            && tag.role == Role::Source
+        {
+            self.write_tag_with_pause(&tag, is_paused).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_identity(&mut self, identity: String) -> Result<()> {
         let arguments = json!({"path": format!("/objects/{TAG_OBJECT_ID}"), "property": "identity", "value": identity});
         match self.run_command("qom-set", arguments).await {
             Err(QmpError::Refused { class, .. }) if class == "DeviceNotFound" => {
@@ -102,7 +134,7 @@ impl Qemu {
         let run_status = run_state["status"].as_str().unwrap_or_default();
         // QEMU's own pause for the last part of the copy is `finish-migrate`.
         if is_copying && matches!(run_status, "paused" | "running") {
-            self.is_paused_by_owner = run_status == "paused";
+            self.observed_pause = Some(run_status == "paused");
         }
         Ok(match (run_status, migration_status) {
             ("inmigrate", "setup") => CopyState::Listening,
@@ -120,7 +152,11 @@ impl Qemu {
     pub async fn wait_for_copy_end(&mut self) -> Result<CopyState> {
         loop {
             match self.read_state().await? {
-                CopyState::Copying => self.monitor.wait_for_event(COPY_POLL_INTERVAL).await,
+                CopyState::Copying => {
+                    // The next iteration repeats a failed write, or finds the process unreachable.
+                    let _ = self.record_pause().await;
+                    self.monitor.wait_for_event(COPY_POLL_INTERVAL).await;
+                }
                 CopyState::Finishing => self.monitor.wait_for_event(TRANSITION_POLL_INTERVAL).await,
                 state => return Ok(state),
             }
@@ -171,29 +207,44 @@ impl Qemu {
         let drives = self.monitor.execute_command("query-block", json!({})).await?;
         let configured_macs = tree.lines().filter_map(|line| line.trim().strip_prefix("mac = \"")?.strip_suffix('"'));
         let list_fields = |prefix| network.split([',', '\r', '\n']).filter_map(move |field| field.strip_prefix(prefix));
-        let sockets = network.lines().filter_map(parse_vhost_user_line).filter_map(|(_, label)| {
-            let address = find_chardev_filename(&chardevs, label)?.trim_start_matches("disconnected:");
-            Some(Backend::VhostUser(address.strip_prefix("unix:")?.split(',').next()?.into()))
-        });
+        let parse_backend = |line: &str| match parse_vhost_user_line(line) {
+            Some((_, label)) => {
+                let address = find_chardev_filename(&chardevs, label)?.trim_start_matches("disconnected:");
+                Some(Backend::VhostUser(address.strip_prefix("unix:")?.split(',').next()?.into()))
+            }
+            None => {
+                line.split(',').find_map(|field| field.strip_prefix("ifname=")).map(|name| Backend::Tap(name.into()))
+            }
+        };
+        // A NIC's back end is on the next line, after a backslash.
+        let line_pairs = network.lines().zip(network.lines().skip(1));
+        let nic_lines = line_pairs.filter(|(nic, peer)| nic.contains("index=0,type=nic,") && peer.starts_with(" \\ "));
         let disk_files = drives.as_array().into_iter().flatten().filter_map(|drive| drive["inserted"]["file"].as_str());
         Ok(Devices {
             macs: configured_macs.chain(list_fields("macaddr=")).filter_map(|text| text.parse().ok()).collect(),
-            backends: list_fields("ifname=").map(|name| Backend::Tap(name.to_owned())).chain(sockets).collect(),
+            backends: network.lines().filter_map(parse_backend).collect(),
+            nic_backends: nic_lines.filter_map(|(nic, peer)| Some((nic.to_owned(), parse_backend(peer)?))).collect(),
             disk_files: disk_files.map(str::to_owned).collect(),
         })
     }
 
-    /// Sets the link of each vhost-user NIC with a connected back end up, as QEMU does whenever a back end connects.
-    pub async fn raise_vhost_user_links(&mut self) -> Result<()> {
+    /// Returns the id of each vhost-user netdev, and whether its back end is connected.
+    pub async fn list_vhost_user_netdevs(&mut self) -> Result<BTreeMap<String, bool>> {
         // QMP has no command that lists the network back ends.
         let network = self.run_human_command("info network").await?;
-        let devices = self.monitor.execute_command("query-chardev", json!({})).await?;
-        for (name, label) in network.lines().filter_map(parse_vhost_user_line) {
-            if find_chardev_filename(&devices, label).is_some_and(|filename| !filename.starts_with("disconnected:")) {
-                self.run_command("set_link", json!({"name": name, "up": true})).await?;
-            }
+        if !network.lines().any(|line| parse_vhost_user_line(line).is_some()) {
+            return Ok(BTreeMap::new());
         }
-        Ok(())
+        let chardevs = self.monitor.execute_command("query-chardev", json!({})).await?;
+        let is_connected = |label| {
+            find_chardev_filename(&chardevs, label).is_some_and(|filename| !filename.starts_with("disconnected:"))
+        };
+        let netdevs = network.lines().filter_map(parse_vhost_user_line);
+        Ok(netdevs.map(|(name, label)| (name.to_owned(), is_connected(label))).collect())
+    }
+
+    pub async fn raise_link(&mut self, netdev: &str) -> Result<()> {
+        self.run_command("set_link", json!({"name": netdev, "up": true})).await
     }
 
     pub async fn cancel_migration(&mut self) -> Result<()> {

@@ -19,3 +19,13 @@ pub enum Role {
     /// A target that was seen running. If it is paused now, that is its owner's doing.
     Resumed,
 }
+
+/// What the QEMU object holds.
+#[derive(Serialize, Deserialize)]
+pub struct TagRecord {
+    #[serde(flatten)]
+    pub tag: Tag,
+    /// The guest's owner has paused it during the copy. QEMU's run states after the copy hide that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_paused: bool,
+}

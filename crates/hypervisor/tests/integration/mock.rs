@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use epochwall_hypervisor::{Driver, Firewall, Placement, VmNetwork};
+use epochwall_hypervisor::{Driver, Firewall, NicPort, Placement, VmNetwork};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -55,6 +55,8 @@ pub struct MockQemu {
     pub network_description: String,
     pub device_tree: String,
     pub disk_file: &'static str,
+    /// The `filename` of the chardevs `port` and `spare`.
+    pub chardev_filenames: [&'static str; 2],
 }
 
 #[derive(Debug)]
@@ -184,7 +186,7 @@ impl World {
             ("human-monitor-command", ..) => return Ok(copy.network_description.as_str().into()),
             ("query-block", ..) => return Ok(json!([{"inserted": {"file": copy.disk_file}}, {"device": "empty"}])),
             ("query-chardev", ..) => {
-                let filenames = [("port", "unix:/port,server=on"), ("spare", "disconnected:unix:/spare,server=on")];
+                let filenames = [("port", copy.chardev_filenames[0]), ("spare", copy.chardev_filenames[1])];
                 return Ok(filenames.map(|(label, filename)| json!({"label": label, "filename": filename})).into());
             }
             ("set_link", ..) => copy.raised_links.push(arguments["name"].clone()),
@@ -230,6 +232,7 @@ impl Testbed {
             network_description: NETWORK_DESCRIPTION.to_owned(),
             device_tree: format!("      dev: virtio-net-pci, id \"nic\"\r\n        mac = \"{MAC}\"\r\n"),
             disk_file: "/disks/vm",
+            chardev_filenames: ["unix:/port,server=on", "disconnected:unix:/spare,server=on"],
         };
         let world = World {
             // The source still reports the migration that brought the VM there.
@@ -349,13 +352,13 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
-    async fn count_source_ports(&self) -> Option<usize> {
-        Some(self.world.lock().network.source_ports.len())
+    async fn list_source_ports(&self) -> Vec<NicPort> {
+        self.world.lock().network.source_nics.clone()
     }
 
-    async fn find_dead_target_port(&self, port_count: usize) -> Option<String> {
+    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
         let world = self.world.lock();
-        (world.is_target_port_dead || world.network.target_ports.len() < port_count)
+        (world.is_target_port_dead || expected.iter().any(|port| !port.is_among(&world.network.target_nics)))
             .then(|| "the port is disconnected".to_owned())
     }
 

@@ -1,10 +1,10 @@
 //! QEMU processes that belong to another migration, and targets that cannot take the VM.
 
-use epochwall_hypervisor::{Backend, Placement};
+use epochwall_hypervisor::{Backend, NicPort, Placement};
 use serde_json::{Value, json};
 
 use crate::faults::run_test;
-use crate::mock::{EPOCH, SOURCE, TARGET, Testbed};
+use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
 
 fn create_tag(vm: &str, epoch: u64, role: &str) -> Option<Value> {
     Some(json!({"vm": vm, "epoch": epoch, "role": role}).to_string().into())
@@ -236,10 +236,98 @@ fn guest_that_its_owner_paused_during_the_copy_stays_paused() {
 fn repeat_rolls_back_if_the_port_of_the_target_was_detached() {
     run_test(async {
         let testbed = start_after_copy();
-        testbed.world.lock().network.source_ports.push(("vm".parse().unwrap(), Backend::Tap("tap0".to_owned())));
+        testbed.world.lock().network.source_nics.push(NicPort { nic: None, backend: None });
         testbed.run_driver().await.unwrap().unwrap_err();
         assert_eq!(get_run_states(&testbed), ["running", "exited"]);
     });
+}
+
+fn create_port(nic: Option<&str>, tap: &str) -> NicPort {
+    NicPort { nic: nic.map(|nic| nic.parse().unwrap()), backend: Some(Backend::Tap(tap.to_owned())) }
+}
+
+#[test]
+fn port_that_is_replaced_during_the_copy_causes_a_rollback() {
+    for (nic, tap, is_rolled_back) in [(None, "tap0", false), (Some("other"), "tap0", true), (None, "tap1", true)] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.world.lock().network.target_nics = vec![create_port(None, "tap0")];
+            let replace_port = async {
+                while testbed.world.lock().placement == Placement::OnSource {
+                    tokio::task::yield_now().await;
+                }
+                testbed.world.lock().network.target_nics = vec![create_port(nic, tap)];
+            };
+            let (result, ()) = tokio::join!(testbed.run_driver(), replace_port);
+            assert_eq!(result.unwrap().is_err(), is_rolled_back);
+            assert_eq!(get_run_states(&testbed)[SOURCE] == "running", is_rolled_back);
+        });
+    }
+}
+
+#[test]
+fn target_qemu_with_swapped_taps_is_refused() {
+    let describe_network = |taps: [&str; 2]| {
+        let describe_nic = |index: usize| {
+            let nic = format!("nic{index}: index=0,type=nic,model=virtio-net-pci,macaddr=52:54:00:00:00:0{index}");
+            format!("{nic}\r\n \\ net{index}: index=0,type=tap,ifname={},script=no\r\n", taps[index])
+        };
+        describe_nic(0) + &describe_nic(1)
+    };
+    for (taps, is_refused) in [(["tap2", "tap3"], false), (["tap3", "tap2"], true)] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            {
+                let mut world = testbed.world.lock();
+                world.network.source_nics = vec![create_port(None, "tap0"), create_port(Some("storage"), "tap1")];
+                world.network.target_nics = vec![create_port(None, "tap2"), create_port(Some("storage"), "tap3")];
+                world.copies[SOURCE].network_description = describe_network(["tap0", "tap1"]);
+                world.copies[TARGET].network_description = describe_network(taps);
+            }
+            let error = testbed.run_driver().await.unwrap().err().map(|error| format!("{error:#}"));
+            assert_eq!(error.map(|error| error.contains("the port of NIC storage")), is_refused.then_some(true));
+        });
+    }
+}
+
+#[test]
+fn link_whose_back_end_is_disconnected_on_the_source_is_raised() {
+    run_test(async {
+        let testbed = start_after_copy();
+        testbed.world.lock().copies[SOURCE].chardev_filenames = ["disconnected:unix:/port", "unix:/spare"];
+        testbed.world.lock().copies[TARGET].chardev_filenames = ["unix:/port", "unix:/spare"];
+        testbed.run_driver().await.unwrap().unwrap();
+        assert_eq!(testbed.world.lock().copies[TARGET].raised_links, ["net"]);
+    });
+}
+
+#[test]
+fn repeat_after_the_copy_keeps_the_pause_that_the_first_run_saw() {
+    // The second run crashes at each step in turn, also after the source has quit.
+    for crash_offset in 0..70 {
+        run_test(async {
+            let testbed = start_after_copy();
+            {
+                let mut world = testbed.world.lock();
+                world.copies[TARGET].starts_when_loaded = false;
+                for (copy, run_state) in world.copies.iter_mut().zip(["paused", "inmigrate"]) {
+                    (copy.run_state, copy.migration_status) = (run_state, "active");
+                }
+                // The first run is waiting for the copy by then.
+                world.faults.push((26, Fault::CrashDriver));
+            }
+            assert!(testbed.run_driver().await.is_none());
+            {
+                let mut world = testbed.world.lock();
+                world.copies[SOURCE].run_state = "finish-migrate";
+                world.faults = vec![(world.step_count + crash_offset, Fault::CrashDriver)];
+            }
+            testbed.run_driver().await;
+            testbed.repair_faults();
+            testbed.run_driver().await.unwrap().unwrap();
+            assert_eq!(get_run_states(&testbed), ["exited", "paused"], "crash offset {crash_offset}");
+        });
+    }
 }
 
 #[test]
