@@ -273,9 +273,13 @@ impl<F: Firewall> Driver<F> {
         if self.source.read_state_and_tag().await? == (Sent, Some(self.create_tag(epoch, Role::Source))) {
             self.source.quit_process().await?;
         }
-        // A repeat has not seen the owner pause the source.
-        let is_paused = self.source.is_paused_by_owner()
-            || switchover_us.is_none() && matches!(self.target.read_state().await, Ok(Loaded | CopyState::Other(_)));
+        // The owner may have paused or resumed the target since an earlier run.
+        let is_paused = switchover_us.is_none()
+            && match self.target.read_state().await {
+                Ok(Loaded | CopyState::Other(_)) => true,
+                Ok(Running) => false,
+                _ => self.source.is_paused_by_owner(),
+            };
         Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused })
     }
 
