@@ -23,11 +23,17 @@ now records its versions in the user's state directory before it writes, and rem
 names another version than the current one, it needs `--to`. Test: `repeat_of_an_uncommitted_rollback_does_not_undo_a_later_write_of_the_same_token`,
 and the control of the case below. Cost: a file, and `--to` once after a failed rollback that was never repeated.
 
-**Open.** A repeat on another machine, or without a writable state directory, has no record: `rollback_repeated_elsewhere_undoes_write`. Only
-requiring `--to` closes that, and breaks the command that 0.2 documents.
-
 **After an outage.** The independent tester of this fix, a model, showed that a run which failed before it had read the history recorded
 nothing, so its repeat undid another token's revocation. The command now writes a record without versions before its first request, and
 removes it if the store refuses a read for good. Such a record always needs `--to`: comparing times would trust two wall clocks. Test:
 `repeat_of_a_rollback_that_could_not_read_the_history_needs_a_version`. Case: `rollback_repeated_after_outage_undoes_write`. Cost: `--to`
 once after such a failure, even if nothing was written since.
+
+**On another machine.** A repeat there has no record, and undid a write of the same token. The command now also refuses if any retained version of its token undoes
+its predecessor, unless this machine has recorded that rollback's success, and if the history has dropped versions. Test:
+`rollback_that_was_not_confirmed_on_this_machine_does_not_take_effect_twice`. Case: `rollback_repeated_elsewhere_undoes_write`. Cost: `--to` for a policy with 32 or more versions,
+or after the token's own manual revert, and up to two reads for each version.
+
+If the first run never committed, the store and the other machine are in the very state of a new rollback, so no rule that accepts the bare command can refuse that repeat.
+It is then the command's only effect, at its own time, and replaces a write in between as a repeated `apply` does. **Rejected:** requiring a flag that names the version to undo.
+That was built and closes this too, but breaks every script that follows the tutorial of 0.2.

@@ -5,7 +5,7 @@
 | Item | Verdict | Evidence |
 |---|---|---|
 | `/v1/changes` of a revision that a restore lost | Refuted for a restore, which gives 410. Reproduced and fixed for a rollback of every disk | Run: `lost_revision_is_reported_as_enforced` and its control. [Journal](bug-lost-revision-reported-as-enforced.md) |
-| A repeated `rollback` undoes a write of the same token, or one after a run that never committed | Fixed on one machine; **open** across machines | Run: `rollback_repeated_elsewhere_undoes_write` and its control. [Journal](bug-019-repeated-rollback.md) |
+| A repeated `rollback` undoes a write of the same token, or one after a run that never committed | Fixed: none takes effect twice. After a run that never committed, a repeat on another machine cannot be told from a new rollback | Run: `rollback_repeated_elsewhere_undoes_write` and its control. [Journal](bug-019-repeated-rollback.md) |
 | An agent that ends before it hears of a restore is unreported | A stated limit, and no wrong answer | Read: the manual says to restart no agent until then, and `cluster reconcile` names the host and exits with 1 |
 | A 424 was final for the Rust client, and the write took effect | Fixed with bug 14 | Read: `finalize_refusal` never makes a 424 final. Test: `only_a_final_refusal_is_definite_after_an_unanswered_attempt` |
 | A follower returns a refusal that never consulted the log | Fixed with bug 14 | Read: only the leader's `finalize_refusal` makes a handler's refusal final, and `dispatch_call` keeps the `state` of an earlier attempt |

@@ -104,7 +104,12 @@ impl ApplyArgs {
         let plan = fetch_version::<C>(context, id, Some(version)).await?.content.plan_change(id, &current);
         let write =
             async |_: &C::Plan, options: &WriteOptions| C::roll_back(&context.client, id, version, options).await;
-        self.apply_plan::<C>(context, id, plan, current.version, write).await?;
+        let revision = self.apply_plan::<C>(context, id, plan, current.version, write).await?;
+        if let Some(version) = revision.filter(|revision| *revision > current.version)
+            && let Err(error) = record.add_confirmed_version(version)
+        {
+            eprintln!("warning: cannot record that this rollback succeeded: {error:#}; the next one needs --to");
+        }
         if !self.dry_run
             && let Err(error) = record.remove_pending()
         {
@@ -126,7 +131,7 @@ impl ApplyArgs {
             (earlier.is_none() && !self.dry_run).then(|| record.write_pending(&PendingRollback::UNKNOWN));
         let read_versions = async {
             let current = fetch_version::<C>(context, id, None).await?;
-            let previous = find_previous_version(context, id, &current).await?;
+            let previous = find_previous_version(context, id, &current, record).await?;
             anyhow::Ok((current, previous))
         };
         let (current, previous) = read_versions.await.inspect_err(|error| match start_result {
@@ -158,10 +163,10 @@ impl ApplyArgs {
                 .write(&context.client, plan, exists, &WriteOptions { is_replacement: true, ..options.clone() })
                 .await
         };
-        self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await
+        self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await.map(drop)
     }
 
-    /// `plan` leads from `version` to what `write` writes.
+    /// `plan` leads from `version` to what `write` writes. Returns the revision, unless this is a dry run.
     async fn apply_plan<C: Content>(
         &self,
         context: &Context,
@@ -169,7 +174,7 @@ impl ApplyArgs {
         plan: C::Plan,
         version: u64,
         write: impl AsyncFn(&C::Plan, &WriteOptions) -> Result<Change, ClientError>,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let mut report = Report { plan, previous_version: version, change: None };
         if !context.is_json {
             let limit = if self.full_diff { usize::MAX } else { DIFF_LINE_LIMIT };
@@ -191,7 +196,8 @@ impl ApplyArgs {
         context.print(&report, |report| match &report.change {
             Some(change) => format!("{id}: {}", format_change(change)),
             None => format!("{id}: dry run, nothing changed"),
-        })
+        })?;
+        Ok(report.change.map(|change| change.revision))
     }
 }
 
@@ -222,8 +228,13 @@ fn check_repeat<C: Content>(earlier: Option<PendingRollback>, id: &Id, planned: 
 }
 
 /// Returns the version before `current`, unless the command may be the repeat of a rollback whose result was not confirmed.
-/// That would restore what it was meant to undo, or undo what another token has written since.
-async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: &Snapshot<C>) -> Result<u64> {
+/// That would restore what it was meant to undo, or undo what was written since.
+async fn find_previous_version<C: Content>(
+    context: &Context,
+    id: &Id,
+    current: &Snapshot<C>,
+    record: &RollbackRecord,
+) -> Result<u64> {
     let mut rows = retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
     rows.retain(|row| row.version <= current.version);
     let (name, previous) = (C::NAME, rows.get(1).with_context(|| format!("{} {id} has no earlier version", C::NAME))?);
@@ -248,12 +259,39 @@ async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: 
         }
         _ => is_truncated.then(|| format!("the history no longer has the last write of token {token}")),
     };
+    let reason = match reason {
+        Some(reason) => Some(reason),
+        None if is_truncated => Some("the history has dropped versions, which may include its first run".to_owned()),
+        None => find_unconfirmed_undo::<C>(context, id, &rows, &token, record).await?.map(|version| {
+            format!("version {version} of token {token} undoes its predecessor, and was not confirmed on this machine")
+        }),
+    };
     let Some(reason) = reason else { return Ok(previous) };
     Err(UsageError(format!(
-        "another token wrote version {current} of {name} {id}, and this command may be a repeat: {reason}; \
-         `--to {previous}` undoes version {current} all the same"
+        "this command may be a repeat from before version {current} of {name} {id}: {reason}; `--to {previous}` undoes \
+         version {current} all the same"
     ))
     .into())
+}
+
+/// Returns a version before the current one that may be this command's first run. `rows` is the whole history.
+async fn find_unconfirmed_undo<C: Content>(
+    context: &Context,
+    id: &Id,
+    rows: &[VersionRow],
+    token: &Id,
+    record: &RollbackRecord,
+) -> Result<Option<u64>> {
+    let confirmed_versions = record.read_confirmed_versions();
+    for (index, row) in rows.iter().enumerate().skip(1) {
+        if row.author.as_ref().is_none_or(|author| author == token)
+            && !confirmed_versions.contains(&row.version)
+            && describe_undo::<C>(context, id, &rows[index..], false).await?.is_some()
+        {
+            return Ok(Some(row.version));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns how the first of `rows` relates to the second, if it may have restored the version before that.

@@ -1,4 +1,4 @@
-//! Remembers on this machine a rollback without `--to` that has not succeeded.
+//! Remembers on this machine a rollback without `--to` that has not succeeded, and the rollbacks that have.
 //!
 //! The store's history is the same for a repeat of that command and for a new rollback of a later write.
 
@@ -7,6 +7,7 @@ use std::{env, fs, io};
 
 use anyhow::{Context as _, Result};
 use epochwall_policy::Id;
+use epochwall_protocol::state::HISTORY_LIMIT;
 use epochwall_transport::certificates::{WriteMode, write_file};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -47,13 +48,34 @@ impl RollbackRecord {
     }
 
     pub fn write_pending(&self, pending: &PendingRollback) -> Result<()> {
-        let path = self.0.as_ref().context("neither XDG_STATE_HOME nor HOME is set")?;
-        let directory = path.parent().expect("the path ends with a file name");
-        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        write_file(path, &serde_json::to_vec(pending)?, 0o600, WriteMode::ReplaceDurably)
+        write_json(self.0.clone(), pending)
+    }
+
+    fn get_confirmed_path(&self) -> Option<PathBuf> {
+        self.0.as_ref().map(|path| path.with_extension("confirmed"))
+    }
+
+    /// Returns the versions that successful rollbacks wrote. An unreadable file confirms none.
+    pub fn read_confirmed_versions(&self) -> Vec<u64> {
+        let bytes = self.get_confirmed_path().and_then(|path| fs::read(path).ok());
+        bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    }
+
+    pub fn add_confirmed_version(&self, version: u64) -> Result<()> {
+        let mut versions = self.read_confirmed_versions();
+        versions.insert(0, version);
+        versions.truncate(HISTORY_LIMIT);
+        write_json(self.get_confirmed_path(), &versions)
     }
 
     pub fn remove_pending(&self) -> io::Result<()> {
         self.find_existing_path().map_or(Ok(()), fs::remove_file)
     }
+}
+
+fn write_json(path: Option<PathBuf>, value: &impl Serialize) -> Result<()> {
+    let path = path.context("neither XDG_STATE_HOME nor HOME is set")?;
+    let directory = path.parent().expect("the path ends with a file name");
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    write_file(&path, &serde_json::to_vec(value)?, 0o600, WriteMode::ReplaceDurably)
 }

@@ -87,7 +87,34 @@ fn repeated_rollback_does_not_undo_the_write_of_another_token() {
         assert_eq!(tenant.get(&path)["version"], last_version);
         put(&tenant, 1);
         put(&operator, 2);
-        tenant.run(&rollback).expect(0, "1 removed");
+        tenant.run(&rollback).expect(2, "has dropped versions");
+    }
+}
+
+#[test]
+fn rollback_that_was_not_confirmed_on_this_machine_does_not_take_effect_twice() {
+    let tenant = SHARED.create_tenant("elsewhere");
+    for (policy, is_confirmed_here) in [("elsewhere.a", true), ("elsewhere.b", false)] {
+        let path = format!("/v1/policies/{policy}");
+        let put_rules = |count: u16| {
+            let rules = Vec::from_iter((1..=count).map(create_rule));
+            tenant.send(&format!("PUT {path}"), json!({"rules": rules})).expect(200)["revision"].clone()
+        };
+        let (rollback, first_version) = (format!("policy rollback {policy}"), put_rules(3));
+        put_rules(4);
+        if is_confirmed_here {
+            tenant.run(&rollback).expect(0, "1 removed");
+        } else {
+            tenant.send(&format!("POST {path}/rollback"), json!({"version": first_version})).expect(200);
+        }
+        put_rules(2);
+        let last_version = put_rules(1);
+        if is_confirmed_here {
+            tenant.run(&rollback).expect(0, "1 rule added");
+        } else {
+            tenant.run(&rollback).expect(2, "not confirmed on this machine");
+            assert_eq!(tenant.get(&path)["version"], last_version);
+        }
     }
 }
 
