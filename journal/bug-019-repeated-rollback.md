@@ -32,7 +32,7 @@ once after such a failure, even if nothing was written since.
 **On another machine.** A repeat there has no record, and undid a write of the same token. The command now also refuses if any retained version of its token undoes
 its predecessor, unless this machine has recorded that rollback's success, and if the history has dropped versions. Test:
 `rollback_that_was_not_confirmed_on_this_machine_does_not_take_effect_twice`. Case: `rollback_repeated_elsewhere_undoes_write`. Cost: `--to` for a policy with 32 or more versions,
-or after the token's own manual revert, and up to two reads for each version.
+or after the token's own manual revert, and up to two reads for each version. A rollback that this machine saw enforced no longer causes a refusal, so a second one undoes it, as in 0.2.
 
 If the first run never committed, the store and the other machine are in the very state of a new rollback, so no rule that accepts the bare command can refuse that repeat.
 It is then the command's only effect, at its own time, and replaces a write in between as a repeated `apply` does. **Rejected:** requiring a flag that names the version to undo.

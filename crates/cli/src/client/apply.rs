@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use epochwall_client::types::Change;
+use epochwall_client::types::{Change, ChangeState};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 use epochwall_protocol::state::HISTORY_LIMIT;
@@ -166,7 +166,7 @@ impl ApplyArgs {
         self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await.map(drop)
     }
 
-    /// `plan` leads from `version` to what `write` writes. Returns the revision, unless this is a dry run.
+    /// `plan` leads from `version` to what `write` writes. Returns the revision if it is known to be enforced.
     async fn apply_plan<C: Content>(
         &self,
         context: &Context,
@@ -197,7 +197,7 @@ impl ApplyArgs {
             Some(change) => format!("{id}: {}", format_change(change)),
             None => format!("{id}: dry run, nothing changed"),
         })?;
-        Ok(report.change.map(|change| change.revision))
+        Ok(report.change.filter(|change| change.state == ChangeState::Enforced).map(|change| change.revision))
     }
 }
 
@@ -241,7 +241,10 @@ async fn find_previous_version<C: Content>(
     let (current, previous) = (current.version, previous.version);
     // A version without a time is not the first: the history has dropped the one before it.
     let is_truncated = rows.len() >= HISTORY_LIMIT || rows.last().is_some_and(|row| row.unix_time_ms.is_none());
-    if let Some(relation) = describe_undo::<C>(context, id, &rows, is_truncated).await? {
+    let confirmed_versions = record.read_confirmed_versions();
+    if !confirmed_versions.contains(&current)
+        && let Some(relation) = describe_undo::<C>(context, id, &rows, is_truncated).await?
+    {
         return Err(UsageError(format!(
             "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits \
              until it is enforced, and `--to {previous}` restores version {previous} all the same"
@@ -251,6 +254,7 @@ async fn find_previous_version<C: Content>(
     let token = retry_while_limited(context, async || context.client.get_identity().await).await?.id;
     let reason = match rows.iter().position(|row| row.author.as_ref() == Some(&token)) {
         Some(0) => None,
+        Some(index) if confirmed_versions.contains(&rows[index].version) => None,
         Some(index) if index + 1 < rows.len() => {
             let (own, undone) = (rows[index].version, rows[index + 1].version);
             let relation = describe_undo::<C>(context, id, &rows[index..], is_truncated).await?;
@@ -262,7 +266,7 @@ async fn find_previous_version<C: Content>(
     let reason = match reason {
         Some(reason) => Some(reason),
         None if is_truncated => Some("the history has dropped versions, which may include its first run".to_owned()),
-        None => find_unconfirmed_undo::<C>(context, id, &rows, &token, record).await?.map(|version| {
+        None => find_unconfirmed_undo::<C>(context, id, &rows, &token, &confirmed_versions).await?.map(|version| {
             format!("version {version} of token {token} undoes its predecessor, and was not confirmed on this machine")
         }),
     };
@@ -280,9 +284,8 @@ async fn find_unconfirmed_undo<C: Content>(
     id: &Id,
     rows: &[VersionRow],
     token: &Id,
-    record: &RollbackRecord,
+    confirmed_versions: &[u64],
 ) -> Result<Option<u64>> {
-    let confirmed_versions = record.read_confirmed_versions();
     for (index, row) in rows.iter().enumerate().skip(1) {
         if row.author.as_ref().is_none_or(|author| author == token)
             && !confirmed_versions.contains(&row.version)

@@ -56,12 +56,16 @@ fn repeated_rollback_does_not_restore_the_mistake() {
     SHARED.create_vm("undo", "host-0");
     let operator = SHARED.get_operator();
     let mistake = operator.send("PATCH /v1/policies/undo.web", json!({"add": [create_rule(22)]})).expect(200);
-    operator.run("policy rollback undo.web").expect(0, "enforced");
+    let first_run = operator.run("policy rollback undo.web --no-wait --json").expect_json();
+    operator.run(&format!("cluster wait {}", first_run["revision"])).expect(0, "enforced");
     // Only the store can restore a rule that is no longer accepted as input.
     assert!(read_last_write(&operator, "undo").starts_with("POST"));
     operator.run("policy rollback undo.web").expect(2, "already undoes");
     assert!(!SHARED.is_forwarded("host-0", "undo-vm", 22));
     operator.run(&format!("policy rollback undo.web --to {}", mistake["revision"])).expect(0, "+ port-22");
+    // That run was confirmed, but the first still was not.
+    let dry_run = "policy rollback undo.web --dry-run";
+    operator.run(dry_run).expect(2, "not confirmed on this machine");
 }
 
 #[test]
@@ -78,7 +82,7 @@ fn repeated_rollback_does_not_undo_the_write_of_another_token() {
             |user: &User, count| user.send(&format!("PUT {path}"), create_body(count)).expect(200)["revision"].clone();
         put(&tenant, 2);
         put(&operator, 3);
-        tenant.run(&rollback).expect(0, "1 removed");
+        tenant.run(&format!("{rollback} --no-wait")).expect(0, "1 removed");
         put(&operator, 1);
         tenant.run(&rollback).expect(2, "may be a repeat");
         // The rollback is forgotten once the history has dropped it.
@@ -111,6 +115,7 @@ fn rollback_that_was_not_confirmed_on_this_machine_does_not_take_effect_twice() 
         let last_version = put_rules(1);
         if is_confirmed_here {
             tenant.run(&rollback).expect(0, "1 rule added");
+            tenant.run(&rollback).expect(0, "1 removed");
         } else {
             tenant.run(&rollback).expect(2, "not confirmed on this machine");
             assert_eq!(tenant.get(&path)["version"], last_version);
