@@ -18,3 +18,6 @@ Cost: a guest that is resumed while no driver runs stays paused after the repeat
 
 **Open.** A pause that begins while no driver runs (`--unobserved`). After the copy, the source is `postmigrate` and the target `paused` either way. Leaving the guest paused in doubt
 would break every ordinary repeat.
+
+**The libvirt recipe** resumed a domain that was paused before the migration. An independent tester, a model, found that by reading. The recipe now reads the state first. Its `virsh`
+steps were run with two daemons, before and after the change; no automated test runs libvirt. It still misses a pause during the copy.

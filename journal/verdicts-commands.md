@@ -12,3 +12,5 @@
 | A follower of 0.2 drops `Epochwall-Unknown-State` | True, and the released program cannot change. The caller gets `live` and 0, as from a leader of 0.2, and the manual now says so. No refusal depends on the header | Read: 0.2 forwards a fixed list of headers, and `hosts.rs` uses it only to describe hosts |
 | A revocation that times out lets the last operator token be revoked | Refuted: the log refuses that. The refused entry did lock the token out of a node without a leader, which is [fixed](bug-timed-out-token-revocation.md) | Run: `timed_out_revocation_blocks_status` |
 | Swapped TAPs of one VM; a port replaced during the copy | Reproduced and [fixed](bug-migration-accepts-swapped-ports.md) | Run: `migration_accepts_swapped_ports` |
+| The libvirt recipe resumes a paused guest | Reproduced, and [corrected](bug-migration-resumes-paused-guest.md) for a pause before the migration | Run, by hand |
+| A libvirt domain with `<bandwidth><outbound>` does not start on an attached TAP | Reproduced, not fixed, and stated in the manual. libvirt's `ingress` qdisc and the port's `clsact` exclude each other. The port's filters remain | Run, by hand. Without a port, that step passed, and a later one failed because the kernel lacks the `police` action |
