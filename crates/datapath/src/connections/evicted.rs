@@ -44,6 +44,8 @@ pub(super) struct FlowRange {
     pub service: u32,
     pub first: Client,
     pub last: Client,
+    /// The lowest and the highest port of the clients, so that a flood from ephemeral ports covers no server.
+    pub ports: [u16; 2],
     /// In milliseconds of the clock.
     pub expiry: u64,
 }
@@ -56,7 +58,7 @@ impl FlowRange {
             | if key.is_ipv6() { IPV6 } else { 0 }
             | if origin == Direction::Egress { EGRESS_ORIGIN } else { 0 };
         let client = (key.get_addresses(Direction::Ingress)[0], source_port);
-        Self { service, first: client, last: client, expiry }
+        Self { service, first: client, last: client, ports: [source_port; 2], expiry }
     }
 
     /// Returns `None` unless `entry` is the slot of a range.
@@ -66,6 +68,7 @@ impl FlowRange {
             service: transport.wrapping_as(),
             first: (first, (transport >> 32).wrapping_as()),
             last: (last, (transport >> 48).wrapping_as()),
+            ports: bytemuck::cast(entry.next_sequence),
             expiry: u64::from(entry.acknowledged) * 1000,
         })
     }
@@ -74,7 +77,13 @@ impl FlowRange {
         let transport = u64::from(self.service) | u64::from(self.first.1) << 32 | u64::from(self.last.1) << 48;
         let key =
             FlowKey { transport, ..FlowKey::new(Direction::Egress, true, 0, [self.first.0, self.last.0], [0; 2]) };
-        Entry { key, acknowledged: (self.expiry / 1000).saturating_as(), action: RANGE_ACTION, ..Entry::zeroed() }
+        Entry {
+            key,
+            acknowledged: (self.expiry / 1000).saturating_as(),
+            next_sequence: bytemuck::cast(self.ports),
+            action: RANGE_ACTION,
+            ..Entry::zeroed()
+        }
     }
 
     fn get_origin(&self) -> Direction {
@@ -87,7 +96,8 @@ impl FlowRange {
 
     fn merge_range(self, other: &Self) -> Self {
         let (first, last) = (self.first.min(other.first), self.last.max(other.last));
-        Self { first, last, expiry: self.expiry.max(other.expiry), ..self }
+        let ports = [self.ports[0].min(other.ports[0]), self.ports[1].max(other.ports[1])];
+        Self { first, last, ports, expiry: self.expiry.max(other.expiry), ..self }
     }
 }
 
@@ -156,7 +166,11 @@ impl EvictedFlows {
             let mut ranges = [flow.service, flow.get_block_service()]
                 .into_iter()
                 .filter_map(|service| map.find_preceding(service, flow.first));
-            ranges.any(|range| flow.first <= range.last && now < range.expiry)
+            ranges.any(|range| {
+                flow.first <= range.last
+                    && (range.ports[0]..=range.ports[1]).contains(&flow.first.1)
+                    && now < range.expiry
+            })
         })
     }
 
@@ -188,7 +202,7 @@ impl ConnectionStore {
         for protocol in [0, protocol::UDP] {
             let (service, expiry) =
                 (LOST_TABLE | u32::from(protocol) << 16, time + self.get_longest_lifetime(protocol));
-            self.add_range(FlowRange { service, first: (0, 0), last: (0, 0), expiry }, now);
+            self.add_range(FlowRange { service, first: (0, 0), last: (0, 0), ports: [0; 2], expiry }, now);
         }
     }
 

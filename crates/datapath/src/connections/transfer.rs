@@ -10,8 +10,9 @@
 //! as the removal of an entry that cannot exist.
 //!
 //! A [`FlowRange`] is two such removals with [`RANGE_TRANSPORT`], one for its first client and one for its last. Each has the
-//! client's port as its local port, and its address as the remote one. Their sequence numbers are the service and the
-//! remaining milliseconds. A [`RuleFragment`] is one such removal, with its version's id as the sequence number.
+//! client's port as its local port, one of [`FlowRange::ports`] as its remote port, and the client's address as the remote
+//! one. Their sequence numbers are the service and the remaining milliseconds.
+//! A [`RuleFragment`] is one such removal, with its version's id as the sequence number.
 
 use std::task::{Context, Poll};
 
@@ -112,9 +113,9 @@ impl Record {
         (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
 
-    fn from_client((address, port): Client, next_sequence: u32) -> Self {
+    fn from_client((address, port): Client, port_bound: u16, next_sequence: u32) -> Self {
         let key = FlowKey::new(Direction::Egress, true, 0, [0, address], [0; 2]);
-        let key = FlowKey { transport: RANGE_TRANSPORT | u64::from(port), ..key };
+        let key = FlowKey { transport: RANGE_TRANSPORT | u64::from(port_bound) << 16 | u64::from(port), ..key };
         Self { flags: 0, next_sequence, ..Self::create_removal(key) }
     }
 
@@ -216,10 +217,11 @@ pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, Impor
             (nic_tag, context_flags) = (record.next_sequence, record.flags);
         } else if let Some(fragment) = RuleFragment::new(record.key, record.next_sequence) {
             fragments.push(fragment);
-        } else if record.key.transport & !0xffff == RANGE_TRANSPORT {
+        } else if record.key.transport >> 32 == RANGE_TRANSPORT >> 32 {
             let end = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
             let (service, expiry) = (record.next_sequence, now + u64::from(end.next_sequence));
-            ranges.push(FlowRange { service, first: record.get_client(), last: end.get_client(), expiry });
+            let ports = [record, end].map(|record| (record.key.transport >> 16).wrapping_as());
+            ranges.push(FlowRange { service, first: record.get_client(), last: end.get_client(), ports, expiry });
         } else {
             records.push(Record {
                 key: record.key.with_nic_tag(nic_tag),
@@ -308,8 +310,9 @@ impl ConnectionStore {
             let entry = &mut self.entries[index as usize];
             if entry.expiry == 0 {
                 if let Some(range) = FlowRange::from_slot(entry).filter(|range| now < range.expiry) {
-                    Record::from_client(range.first, range.service).encode(&mut chunk);
-                    Record::from_client(range.last, (range.expiry - now).saturating_as()).encode(&mut chunk);
+                    Record::from_client(range.first, range.ports[0], range.service).encode(&mut chunk);
+                    Record::from_client(range.last, range.ports[1], (range.expiry - now).saturating_as())
+                        .encode(&mut chunk);
                 } else if let Some(RuleFragment { key, version_id }) = RuleFragment::from_slot(entry) {
                     Record { flags: 0, next_sequence: version_id, ..Record::create_removal(key) }.encode(&mut chunk);
                 }

@@ -145,3 +145,27 @@ fn a_flow_that_may_continue_one_of_a_lost_table_needs_both_rules() {
     vm.assert_dropped(&reply, ConnectionRevoked);
     [&own_request, &later_request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
 }
+
+#[test]
+fn a_flood_from_ephemeral_ports_covers_no_server_between_its_addresses() {
+    let mut vm = TestVm::with_limit(&create_rules(), 10);
+    for address in ["1.0.0.1", "223.0.0.1"] {
+        open_flows(&mut vm, [IPV4[0], address], Ingress, (30_000..45_000).map(|port| [port, port]));
+    }
+    let mut target = TestVm::with_limit(&[allow_port(Egress, 0)], 10);
+    target.import_chunks(&vm.gate.connections.export_all());
+    target.assert_dropped(&Packet::create_udp([IPV4[0], "223.0.0.1"], Egress, [40_000, 40_000], 0), ConnectionRevoked);
+    target.assert_forwarded(&Packet::create_udp(IPV4, Egress, [40_000, 53], 0));
+}
+
+#[test]
+fn an_evicted_flow_of_uncertain_origin_is_recorded_with_both_origins() {
+    let mut vm = TestVm::with_limit(&create_rules(), 1);
+    vm.gate.connections.record_loss(vm.pipeline.now);
+    let request = open_flows(&mut vm, IPV4, Egress, [[53, 9]].into_iter()).remove(0);
+    vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [9, 22], SYN));
+    vm.set_rules(&[allow_port(Egress, 0)]);
+    vm.assert_dropped(&request.to_reply(), ConnectionRevoked);
+    vm.set_rules(&[allow_port(Ingress, 0)]);
+    vm.assert_dropped(&request, ConnectionRevoked);
+}
