@@ -8,3 +8,4 @@
 | `clock_step_at_recovery_stops_later_restore` | [Fixed](bug-late-node-stops-restore.md), without an operator | Run |
 | `late_host_stops_restore_after_clock_step` | [An attestation](bug-late-node-stops-restore.md) replaces the further restore. Open once the store has served (`--served`) | Run |
 | `cluster status` does not name a witness set that waits for hosts | [Fixed](bug-status-omits-blocked-witness-set.md) | Run |
+| The request for an attestation permits a restart of old store nodes | [Fixed](bug-attestation-permits-restart.md) | Run |

@@ -41,7 +41,10 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
 /// Drops a witness set after its longest lease, without its members' confirmation.
 ///
 /// The caller asserts that a majority of the set is stopped, and stays stopped until the call returns. Otherwise a host
-/// may go on forwarding under old rules. For the set that a stopped restore names, the caller also asserts that no newer
+/// may go on forwarding under old rules. For a history's id or the `unlisted` set, the assertion is that every old store
+/// node is stopped and stays stopped, and that every witness has been stopped since.
+///
+/// For the set that a stopped restore names, the caller also asserts that no newer
 /// restore has replaced this one, which then begins again under a later id.
 #[utoipa::path(post, path = "/v1/cluster/witness-sets/{id}/fence", tag = "cluster", params(("id" = u64, Path)),
     responses((status = 200, description = "Nothing waits for the set any more.", body = Change)))]

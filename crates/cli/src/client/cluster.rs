@@ -44,7 +44,8 @@ pub enum ClusterCommand {
     FenceWitnesses {
         /// The set's id in `cluster status`
         set: u64,
-        /// Assert that a majority of the set is stopped. If not, a host could forward under old rules
+        /// Assert that a majority of the set is stopped. For a history's id or the `unlisted` set, assert that every old store
+        /// node is stopped and stays stopped, and that every witness has been stopped since. If not, a host could forward under old rules
         #[arg(long, required = true)]
         confirm_stopped: bool,
     },

@@ -79,9 +79,11 @@ pub enum Suspension {
     Leases,
 }
 
+/// An old store node that starts again registers witnesses again, so a restart fences neither it nor them.
 fn describe_attestation(set: SetId) -> String {
     format!(
-        "stop or restart every witness and old store node, and run `epochwall cluster fence-witnesses {set} --confirm-stopped`"
+        "stop every old store node, on every site, and keep it stopped; then stop every witness, which may start again \
+         afterwards; then run `epochwall cluster fence-witnesses {set} --confirm-stopped`"
     )
 }
 

@@ -265,3 +265,19 @@ fn an_attestation_restarts_a_stopped_restore_only_if_it_has_never_served() {
         }
     }
 }
+
+#[test]
+fn every_request_for_an_attestation_says_that_old_store_nodes_must_stay_stopped() {
+    let (set, proof) = (UNLISTED_SET, Proof { node: parse_id("host-0"), position: Position::default() });
+    for suspension in [
+        Suspension::Unattested { set },
+        Suspension::AbsentHosts { hosts: Vec::new(), set },
+        Suspension::StoppedRestore { proof, set },
+    ] {
+        let text = suspension.to_string();
+        assert!(
+            text.contains("old store node, on every site, and keep it stopped") && !text.contains("restart"),
+            "{text}"
+        );
+    }
+}
