@@ -5,6 +5,7 @@
   `/v1/changes` reported those as enforced.
 - **Cause.** The skipped range started after the surviving log, as if all of that had committed before the recovery.
 - **Fix.** The range starts after the last entry that is proven committed. The admission gives one proof: a majority of the disks holds the entry, and has reached the log's last term.
+  If that term's only entry is on one disk, as when the voters stop one after another, the term before it counts.
   The snapshot and each `Acknowledge` give another, for when a majority is empty. The leader puts the greater into `SkipRevisionsAfter`. The next entry is exempt, because where two logs
   first differ, the lost one has a term's blank entry. With intact disks, every answered write is on a majority, so it keeps its 200.
   A write whose result is in the range, which is a repeat or a no-op, waits even with `wait=false`, and the command line then does not ask `/v1/changes`.
@@ -12,7 +13,7 @@
 - **Rejected.** Widening the range only for empty disks misses disks that roll back. Giving a repeat a new revision would make it differ from the version that it wrote.
 - **Tests.** `a_skip_covers_the_entries_that_neither_the_disks_nor_the_log_prove_committed`, `the_log_tail_starts_after_*`, `a_recovery_reports_a_log_tail_only_*`, and `recovered_revisions` on real processes.
 - **Case.** `uncommitted_tail_confirms_lost_revision`, also with `--rollback`. It now has a long election timeout, and requires that the revisions collide.
-- **Cost.** A command at level 3. `/v1/changes` answers 410 for a surviving write that is not proven committed. After the loss of a majority's disks, or a power loss during an election or
+- **Cost.** A command at level 3. `/v1/changes` answers 410 for a surviving write that is not proven committed. After the loss of a majority's disks, or a power loss during repeated elections or
   a recovery, that is every write since the last logged acknowledgement or snapshot. The skip can wait for the other voters' answers, for at most their timeout.
 - **Still open.** The surviving entries keep their revisions as versions and epochs, so a lost write of the same resource at the same revision passes for them in a condition. A fix would give those
   resources new versions at the skip, and was not attempted. Test, expected to fail: `version_of_a_lost_write_does_not_match_a_surviving_write`.

@@ -138,12 +138,9 @@ impl AdmissionTask {
             }
             Decision::Wait(reason) => return Ok(Some(reason)),
             Decision::Recover(recovery) => {
+                let era = recovery.vote.leader_id.term / crate::TERMS_PER_ERA;
+                self.record_log_tail(era);
                 if node.get_instance().is_none() {
-                    let era = recovery.vote.leader_id.term / crate::TERMS_PER_ERA;
-                    // Once the era has an entry, its leader may have copied the tail to other disks.
-                    let tail =
-                        find_log_tail(&self.previous_reports).filter(|tail| tail.term / crate::TERMS_PER_ERA < era);
-                    *node.log_tail.lock() = tail.map(|tail| (era, tail));
                     *node.vacated_addresses.lock() = VacatedAddresses {
                         era,
                         voters: self.previous_reports.iter().filter_map(find_vacated_address).collect(),
@@ -159,6 +156,16 @@ impl AdmissionTask {
             ),
         }
         Ok(None)
+    }
+
+    fn record_log_tail(&self, era: u64) {
+        let (log, reports) = (&self.node.storage.log, &self.previous_reports);
+        let is_most_advanced = reports.iter().all(|report| report.last_log_id <= log.shared.get_position().1);
+        let tail = find_log_tail(reports, |log_id| is_most_advanced && log.contains(log_id));
+        // Once the era has an entry, its leader may have copied the tail to other disks.
+        if let Some(tail) = tail.filter(|tail| tail.term / crate::TERMS_PER_ERA < era) {
+            *self.node.log_tail.lock() = Some((era, tail));
+        }
     }
 
     async fn join_leader(&mut self, cluster_id: u64, leader: &Peer, membership: &Membership) -> anyhow::Result<()> {
