@@ -15,3 +15,5 @@
 | The same after `MergeFailed` | Fixed with the evicted flows | Run: `an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects` |
 | A late table counts for a new tenant after a restart or a further move | Reproduced for a takeover, and [fixed](bug-late-table-counts-former-tenant.md) | Run: `late_entries_do_not_count_for_a_tenant_that_got_the_vm_before_a_restart`. The move is only read |
 | The tests of a change of tenant may pass without their fixes | Refuted | Run with each rule removed: `figures_are_inherited_only_from_a_host_that_had_the_change_of_tenant`, `late_entries_of_a_former_tenant_are_marked_at_their_import` and `connections_of_a_former_tenant_stay_marked_in_a_copy_until_they_expire` fail |
+| A SYN against a moved entry keeps the old origin | Reproduced in the datapath, and [fixed](bug-reversed-entry-keeps-origin.md) | Run: `connection_that_reverses_a_moved_entry_ends_with_its_own_rule` |
+| A move forgets the VM's last acknowledgement | Reproduced; a known issue, without an attempt at a fix | Run: the case `move_forgets_last_acknowledgement` |

@@ -7,8 +7,8 @@ use az::{SaturatingAs, WrappingAs};
 use epochwall_policy::{Direction, protocol};
 
 use super::entry::{
-    ANSWERED, ESTABLISHED, Entry, HAS_NIC, IDLE_BEFORE_RESET, LOCAL_FIN, MOVED, REMOTE_FIN, RESET, RESET_HINTS,
-    SENT_AFTER_RESET,
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, Entry, HAS_NIC, IDLE_BEFORE_RESET, LOCAL_FIN, MOVED, REMOTE_FIN, RESET,
+    RESET_HINTS, SENT_AFTER_RESET,
 };
 use crate::flow::Flow;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
@@ -55,6 +55,12 @@ impl Entry {
         }
         if is_local && flow.tcp_flags & SYN != 0 {
             flags &= !(LOCAL_FIN | REMOTE_FIN);
+            let origin = if flow.tcp_flags & ACK == 0 { Direction::Egress } else { Direction::Ingress };
+            if origin != self.get_origin() && flags & ESTABLISHED != 0 && self.timeout_class & MOVED != 0 {
+                // The move has missed the end of the connection. The new one follows the rule for its own first packet.
+                flags ^= EGRESS_ORIGIN;
+                self.generation = 0;
+            }
         }
         if flags & ESTABLISHED == 0 {
             flags = self.advance_handshake(flow, direction, flags);

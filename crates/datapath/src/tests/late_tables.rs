@@ -175,3 +175,18 @@ fn a_table_confirms_no_origin_of_a_flow_whose_entry_may_have_expired_before_the_
         assert_eq!(target.send_packet(&request) == crate::verdict::Verdict::Forward, is_confirmed);
     }
 }
+
+#[test]
+fn connection_that_reverses_a_moved_entry_ends_with_its_own_rule() {
+    for [old_origin, new_origin] in [[Egress, Ingress], [Ingress, Egress]] {
+        let rules = [allow_port(old_origin, 0), allow_port(new_origin, 0)];
+        let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&rules));
+        source.connect(IPV4, old_origin, [1, 443]);
+        vm.import_chunks(&source.gate.connections.export_all());
+        let segments = vm.connect(IPV4, new_origin, [443, 1]);
+        vm.set_rules(&rules[1..]);
+        segments.iter().for_each(|segment| vm.assert_forwarded(segment));
+        vm.set_rules(&rules[..1]);
+        segments.iter().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
+    }
+}
