@@ -52,7 +52,7 @@ pub async fn run_agent_renewals(
             let spread = compute_spread(&status, read_unix_time());
             if is_agent { spread } else { spread.min(SERVER_SPREAD) }
         };
-        let mut backoff = Backoff::new(get_first_spread(), MAX_SPREAD);
+        let mut backoff = create_backoff(get_first_spread(), report_interval);
         let mut attempt_time = Instant::now() + get_first_spread().mul_f64(rand::random());
         let mut report_time = Instant::now() + if is_reported { report_interval } else { Duration::ZERO };
         is_reported = false;
@@ -95,6 +95,11 @@ pub async fn run_agent_renewals(
                     .min(compute_spread(&status, read_unix_time()).mul_f64(rand::random_range(0.5..1.0)));
         }
     }
+}
+
+/// A suspended store refuses every report, so no retry may wait for longer than the next regular report would.
+fn create_backoff(first_spread: Duration, report_interval: Duration) -> Backoff {
+    Backoff::new(first_spread, MAX_SPREAD.min(report_interval))
 }
 
 /// Shrinks as the expiry approaches, which leaves room for many attempts. No attempt can succeed after it.
@@ -182,6 +187,13 @@ impl Endpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn server_retries_within_its_report_interval_after_many_failures() {
+        let mut backoff = create_backoff(SERVER_SPREAD, SERVER_REPORT_INTERVAL);
+        let longest_delay = (0..100).map(|_| backoff.get_next_delay()).max().unwrap();
+        assert!(longest_delay <= SERVER_REPORT_INTERVAL, "{longest_delay:?}");
+    }
 
     #[test]
     fn spread_is_wide_while_there_is_time_and_leaves_room_for_retries() {
