@@ -184,7 +184,9 @@ class Cluster:
             self.is_restoring = not status.get("leader") or bool(status.get("suspension"))
             if time.monotonic() > deadline:
                 raise RuntimeError(f"the restored store does not serve: {status}")
-            if match := re.search(r"fence-witnesses (\d+)", status.get("suspension") or ""):
+            # The witnesses of the source are starting too, so their set needs no attestation.
+            suspension = status.get("suspension") or ""
+            if "waits to hear from" not in suspension and (match := re.search(r"fence-witnesses (\d+)", suspension)):
                 self.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")
             time.sleep(0.2)
 

@@ -51,10 +51,10 @@ pub enum Suspension {
     EarlierStore(Id),
     #[error(
         "after a recovery or a restore, the store waits to hear from the witnesses {}; start them, or if they stay \
-         stopped, run `epochwall cluster fence-witnesses`",
-        join_ids(.0)
+         stopped, run `epochwall cluster fence-witnesses {set} --confirm-stopped`",
+        join_ids(.witnesses)
     )]
-    Witnesses(Vec<Id>),
+    Witnesses { witnesses: Vec<Id>, set: SetId },
     #[error("after a recovery, the store waits for hosts to report or lose their leases: {}", join_ids(.0))]
     Hosts(Vec<Id>),
     #[error(
@@ -322,11 +322,10 @@ impl Verification {
             return Some(Suspension::EarlierStore(relay.clone()));
         }
         let mut is_waiting = now < self.lease_end || state.leases.has_leases_of_other_history() || state.is_skip_due();
-        if *continuity != Continuity::Verified {
-            let missing = self.list_missing_witnesses(state, now);
-            if !missing.is_empty() {
-                return Some(Suspension::Witnesses(missing));
-            }
+        if *continuity != Continuity::Verified
+            && let Some((set, witnesses)) = self.find_missing_witnesses(state, now)
+        {
+            return Some(Suspension::Witnesses { witnesses, set });
         }
         match unlisted_suspension {
             Some(Suspension::Leases) => is_waiting = true,
@@ -339,16 +338,17 @@ impl Verification {
                 return Some(Suspension::Hosts(hosts.collect()));
             }
             let cutoff = now.checked_sub(lease).filter(|cutoff| *cutoff >= self.started_at);
-            is_waiting |= cutoff.is_none_or(|cutoff| !self.list_missing_witnesses(state, cutoff).is_empty());
+            is_waiting |= cutoff.is_none_or(|cutoff| self.find_missing_witnesses(state, cutoff).is_some());
         }
         is_waiting.then_some(Suspension::Leases)
     }
 
-    /// Returns the members that lacked this era at `time`, in the sets of which no majority had it.
-    fn list_missing_witnesses(&self, state: &State, time: Time) -> Vec<Id> {
+    /// Returns the first set of which no majority had this era at `time`, with the members that lacked it.
+    fn find_missing_witnesses(&self, state: &State, time: Time) -> Option<(SetId, Vec<Id>)> {
         let can_answer = |set: &&WitnessSet| set.status != SetStatus::Stopped && set.kind != SetKind::Inherited;
         let sets = state.leases.list_sets().iter().filter(can_answer);
-        sets.flat_map(|set| set.list_missing_members(|member| had_era(&self.witnesses, member, time))).collect()
+        sets.map(|set| (set.id, set.list_missing_members(|member| had_era(&self.witnesses, member, time))))
+            .find(|(_, missing)| !missing.is_empty())
     }
 }
 

@@ -249,7 +249,10 @@ fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_h
     world.report(2, survived);
     world.run_for(LEASE / 2);
     let missing = vec![parse_id("witness-1"), parse_id("witness-2")];
-    assert_eq!(world.get_suspension(), Some(&Suspension::Witnesses(missing)));
+    let set = world.get_state().leases.list_sets().last().unwrap().id;
+    assert_eq!(world.get_suspension(), Some(&Suspension::Witnesses { witnesses: missing, set }));
+    let expected_command = format!("`epochwall cluster fence-witnesses {set} --confirm-stopped`");
+    assert!(world.get_suspension().unwrap().to_string().ends_with(&expected_command));
     assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), survived));
     world.connected_count = 2;
     world.run_for(LEASE / 50);
