@@ -9,6 +9,7 @@ use epochwall_client::types::{CertificateFilter, Voters};
 use epochwall_policy::Id;
 use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::output::{format_list, format_table, format_time};
 use super::progress::{format_change, wait_until_enforced};
@@ -119,10 +120,17 @@ impl ClusterCommand {
 async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
     let path = &resolve_backup_path(path)?;
     let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    // The default action of these signals would leave the temporary file behind.
+    let [interrupt, terminate] = [SignalKind::interrupt(), SignalKind::terminate()].map(signal);
+    let (mut interrupt, mut terminate) = (interrupt?, terminate?);
     let temporary = tempfile::NamedTempFile::new_in(directory)
         .with_context(|| format!("cannot create a file in {}", directory.display()))?;
     let mut file = tokio::fs::File::from_std(temporary.reopen()?);
-    let size_bytes = context.client.download_backup(&mut file).await?;
+    let size_bytes = tokio::select! {
+        result = context.client.download_backup(&mut file) => result?,
+        _ = interrupt.recv() => anyhow::bail!("interrupted by SIGINT; {} is unchanged", path.display()),
+        _ = terminate.recv() => anyhow::bail!("interrupted by SIGTERM; {} is unchanged", path.display()),
+    };
     file.sync_all().await?;
     temporary
         .persist(path)

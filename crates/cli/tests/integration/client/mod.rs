@@ -3,6 +3,7 @@
 mod access;
 mod address_sets;
 mod audit;
+mod backups;
 mod blocked_output;
 mod certificates;
 mod closed_output;
