@@ -7,3 +7,7 @@
 - **Tests.** Case: `upgrade_reload_hides_lost_writes_from_reconcile`. It now requires the list before the reload, and after it an unreported host and exit code 1. The original
   required the list after the reload, which still does not hold.
 - **Cost.** None.
+
+The case again requires the list after the reload, and is a known issue. By the code of release 0.2, the successor cannot get the inventory: the takeover's snapshot lacks it,
+and the query service accepts only a store node's certificate. It cannot refuse either: the snapshot does not show whether the agent holds a final view, or whether it has been reconciled,
+so every cluster that was ever restored would lose its upgrade without a pause. A store that fetches and replicates these inventories by itself could close it, and was not built.

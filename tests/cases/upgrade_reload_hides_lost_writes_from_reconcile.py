@@ -3,8 +3,8 @@
 
 Trigger: the store is restored with this release while the agents still run 0.2 ($EPOCHWALL_PREVIOUS_BINARY). The operator
 then installs the package on a host, which reloads its agent, and reconciles.
-Expected (J11; docs/operations.md, Reconcile): the lost VM and the lost quarantine are listed before the reload. After it, they
-are listed, or the command names the host as unreported and exits with 1. --control: no reload.
+Expected (J11): the lost VM and the lost quarantine are listed, before and after the reload. A reload that is refused keeps
+them listed too. --control: no reload.
 """
 
 import json
@@ -23,13 +23,11 @@ class PreviousReleaseCluster(UpgradeCluster):
         self.install_binary("EPOCHWALL_PREVIOUS_BINARY")
 
 
-def list_unlisted_vms(cluster):
-    """Also returns the unreported hosts."""
+def check_plan(cluster, phase):
     plan = json.loads(cluster.run_client("cluster", "reconcile", "--dry-run", "--json").stdout)
-    print(
-        plan["unreported_hosts"], {difference["vm"]: difference["blocked_reason"] for difference in plan["differences"]}
-    )
-    return {"created", "web"} - {difference["vm"] for difference in plan["differences"]}, str(plan["unreported_hosts"])
+    print(f"{phase}: unreported: {plan['unreported_hosts']}")
+    listed_vms = {difference["vm"] for difference in plan["differences"]}
+    return [f"the lost change of VM {vm} is not listed {phase}" for vm in ("created", "web") if vm not in listed_vms]
 
 
 def list_violations():
@@ -43,16 +41,11 @@ def list_violations():
         cluster.install_binary("EPOCHWALL_BINARY")
         cluster.restore_backup(backup_file, "--confirm-stopped")
         cluster.wait_until_ready()
-        violations = [f"the lost change of VM {vm} is not listed" for vm in list_unlisted_vms(cluster)[0]]
+        violations = check_plan(cluster, "before the reload")
         if not IS_CONTROL:
-            cluster.reload_agent("host-0")
+            print(f"the reload exited with {cluster.reload_agent('host-0', check=False).returncode}")
             cluster.wait_until_ready()
-            unlisted_vms, unreported_hosts = list_unlisted_vms(cluster)
-            exit_code = cluster.run_cli("cluster", "reconcile", input_text="yes\n").returncode
-            if unlisted_vms and ("host-0" not in unreported_hosts or exit_code != 1):
-                violations.append(
-                    f"{unlisted_vms} are not listed; unreported: {unreported_hosts}; exit code {exit_code}"
-                )
+            violations += check_plan(cluster, "after the reload")
         return violations
 
 

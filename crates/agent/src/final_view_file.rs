@@ -1,22 +1,25 @@
 //! Keeps what the host held before a restore on its disk, so that reconciliation outlasts a restart of the agent.
 //!
-//! The file has the views of the histories before one history, and is valid only in that one. In a later history it
-//! would lack the view of its own, whose writes may have replaced those that it shows.
+//! The file has the views of the histories before one history, and is valid in a later one only if the host has had no
+//! session since. Otherwise it would lack that session's view, whose writes may have replaced those that it shows.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_clock::read_lease_clock;
 use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::{Agent, FinalView};
+use epochwall_transport::renewal::read_unix_time;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Index;
 use crate::checked_file::{read_value, write_value};
 
-/// Another encoding needs another name.
 const FILE_NAME: &str = "final-views";
+/// Precedes the record. Another encoding needs another value.
+const FORMAT_TAG: [u8; 8] = *b"views/2\n";
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The host's current history, and the views before it.
@@ -26,18 +29,27 @@ pub struct FinalViewFile {
     path: PathBuf,
     /// What an earlier process wrote, until the agent knows its history.
     inherited: Mutex<Option<Record>>,
+    /// The history of the last session of an earlier process, if that is known.
+    session_history: Option<HistoryId>,
     record: watch::Sender<Option<Record>>,
 }
 
 impl FinalViewFile {
     /// A missing or damaged file holds no views.
-    pub fn open(data_directory: &Path) -> Self {
+    pub fn open(data_directory: &Path, session_history: Option<HistoryId>) -> Self {
         let path = data_directory.join(FILE_NAME);
-        Self { inherited: Mutex::new(read_value(&path)), record: watch::Sender::new(None), path }
+        let inherited = read_value::<([u8; 8], Record)>(&path).filter(|(tag, _)| *tag == FORMAT_TAG);
+        Self {
+            inherited: Mutex::new(inherited.map(|(_, record)| record)),
+            session_history,
+            record: watch::Sender::new(None),
+            path,
+        }
     }
 
     /// Call this after each event. It does not wait for the disk: a host that fails first is reported as one without views.
     pub fn follow_history(&self, agent: &mut Agent<Index>) {
+        agent.set_unix_deadlines(|deadline| (read_unix_time() + deadline).saturating_sub(read_lease_clock()));
         let Some(history) = agent.get_current_history() else { return };
         if self.record.borrow().as_ref().is_some_and(|(recorded, _)| *recorded == history) {
             return;
@@ -47,7 +59,10 @@ impl FinalViewFile {
         if !agent.has_session() && inherited.as_ref().is_some_and(|(recorded, _)| history < *recorded) {
             return;
         }
-        if let Some((_, views)) = inherited.take().filter(|(recorded, _)| *recorded == history) {
+        let is_valid = |&(recorded, _): &Record| {
+            recorded == history || recorded < history && self.session_history.is_some_and(|last| last < recorded)
+        };
+        if let Some((_, views)) = inherited.take().filter(is_valid) {
             agent.inherit_final_views(views);
         }
         self.record.send_replace(Some((history, agent.list_final_views(0..history))));
@@ -75,5 +90,5 @@ fn write_record(path: &Path, record: &Record) -> anyhow::Result<()> {
     if record.1.is_empty() && !path.exists() {
         return Ok(());
     }
-    write_value(path, record)
+    write_value(path, &(FORMAT_TAG, record))
 }

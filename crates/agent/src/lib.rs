@@ -191,6 +191,7 @@ impl AgentNode {
             agent.inherit_witness_record(view);
         }
         let position_file = position_file::PositionFile::open(&config.data_directory);
+        let session_history = position_file.get_position().map(|position| position.history);
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);
         }
@@ -200,7 +201,7 @@ impl AgentNode {
             release_file,
             record_file,
             position_file,
-            final_view_file: final_view_file::FinalViewFile::open(&config.data_directory),
+            final_view_file: final_view_file::FinalViewFile::open(&config.data_directory, session_history),
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
             endpoint,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
 use epochwall_clock::read_lease_clock;
 use epochwall_protocol::messages::HostQuery;
+use epochwall_transport::renewal::read_unix_time;
 use epochwall_transport::{Link, encode};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -51,11 +52,15 @@ impl AgentNode {
             }
             HostQuery::Inventory { history, backup_revision } => {
                 let view = core.agent.list_final_views(0..history).pop();
-                Box::new(move || encode(&view.map(|view| view.build_inventory().into_released(backup_revision))))
+                Box::new(move || {
+                    encode(&view.map(|view| view.build_inventory(read_unix_time()).into_released(backup_revision)))
+                })
             }
             HostQuery::Inventories { first, history } => {
                 let views = core.agent.list_final_views(first..history);
-                Box::new(move || encode(&Some(Vec::from_iter(views.iter().map(|view| view.build_inventory())))))
+                let build_inventories =
+                    move || views.iter().map(|view| view.build_inventory(read_unix_time())).collect();
+                Box::new(move || encode(&Some::<Vec<_>>(build_inventories())))
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);

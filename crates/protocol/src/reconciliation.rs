@@ -36,9 +36,9 @@ pub enum DifferenceKind {
 /// Why a difference must not be applied as it is.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
-    #[error("host {0} claims it too; find out where it runs, and use `vm create` or `vm place`")]
+    #[error("host {0} claims it too; find out where it runs, and confirm it in a plan with that host")]
     RivalHost(Id),
-    #[error("it was migrating to or from this host; find out where it runs, and use `vm create` or `vm place`")]
+    #[error("it was migrating to or from this host; find out where it runs, and confirm it in a plan with that host")]
     UnfinishedMigration,
     #[error("its policy {0} does not exist; apply that first")]
     MissingPolicy(Id),
@@ -52,6 +52,15 @@ pub enum Obstacle {
     RepeatedRestore,
     #[error("the store's record may be newer than the host's; confirm it in a plan, or write the VM")]
     UnknownOrder,
+    #[error(
+        "an earlier reconciliation applied other values; find out which are right, set the fields with `vm update`, and \
+         then the host with `vm place`"
+    )]
+    EarlierReconciliation,
+    #[error(
+        "its host may have missed later changes; check the VM, and confirm it in a plan, or write or delete the VM"
+    )]
+    OutdatedHost,
 }
 
 pub struct Comparison<'a> {
@@ -106,7 +115,43 @@ impl<'a> Comparison<'a> {
                 differences.insert(difference.vm, merged);
             }
         }
-        differences.into_values().collect()
+        let outdated_hosts = self.list_outdated_hosts();
+        let block_outdated = |mut difference: Difference| {
+            if difference.host.is_some_and(|host| outdated_hosts.contains(&host)) {
+                difference.obstacle.get_or_insert(Obstacle::OutdatedHost);
+            }
+            difference
+        };
+        differences.into_values().map(block_outdated).collect()
+    }
+
+    /// Lists the hosts that had no lease when a lost history ended. Changes were acknowledged without waiting for them.
+    pub fn list_outdated_hosts(&self) -> BTreeSet<HostIndex> {
+        let (mut outdated_hosts, mut earlier_hosts) = (BTreeSet::new(), BTreeSet::new());
+        for reports in self.group_reports().into_values() {
+            let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
+            // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
+            let history_age = leases().map(|(_, ages)| ages.midpoint).min();
+            outdated_hosts.extend(leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host));
+            let hosts = BTreeSet::from_iter(reports.iter().map(|report| report.host));
+            // These had no session in this history.
+            outdated_hosts.extend(earlier_hosts.difference(&hosts));
+            earlier_hosts = hosts;
+        }
+        outdated_hosts
+    }
+
+    /// Lists the hosts that have answered without an inventory of the last source in which a session can have opened.
+    pub fn list_hosts_without_inventory(&self) -> Vec<HostIndex> {
+        let reported_histories = self.group_reports();
+        let had_sessions = |source: &&RestoreSource| {
+            !source.is_unverified_restore() || reported_histories.contains_key(&source.history)
+        };
+        let source = self.tables.restore_sources.iter().rfind(had_sessions);
+        let is_of_source =
+            |inventory: &HistoryInventory| source.is_none_or(|source| inventory.position.history == source.history);
+        let hosts = self.inventories.iter().filter(|(_, inventories)| !inventories.iter().any(is_of_source));
+        hosts.map(|(&host, _)| host).collect()
     }
 
     /// Lists the policies and address sets that a host had in a version which is lost, and which nobody has replaced since.
@@ -248,6 +293,14 @@ impl<'a> Comparison<'a> {
         let spec_obstacle = change.as_ref().and_then(|change| {
             change.obstacle.clone().or((change.host != Some(report.host)).then_some(Obstacle::UnknownOrder))
         });
+        let is_placed_by_reconciliation =
+            self.tables.get_vm_answers(id).placement > end && self.tables.get_request_answers(id).placement <= end;
+        if is_placed_by_reconciliation && claim.is_running && restored_host != Some(report.host) {
+            let (spec, obstacle) = (change.and_then(|it| it.spec), Some(Obstacle::EarlierReconciliation));
+            return Some(self.propose(id, DifferenceKind::Moved, report.host, spec, obstacle));
+        }
+        // The store refuses a plan that overrides an earlier one, so no obstacle may advise that.
+        let obstacle = spec_obstacle.clone().filter(|it| *it == Obstacle::EarlierReconciliation).or(obstacle);
         if is_movable && is_moved {
             let obstacle =
                 obstacle.or(spec_obstacle).or(report.check_order(claim.epoch).filter(|_| source().is_none()));
@@ -262,10 +315,10 @@ impl<'a> Comparison<'a> {
         let lost_claims = claims.iter().filter(|(report, claim)| has_lost_spec(report, claim));
         let (report, claim) =
             lost_claims.max_by_key(|(_, claim)| (claim.spec_version, claim.is_running, claim.epoch))?;
-        let answered_fields = self.tables.list_answered_fields(id, vm, end);
+        let answers = self.tables.get_request_answers(id);
+        let answered_fields = self.tables.list_answered_fields(&answers, vm, end);
         let lost_spec = claim.spec.as_deref()?;
         let mut spec = lost_spec.clone().copy_fields(&vm.spec, answered_fields);
-        let answers = self.tables.get_vm_answers(id);
         if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
             && (answers.replacement..*first_edit).contains(&end)
         {
@@ -275,6 +328,9 @@ impl<'a> Comparison<'a> {
         }
         // A lost tenant or address may not suit the fields that were written without knowledge of it.
         let obstacle = answered_fields.contains(&true).then_some(Obstacle::ChangedSinceRestore);
+        let is_reconciled =
+            self.tables.list_answered_fields(&self.tables.get_vm_answers(id), vm, end) != answered_fields;
+        let obstacle = is_reconciled.then_some(Obstacle::EarlierReconciliation).or(obstacle);
         let obstacle = obstacle.or(report.check_order(claim.spec_version));
         (spec != vm.spec).then(|| self.propose(id, DifferenceKind::Changed, report.host, Some(spec), obstacle))
     }

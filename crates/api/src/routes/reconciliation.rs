@@ -34,12 +34,14 @@ pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Respo
     call.caller.require_operator()?;
     // Its one parameter no longer changes the plan.
     let _: ReconciliationQuery = parse_query(call.get_query())?;
-    let (inventories, unreported_hosts) = collect_inventories(&call).await?;
+    let (inventories, mut unreported_hosts) = collect_inventories(&call).await?;
     // Asking the hosts may have taken seconds.
     let tables = call.read_tables().await?;
     call.run_blocking(move || {
         let restore = require_restore(&tables)?;
         let comparison = Comparison { tables: &tables, restore, inventories: &inventories };
+        unreported_hosts.extend(list_incomplete_hosts(&comparison));
+        unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
         let differences = comparison.list_differences().into_iter();
         let mut plan = ReconciliationPlan {
             history_id: tables.history,
@@ -74,33 +76,50 @@ async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Vec<His
         .map(|(index, host): (HostIndex, _)| {
             let (api, tables) = (call.api.clone(), tables.clone());
             // Tasks spread the handshakes over the threads.
-            tokio::spawn(async move { (index, query_inventories(&api.host_queries, &tables, &host).await) })
+            tokio::spawn(async move {
+                let sent_at = Instant::now();
+                let answer = query_inventories(&api.host_queries, &tables, &host).await;
+                (index, answer, (sent_at, Instant::now()))
+            })
         })
         .buffer_unordered(CONCURRENT_QUERY_LIMIT);
-    let (mut inventories, mut unreported_hosts) = (BTreeMap::new(), Vec::new());
+    let (mut answered_hosts, mut unreported_hosts) = (Vec::new(), Vec::new());
     let describe_timeout = |_| ApiError::timeout("not every host was asked in time; raise timeout_ms");
     while let Some(answer) = timeout_at(call.deadline, answers.next()).await.map_err(describe_timeout)? {
-        let (index, answer) =
+        let (index, answer, query_times) =
             answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?;
-        let reason = match answer {
-            Ok(host_inventories) => {
-                let source_history = tables.restore_sources.last().map(|source| source.history);
-                let is_of_source = |inventory: &HistoryInventory| {
-                    source_history.is_none_or(|history| inventory.position.history == history)
-                };
-                let has_reported = host_inventories.iter().any(is_of_source);
-                inventories.insert(index, host_inventories);
-                if has_reported {
-                    continue;
-                }
-                "its agent has started since the backup's history ended, or has not yet heard of the restore".to_owned()
+        match answer {
+            Ok(host_inventories) => answered_hosts.push((index, host_inventories, query_times)),
+            Err(error) => {
+                let host = tables.get_host(index);
+                let reason = format!("it does not answer at {}: {error:#}", host.handoff_address);
+                unreported_hosts.push(UnreportedHost { host: host.id.clone(), reason });
             }
-            Err(error) => format!("it does not answer at {}: {error:#}", tables.get_host(index).handoff_address),
-        };
-        unreported_hosts.push(UnreportedHost { host: tables.get_host(index).id.clone(), reason });
+        }
     }
-    unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
+    let (now, mut inventories) = (Instant::now(), BTreeMap::new());
+    for (index, mut host_inventories, (sent_at, received_at)) in answered_hosts {
+        // All ages count back from `now`. The bounds are chosen so that a slow answer makes no host look outdated.
+        for ages in host_inventories.iter_mut().filter_map(|inventory| inventory.lease_ages.as_mut()) {
+            ages.end = ages.end.saturating_add(now - received_at);
+            ages.midpoint = ages.midpoint.saturating_add(now - sent_at);
+        }
+        inventories.insert(index, host_inventories);
+    }
     Ok((inventories, unreported_hosts))
+}
+
+/// Lists the hosts that have answered, but cannot show that nothing else is lost.
+fn list_incomplete_hosts(comparison: &Comparison) -> impl Iterator<Item = UnreportedHost> {
+    let outdated =
+        "it had no lease when the lost history ended, so it may have missed changes of its VMs and their rules";
+    let missing = "its agent has started since the backup's history ended, or has not yet heard of the restore";
+    let mut reasons = BTreeMap::from_iter(comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated)));
+    reasons.extend(comparison.list_hosts_without_inventory().into_iter().map(|host| (host, missing)));
+    reasons.into_iter().map(|(host, reason)| UnreportedHost {
+        host: comparison.tables.get_host(host).id.clone(),
+        reason: reason.to_owned(),
+    })
 }
 
 async fn query_inventories(

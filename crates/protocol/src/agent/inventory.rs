@@ -4,27 +4,32 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Agent, RuleIndex};
 use crate::lineage::Position;
-use crate::messages::{HistoryInventory, InventoryVm, VmView};
+use crate::messages::{HistoryInventory, InventoryVm, LeaseAges, VmView};
 use crate::state::{DependencyId, GrantState, SOURCE_LIMIT, VmSpec};
-use crate::{HistoryId, Revision};
+use crate::{HistoryId, Revision, Time};
 
 /// The current history, whose sessions can also end, and those before it.
 const HISTORY_LIMIT: usize = SOURCE_LIMIT + 1;
 
 /// The agent's view at the end of a session.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct FinalView {
     position: Position,
     /// Each VM with its view, and whether this host had the right to forward for it.
     vms: Vec<(Id, VmView, bool)>,
     versions: Vec<(DependencyId, Revision)>,
     fleet_version: Revision,
+    lease_deadline: Time,
+    lease_duration: Duration,
+    /// `lease_deadline` as a Unix time, which outlasts a reboot, and does not drift until the operator reconciles.
+    unix_deadline: Option<Duration>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,7 +51,8 @@ impl<I: RuleIndex> Agent<I> {
     /// Call this before the session's VMs are discarded.
     pub(super) fn record_final_view(&mut self) {
         // Until the leader's first state, a session from release 0.1 has no renewer, and its views lack their tenants.
-        let Some(session) = self.session.as_ref().filter(|session| session.renewer.is_some()) else { return };
+        let Some(session) = &self.session else { return };
+        let Some(renewer) = &session.renewer else { return };
         let position = session.get_position();
         let vms = self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.permitted_epoch.is_some()));
         let view = FinalView {
@@ -54,11 +60,21 @@ impl<I: RuleIndex> Agent<I> {
             vms: vms.collect(),
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
+            lease_deadline: session.lease_deadline,
+            lease_duration: renewer.get_lease_duration(),
+            unix_deadline: None,
         };
         let views = &mut self.final_views.views;
         views.insert(position.history, Arc::new(view));
         while views.len() > HISTORY_LIMIT {
             views.pop_first();
+        }
+    }
+
+    /// Gives each new final view the Unix time of its lease's deadline, which `convert_time` computes.
+    pub fn set_unix_deadlines(&mut self, convert_time: impl Fn(Time) -> Duration) {
+        for view in self.final_views.views.values_mut().filter(|view| view.unix_deadline.is_none()) {
+            Arc::make_mut(view).unix_deadline = Some(convert_time(view.lease_deadline));
         }
     }
 
@@ -91,7 +107,7 @@ impl<I: RuleIndex> Agent<I> {
 }
 
 impl FinalView {
-    pub fn build_inventory(&self) -> HistoryInventory {
+    pub fn build_inventory(&self, unix_time: Duration) -> HistoryInventory {
         let describe_vm = |(id, view, is_permitted): &(Id, VmView, bool)| {
             let grant = view.get_newest_own_grant().filter(|grant| grant.state != GrantState::Revoked)?;
             Some(InventoryVm {
@@ -108,6 +124,10 @@ impl FinalView {
             vms: self.vms.iter().filter_map(describe_vm).collect(),
             versions: self.versions.clone(),
             fleet_version: self.fleet_version,
+            lease_ages: self.unix_deadline.map(|deadline| LeaseAges {
+                end: unix_time.saturating_sub(deadline),
+                midpoint: (unix_time + self.lease_duration / 2).saturating_sub(deadline),
+            }),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a store node asks an agent. A query has a link of its own, so it shares no queue with effects and reports.
 
+use std::time::Duration;
+
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,15 @@ pub struct HistoryInventory {
     pub vms: Vec<InventoryVm>,
     pub versions: Vec<(DependencyId, Revision)>,
     pub fleet_version: Revision,
+    /// `None` if the inventory is not exact.
+    pub lease_ages: Option<LeaseAges>,
+}
+
+/// How long ago a session's last lease ended, and how long ago it was half over. The hosts' clocks need not agree.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaseAges {
+    pub end: Duration,
+    pub midpoint: Duration,
 }
 
 /// The form of a [`HistoryInventory`] in release 0.2.
@@ -83,6 +94,7 @@ impl HistoryInventory {
             vms: inventory.vms.into_iter().map(convert_vm).collect(),
             versions: inventory.changed_dependencies.into_iter().map(|id| (id, Revision::MAX)).collect(),
             fleet_version: if inventory.fleet_version > backup_revision { Revision::MAX } else { 0 },
+            lease_ages: None,
         }
     }
 }

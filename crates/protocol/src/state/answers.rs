@@ -30,6 +30,9 @@ pub struct VmAnswers {
 #[derive(Clone, Debug, Default)]
 pub struct Answers {
     pub vms: OrdMap<Id, VmAnswers>,
+    /// For each of `vms` that reconciliation has written, its answers without those writes. They only repeat one host's
+    /// claim, so they must not hide the newer claim of a host that reports later.
+    pub reconciled_vms: OrdMap<Id, VmAnswers>,
     /// The additional NICs of each of `vms` that a request has named, with the latest answer last.
     pub nics: OrdMap<Id, Vec<(Id, NicAnswers)>>,
     /// The revision of each last replacement or deletion. A patch says nothing about the other rules.
@@ -39,6 +42,13 @@ pub struct Answers {
 }
 
 impl Answers {
+    fn update_vm(&mut self, id: Id, is_reconciliation: bool, update: impl Fn(&mut VmAnswers)) {
+        if !is_reconciliation {
+            self.reconciled_vms.get_mut(&id).into_iter().for_each(&update);
+        }
+        update(self.vms.entry(id).or_default());
+    }
+
     /// Forgets the answers up to `revision`.
     pub(super) fn remove_through(&mut self, revision: Revision) {
         let is_later = |answers: &VmAnswers| {
@@ -46,6 +56,8 @@ impl Answers {
         };
         self.vms = std::mem::take(&mut self.vms).into_iter().filter(|(_, answers)| is_later(answers)).collect();
         self.nics = std::mem::take(&mut self.nics).into_iter().filter(|(id, _)| self.vms.contains_key(id)).collect();
+        self.reconciled_vms =
+            std::mem::take(&mut self.reconciled_vms).into_iter().filter(|(id, _)| self.vms.contains_key(id)).collect();
         self.dependencies =
             std::mem::take(&mut self.dependencies).into_iter().filter(|&(_, other)| other > revision).collect();
     }
@@ -53,6 +65,8 @@ impl Answers {
 
 /// What an accepted command confirms.
 pub(super) enum Subject {
+    /// Marks the subjects that follow it as those of a reconciliation of this VM.
+    Reconciliation(Id),
     Fields(Id, [bool; SPEC_FIELD_COUNT]),
     /// The additional NICs before an edit of them.
     UneditedNics(Id, Vec<(Id, NicIdentity)>),
@@ -64,6 +78,11 @@ pub(super) enum Subject {
 impl Tables {
     pub fn get_vm_answers(&self, id: &Id) -> VmAnswers {
         self.answers.vms.get(id).cloned().unwrap_or_default()
+    }
+
+    /// Like [`Self::get_vm_answers`], without the writes of reconciliation.
+    pub fn get_request_answers(&self, id: &Id) -> VmAnswers {
+        self.answers.reconciled_vms.get(id).cloned().unwrap_or_else(|| self.get_vm_answers(id))
     }
 
     /// Returns whether [`Command::RecordReplacement`] would tell reconciliation anything about `id`.
@@ -84,9 +103,12 @@ impl State {
                 let edit = super::VmEdit { policies: edit.policies.clone(), ..Default::default() };
                 vec![Subject::Fields(id.clone(), edit.list_given_fields())]
             }
-            Command::EditVm { id, edit, tenant: None }
-            | Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
-                self.list_edit_subjects(id, edit).collect()
+            Command::EditVm { id, edit, tenant: None } => self.list_edit_subjects(id, edit).collect(),
+            Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
+                [Subject::Reconciliation(id.clone())].into_iter().chain(self.list_edit_subjects(id, edit)).collect()
+            }
+            Command::ReconcileVm { id, write: LostWrite::Place { .. } } => {
+                vec![Subject::Reconciliation(id.clone()), Subject::Placement(id.clone())]
             }
             Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
             Command::PlaceVm { id, .. }
@@ -95,8 +117,7 @@ impl State {
             | Command::FinishMigration { id, .. }
             | Command::RestageMigration { id, .. }
             | Command::RevertMigration { id, .. }
-            | Command::CutOverAtVersion { id, .. }
-            | Command::ReconcileVm { id, write: LostWrite::Place { .. } } => vec![Subject::Placement(id.clone())],
+            | Command::CutOverAtVersion { id, .. } => vec![Subject::Placement(id.clone())],
             Command::EditBulk(bulk) => {
                 let sets = bulk.address_sets.iter().map(|(id, _)| DependencyId::Set(id.clone()));
                 let policies = bulk.policies.iter().map(|(id, _)| DependencyId::Policy(id.clone()));
@@ -124,27 +145,32 @@ impl State {
         if self.restore_sources.is_empty() {
             return;
         }
-        let revision = self.revision;
+        let (revision, history) = (self.revision, self.history);
+        let mut is_reconciliation = false;
         for subject in subjects {
             match subject {
-                Subject::Fields(id, given_fields) => {
-                    let VmAnswers { fields, replacement, unedited_nics, .. } =
-                        self.tables.answers.vms.entry(id).or_default();
+                Subject::Reconciliation(id) => {
+                    is_reconciliation = true;
+                    let request_answers = self.get_request_answers(&id);
+                    self.tables.answers.reconciled_vms.insert(id, request_answers);
+                }
+                Subject::Fields(id, given_fields) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    let VmAnswers { fields, replacement, unedited_nics, .. } = answers;
                     if !given_fields.contains(&false) {
                         (*replacement, *unedited_nics) = (revision, None);
                     }
                     fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given).for_each(|(last, _)| {
                         *last = revision;
                     });
-                }
-                Subject::UneditedNics(id, nics) => {
-                    let history = self.history;
-                    let unedited_nics = &mut self.tables.answers.vms.entry(id).or_default().unedited_nics;
-                    if unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < history) {
-                        *unedited_nics = Some((revision, nics));
+                }),
+                Subject::UneditedNics(id, nics) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    if answers.unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < history) {
+                        answers.unedited_nics = Some((revision, nics.clone()));
                     }
+                }),
+                Subject::Placement(id) => {
+                    self.tables.answers.update_vm(id, is_reconciliation, |answers| answers.placement = revision);
                 }
-                Subject::Placement(id) => self.tables.answers.vms.entry(id).or_default().placement = revision,
                 Subject::Dependency(id) => {
                     if self.get_version(&id) == 0 && self.answers.dependencies.len() >= DEPENDENCY_LIMIT {
                         self.tables.answers.dependencies.remove(&id);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::vm_edits::SPEC_FIELD_COUNT;
 use super::{State, Tables, Vm, VmAnswers, VmEdit};
 use crate::command::{FEATURE_LEVEL, LEVEL_3, LostWrite, Outcome, Refusal};
-use crate::lineage::{Lineage, Position};
+use crate::lineage::{Continuity, Lineage, Position};
 use crate::{HistoryId, Revision};
 
 /// After this many deletions of VMs, the restore is forgotten and can no longer be reconciled.
@@ -53,6 +53,11 @@ impl RestoreSource {
         self.lineage.find_era_end(self.lineage.get_serving_era()).unwrap_or(self.revision)
     }
 
+    /// Returns whether the log ends before its own restore was verified, and so before any session opened.
+    pub fn is_unverified_restore(&self) -> bool {
+        self.lineage.continuity == Continuity::Restored
+    }
+
     /// Returns whether the log has acknowledged nothing in an era after that of `position`.
     pub fn precedes_position(&self, position: Position) -> bool {
         self.lineage.get_serving_era() <= position.era
@@ -74,11 +79,11 @@ impl Tables {
         self.answers.remove_through(self.restore_sources[0].revision);
     }
 
-    /// Returns for each field of `vm` whether a request has written it after `revision`, even with the value that it had.
-    pub fn list_answered_fields(&self, id: &Id, vm: &Vm, revision: Revision) -> [bool; SPEC_FIELD_COUNT] {
+    /// Returns for each field of `vm` whether `answers` has a write of it after `revision`, even with the value that it had.
+    pub fn list_answered_fields(&self, answers: &VmAnswers, vm: &Vm, revision: Revision) -> [bool; SPEC_FIELD_COUNT] {
         // After a restore by release 0.2, only the version of the whole specification is known.
         let is_rewritten = self.restore_sources.is_empty() && !self.has_restored_spec(vm);
-        self.get_vm_answers(id).fields.map(|last| last > revision || is_rewritten)
+        answers.fields.map(|last| last > revision || is_rewritten)
     }
 
     /// Returns whether no request has placed or migrated `vm` since the restore.
@@ -109,7 +114,9 @@ impl State {
             {
                 Some("placed")
             }
-            (Some(vm), LostWrite::Delete) if self.list_answered_fields(&id, vm, self.history).contains(&true) => {
+            (Some(vm), LostWrite::Delete)
+                if self.list_answered_fields(&self.get_vm_answers(&id), vm, self.history).contains(&true) =>
+            {
                 Some("changed")
             }
             (Some(vm), LostWrite::Edit(edit)) if self.overrides_answer(&id, vm, edit) => Some("changed"),
@@ -133,13 +140,15 @@ impl State {
             return !self.has_restored_spec(vm);
         }
         let spec = edit.clone().apply_to(vm.spec.clone());
-        spec.clone().copy_fields(&vm.spec, self.list_answered_fields(id, vm, self.history)) != spec
+        let answered_fields = self.list_answered_fields(&self.get_vm_answers(id), vm, self.history);
+        spec.clone().copy_fields(&vm.spec, answered_fields) != spec
     }
 
     /// "Not found" also tells the caller that the VM is gone. Release 0.2 did not record that.
     pub(super) fn record_deletion(&mut self, vm: &Id) {
         if !self.restore_sources.is_empty() {
             self.tables.answers.nics.remove(vm);
+            self.tables.answers.reconciled_vms.remove(vm);
             self.tables.answers.vms.insert(vm.clone(), VmAnswers { deletion: self.revision, ..VmAnswers::default() });
         } else if self.feature_level < LEVEL_3 && self.get_vm(vm.as_str()).is_none() {
             return;

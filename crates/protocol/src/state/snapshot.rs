@@ -63,6 +63,7 @@ pub(crate) enum Record {
     FirstSpecVersion(Id, Revision),
     SkippedRevisions(std::ops::Range<Revision>),
     SkippedSequences(std::ops::Range<AuditSequence>),
+    ReconciledVm(Id, VmAnswers),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -112,6 +113,7 @@ impl Tables {
             .chain(self.first_spec_versions.iter().map(|(id, &first)| Record::FirstSpecVersion(id.clone(), first)))
             .chain(self.skipped_revisions.iter().cloned().map(Record::SkippedRevisions))
             .chain(self.audit.skipped_sequences.iter().cloned().map(Record::SkippedSequences))
+            .chain(self.answers.reconciled_vms.iter().map(|(id, vm)| Record::ReconciledVm(id.clone(), vm.clone())))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -195,6 +197,7 @@ impl Tables {
                 Record::FirstSpecVersion(id, version) => _ = self.first_spec_versions.insert(id, version),
                 Record::SkippedRevisions(range) => self.skipped_revisions.push_back(range),
                 Record::SkippedSequences(range) => self.audit.skipped_sequences.push_back(range),
+                Record::ReconciledVm(id, answers) => _ = self.answers.reconciled_vms.insert(id, answers),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -218,3 +218,21 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
     assert_eq!(list_differences(&operator, ""), [""; 0]);
     assert_eq!(list_fields(&operator.get("/v1/reconciliation")["unreported_hosts"], "host"), ["host-0"]);
 }
+
+#[test]
+fn agent_that_has_had_no_session_since_a_restore_keeps_its_views_through_the_next() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("web", "host-0")], "acme.web");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    operator.run("vm update web --serves-dhcp true").expect(0, "");
+    replace_store(&cluster);
+    let file = cluster.get_directory().join("data/host-0/final-views");
+    wait_until("the agent has written its view", || file.exists());
+    cluster.kill_node("host-0").unwrap();
+    replace_store(&cluster);
+    cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    crate::history::wait_for_restore(&cluster);
+    wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
+    assert_eq!(list_differences(&operator, ""), ["web changed host-0 [serves_dhcp]"]);
+}

@@ -1,8 +1,10 @@
 //! Lost writes that a comparison of revisions would miss, and answers that it would override.
 
+use std::time::Duration;
+
 use epochwall_protocol::command::{Command, LostWrite, Refusal};
 use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
-use epochwall_protocol::messages::{HistoryInventory, InventoryVm};
+use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges};
 use epochwall_protocol::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
 use epochwall_protocol::reconciliation::{Comparison, DifferenceKind, Obstacle};
 use epochwall_protocol::state::{BulkEdit, DependencyId, NicEdit, State, Tables, VmEdit};
@@ -32,6 +34,7 @@ impl Fleet {
                 vms: vms.collect(),
                 versions: versions.collect(),
                 fleet_version: state.fleet.version,
+                lease_ages: None,
             });
         }
         self
@@ -307,4 +310,65 @@ fn inventory_of_release_0_2_is_listed_but_blocked() {
     assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
     assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
     assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
+}
+
+#[test]
+fn reconciled_claim_hides_no_newer_claim_of_a_late_host() {
+    let early_commands = || [put_vm("new", &["acme.web"]), place_vm("new", 1, 0)];
+    let (mut fleet, mut fixture) = lose_commands(early_commands());
+    fleet.0.remove(&2);
+    let edit = VmEdit { policies: Some(vec![parse_id("acme.web")]), ..*super::build_edit() };
+    let edit = VmEdit { operator_policies: Some(Vec::new()), ..edit };
+    fixture.accept(reconcile_vm("new", LostWrite::Create(Box::new(edit))));
+    let epoch = fixture.accept(reconcile_vm("new", build_placement(1))).epoch.unwrap();
+    fixture.state = reload_snapshot(&fixture.state);
+    assert_eq!(fleet.list_differences(&fixture), []);
+
+    let quarantine =
+        || Command::EditVm { id: parse_id("new"), edit: Box::new(build_quarantine(&["acme.db"])), tenant: None };
+    let lost_epoch = fleet.0[&1][0].vms[0].epoch;
+    let (late_fleet, _) =
+        lose_commands(early_commands().into_iter().chain([place_vm("new", 2, lost_epoch), quarantine()]));
+    fleet.0.insert(2, late_fleet.0[&2].clone());
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::EarlierReconciliation))]);
+    let difference = fleet.compare(&fixture).list_differences().remove(0);
+    assert_eq!((difference.host, difference.spec.unwrap().operator_policies), (Some(2), vec![parse_id("acme.db")]));
+    fixture.accept(place_vm("new", 2, epoch));
+    assert_eq!(fleet.list_differences(&fixture), [(Changed, Some(Obstacle::EarlierReconciliation))]);
+    // A request decides the field, whichever value it gives.
+    fixture.accept(Command::EditVm { id: parse_id("new"), edit: Box::new(build_quarantine(&[])), tenant: None });
+    assert_eq!(fleet.list_differences(&fixture), []);
+}
+
+#[test]
+fn host_whose_lease_ended_before_the_history_is_outdated() {
+    let (mut fleet, fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    // With leases of 6 s, the hosts renew every 2 s, so one outage ends their leases within 2 s of each other.
+    for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
+        for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
+            let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
+            inventory.lease_ages = Some(LeaseAges { end, midpoint });
+        }
+        let expected_obstacle = expected_hosts.first().map(|_| Obstacle::OutdatedHost);
+        assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
+        assert_eq!(fleet.list_differences(&fixture), [(Created, expected_obstacle)]);
+    }
+}
+
+#[test]
+fn host_without_a_session_in_a_later_history_is_outdated() {
+    let (fleet, first) = lose_commands(list_lost_commands());
+    let mut fleet = fleet.record_history(&first.state);
+    fleet.0.get_mut(&2).unwrap().pop();
+    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY);
+    assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), [2]);
+}
+
+#[test]
+fn source_that_never_served_needs_no_inventory() {
+    let (mut fleet, mut first) = lose_commands(list_lost_commands());
+    fleet.0.get_mut(&2).unwrap().clear();
+    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY)).list_hosts_without_inventory(), [2]);
+    first.accept(Command::VerifyHistory { era: 0 });
+    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY)).list_hosts_without_inventory(), [0, 1, 2]);
 }
