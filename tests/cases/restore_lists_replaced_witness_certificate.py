@@ -32,7 +32,9 @@ def list_violations():
         cluster.restore_backup(backup_file, "--confirm-stopped")
         time.sleep(0 if IS_CONTROL else 150)
         cluster.block_links([])
-        require(wait_until(lambda: cluster.get_status().get("live_host_count"), 90) is not None, "host-0 has no session")
+        require(
+            wait_until(lambda: cluster.get_status().get("live_host_count"), 90) is not None, "host-0 has no session"
+        )
         wait_until(lambda: not list_outdated_nodes(cluster, serials), 35, 1)
         return [f"the replaced serial of {node} is listed" for node in list_outdated_nodes(cluster, serials)]
 
