@@ -9,3 +9,4 @@
 | `late_host_stops_restore_after_clock_step` | [An attestation](bug-late-node-stops-restore.md) replaces the further restore. Open once the store has served (`--served`) | Run |
 | `cluster status` does not name a witness set that waits for hosts | [Fixed](bug-status-omits-blocked-witness-set.md) | Run |
 | The request for an attestation permits a restart of old store nodes | [Fixed](bug-attestation-permits-restart.md) | Run |
+| A restarted witness renews a lapsed lease during a suspension | Open, and not shown to be safe. A deposed leader's uncommitted `RegisterWitness` commits in the new era, but applies before that era's first entry. The witness then gets a table that is still verified, and sets `has_every_floor` | Read |
