@@ -39,7 +39,7 @@ pub(super) struct Task {
     pub turn: u64,
 }
 
-type QueueKey = (BuildPriority, usize);
+pub(super) type QueueKey = (BuildPriority, usize);
 
 impl Task {
     pub fn get_size_class(&self) -> usize {
@@ -51,7 +51,7 @@ impl Task {
         self.id.get_owner().unwrap_or_default()
     }
 
-    fn get_queue_key(&self) -> QueueKey {
+    pub fn get_queue_key(&self) -> QueueKey {
         (self.priority, self.get_size_class())
     }
 }

@@ -49,7 +49,7 @@ pub(super) struct RunningEditJob {
 impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the jobs that the caller must start now.
     pub fn start_edit_jobs(&mut self) -> Vec<EditJob> {
-        let candidates = self.list_candidates(TaskKind::EditJob);
+        let candidates = self.list_candidates(TaskKind::EditJob, |_| BuildPriority::OpenGate);
         let running: Vec<_> = self.edit_jobs.values().map(|job| &job.task).collect();
         let waiting = (candidates.iter())
             .filter(|id| running.iter().all(|task| task.id != **id))

@@ -1,14 +1,17 @@
 //! The entries that wait for each kind of task, so that starting one task does not visit every entry.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::{CachedDependency, DependencyCache};
-use crate::agent::RuleIndex;
-use crate::agent::builds::Task;
+use crate::agent::builds::{QueueKey, Task};
+use crate::agent::{BuildPriority, RuleIndex};
 use crate::state::DependencyId;
 
-/// The scheduler chooses among this many of each owner's entries, those that have waited longest.
+/// The scheduler chooses among this many of an owner's entries of one priority and size class, those that have waited longest.
 pub(super) const CANDIDATE_LIMIT: usize = 64;
+/// Each listing of candidates checks the priority of this many unchanged entries again.
+const RECHECK_LIMIT: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum TaskKind {
@@ -22,12 +25,72 @@ impl TaskKind {
     pub const ALL: [Self; 4] = [Self::Fetch, Self::Build, Self::Rebuild, Self::EditJob];
 }
 
+/// The owner, and the scheduler's queue.
+type QueueId = (String, QueueKey);
+
 /// May also hold entries that no longer wait.
 #[derive(Clone, Debug, Default)]
 pub(super) struct TaskQueue {
-    /// By owner, oldest first.
-    queues: BTreeMap<String, VecDeque<DependencyId>>,
-    queued_ids: BTreeSet<DependencyId>,
+    /// Each is ordered by sequence number, so oldest first.
+    queues: BTreeMap<QueueId, BTreeMap<u64, DependencyId>>,
+    positions: BTreeMap<DependencyId, Position>,
+    /// The entries that are new, or whose size class may have changed.
+    changed_ids: BTreeSet<DependencyId>,
+    /// The last entry whose priority was checked. A priority follows the gates, so it changes while the entry does not.
+    cursor: Option<DependencyId>,
+    next_sequence_number: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Position {
+    sequence_number: u64,
+    /// `None` until the entry is classified.
+    key: Option<QueueKey>,
+}
+
+fn get_queue_id(id: &DependencyId, key: QueueKey) -> QueueId {
+    (id.get_owner().unwrap_or_default().to_owned(), key)
+}
+
+impl TaskQueue {
+    /// An entry that is already queued keeps its sequence number.
+    fn push_entry(&mut self, id: &DependencyId) {
+        self.next_sequence_number += 1;
+        self.positions.entry(id.clone()).or_insert(Position { sequence_number: self.next_sequence_number, key: None });
+        self.changed_ids.insert(id.clone());
+    }
+
+    /// Returns whether `id` was queued.
+    fn remove_entry(&mut self, id: &DependencyId) -> bool {
+        let is_queued = self.set_queue_key(id, None);
+        self.positions.remove(id);
+        is_queued
+    }
+
+    /// Returns whether `id` is queued.
+    fn set_queue_key(&mut self, id: &DependencyId, key: Option<QueueKey>) -> bool {
+        let Some(position) = self.positions.get_mut(id) else { return false };
+        let old_key = std::mem::replace(&mut position.key, key);
+        if old_key != key {
+            if let Some(queue) = old_key.and_then(|key| self.queues.get_mut(&get_queue_id(id, key))) {
+                queue.remove(&position.sequence_number);
+            }
+            if let Some(key) = key {
+                self.queues.entry(get_queue_id(id, key)).or_default().insert(position.sequence_number, id.clone());
+            }
+        }
+        true
+    }
+
+    /// Returns the changed entries, and the next [`RECHECK_LIMIT`] of all entries in a cycle.
+    fn take_ids_to_classify(&mut self) -> BTreeSet<DependencyId> {
+        let start = self.cursor.take().map_or(Unbounded, Excluded);
+        let ids =
+            Vec::from_iter(self.positions.range((start, Unbounded)).take(RECHECK_LIMIT).map(|(id, _)| id.clone()));
+        self.cursor = ids.get(RECHECK_LIMIT - 1).cloned();
+        self.changed_ids.extend(ids);
+        std::mem::take(&mut self.changed_ids)
+    }
 }
 
 impl<I: RuleIndex> CachedDependency<I> {
@@ -57,43 +120,49 @@ impl<I: RuleIndex> DependencyCache<I> {
     pub(super) fn queue_tasks(&mut self, id: &DependencyId) {
         let Some(entry) = self.entries.get(id) else { return };
         for kind in TaskKind::ALL.into_iter().filter(|&kind| entry.needs_task(kind)) {
-            let TaskQueue { queues, queued_ids } = &mut self.task_queues[kind as usize];
-            if queued_ids.insert(id.clone()) {
-                queues.entry(id.get_owner().unwrap_or_default().to_owned()).or_default().push_back(id.clone());
-            }
+            self.task_queues[kind as usize].push_entry(id);
         }
     }
 
     /// Call this for the tasks that start. An entry that changes faster than its task runs always needs one, and would
     /// otherwise stay a candidate in place of a later entry.
     pub(super) fn requeue_started_tasks(&mut self, kind: TaskKind, tasks: &[Task]) {
+        let queue = &mut self.task_queues[kind as usize];
         for task in tasks {
-            if let Some(queue) = self.task_queues[kind as usize].queues.get_mut(task.get_owner())
-                && let Some(index) = queue.iter().take(CANDIDATE_LIMIT).position(|id| *id == task.id)
-            {
-                queue.remove(index);
-                queue.push_back(task.id.clone());
+            if queue.remove_entry(&task.id) {
+                queue.push_entry(&task.id);
             }
         }
     }
 
-    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each owner that need a task of `kind`.
-    pub(super) fn list_candidates(&mut self, kind: TaskKind) -> Vec<DependencyId> {
-        let TaskQueue { queues, queued_ids } = &mut self.task_queues[kind as usize];
-        let mut candidates = Vec::new();
-        queues.retain(|_, queue| {
-            let mut index = 0;
-            while let Some(id) = queue.get(index).filter(|_| index < CANDIDATE_LIMIT) {
-                if self.entries.get(id).is_some_and(|entry| entry.needs_task(kind)) {
-                    candidates.push(id.clone());
-                    index += 1;
-                } else {
-                    queued_ids.remove(id);
-                    queue.remove(index);
+    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each owner, priority and size class that need a task of `kind`.
+    pub(super) fn list_candidates(
+        &mut self,
+        kind: TaskKind,
+        get_priority: impl Fn(&DependencyId) -> BuildPriority,
+    ) -> Vec<DependencyId> {
+        let task_queue = &mut self.task_queues[kind as usize];
+        let find_waiting_entry = |id: &DependencyId| self.entries.get(id).filter(|entry| entry.needs_task(kind));
+        for id in task_queue.take_ids_to_classify() {
+            match find_waiting_entry(&id) {
+                Some(entry) => {
+                    task_queue.set_queue_key(&id, Some(entry.create_task(&id, get_priority(&id)).get_queue_key()))
+                }
+                None => task_queue.remove_entry(&id),
+            };
+        }
+        let (mut candidates, mut finished_ids) = (Vec::new(), Vec::new());
+        for queue in task_queue.queues.values() {
+            let end = candidates.len() + CANDIDATE_LIMIT;
+            for id in queue.values() {
+                if find_waiting_entry(id).is_some() { &mut candidates } else { &mut finished_ids }.push(id.clone());
+                if candidates.len() == end {
+                    break;
                 }
             }
-            !queue.is_empty()
-        });
+        }
+        finished_ids.iter().for_each(|id| _ = task_queue.remove_entry(id));
+        task_queue.queues.retain(|_, queue| !queue.is_empty());
         candidates.sort_unstable();
         candidates
     }

@@ -71,7 +71,7 @@ fn get_gate_priority(id: &DependencyId, is_urgent: &impl Fn(&DependencyId) -> bo
 impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the fetches that the caller must send now. `is_urgent` tells the dependencies of closed gates and migrations.
     pub fn start_fetches(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<Task> {
-        let candidates = self.list_candidates(TaskKind::Fetch);
+        let candidates = self.list_candidates(TaskKind::Fetch, |id| get_gate_priority(id, is_urgent));
         let is_missing = |(id, entry): &(&DependencyId, &CachedDependency<I>)| {
             let reachable = entry.get_reachable_version();
             let mut fetches = self.fetches.iter().filter(|(task, _)| task.id == **id);
@@ -89,7 +89,8 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Returns the builds that the caller must start now.
     pub fn start_builds(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<AgentAction<I>> {
-        let (builds, rebuilds) = (self.list_candidates(TaskKind::Build), self.list_candidates(TaskKind::Rebuild));
+        let builds = self.list_candidates(TaskKind::Build, |id| get_gate_priority(id, is_urgent));
+        let rebuilds = self.list_candidates(TaskKind::Rebuild, |_| BuildPriority::Rebuild);
         let builds = builds.iter().map(|id| (id, get_gate_priority(id, is_urgent)));
         let rebuilds = rebuilds.iter().map(|id| (id, BuildPriority::Rebuild));
         let needed = builds.chain(rebuilds).map(|(id, priority)| self.entries[id].create_task(id, priority));

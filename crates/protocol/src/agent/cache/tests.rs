@@ -479,3 +479,40 @@ fn policies_that_always_need_a_build_starve_no_later_one() {
     }
     assert!(fixture.cache.get_current(&parse_id(POLICY)).1.is_some());
 }
+
+fn list_backlog_policies() -> Vec<String> {
+    (0..4 * queues::CANDIDATE_LIMIT).map(|index| format!("acme.backlog{index:03}")).collect()
+}
+
+#[test]
+fn fetch_waits_for_no_backlog_of_another_priority() {
+    for is_backlog_urgent in [false, true] {
+        let (mut fixture, backlog) = (Fixture::new(), list_backlog_policies());
+        let urgent_policies = if is_backlog_urgent { backlog.clone() } else { vec![POLICY.to_owned()] };
+        fixture.urgent_ids = urgent_policies.iter().map(|policy| parse_id(policy)).collect();
+        backlog.iter().for_each(|policy| _ = fixture.announce_policy(policy));
+        assert_eq!(fixture.start_fetches().len(), 8);
+        fixture.announce_policy(POLICY);
+        assert_eq!(fixture.start_fetches(), [(POLICY.to_owned(), None)]);
+    }
+}
+
+#[test]
+fn small_build_waits_for_no_backlog_of_a_larger_size_class() {
+    let (mut fixture, large_rules) = (Fixture::new(), build_rules(0..3_000));
+    list_backlog_policies().iter().for_each(|policy| fixture.replace_policy(policy, &large_rules));
+    fixture.replace_policy(POLICY, &large_rules);
+    fixture.start_only_build();
+    fixture.replace_policy(POLICY, &build_rules(0..1));
+    assert_eq!(fixture.run_only_build()[0].0, POLICY);
+}
+
+#[test]
+fn queued_build_that_becomes_urgent_overtakes_the_backlog() {
+    let (mut fixture, backlog) = (Fixture::new(), list_backlog_policies());
+    backlog.iter().for_each(|policy| fixture.replace_policy(policy, &build_rules(0..1)));
+    fixture.start_only_build();
+    fixture.urgent_ids.push(parse_id(backlog.last().unwrap()));
+    let priorities = Vec::from_iter((0..8).flat_map(|_| fixture.start_builds()).map(|build| build.priority));
+    assert_eq!(priorities, [BuildPriority::ClosedGate]);
+}
