@@ -55,6 +55,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A witness is down and has not been replaced, which weakens leases during a store outage."
+      - alert: EpochwallNoDedicatedWitnessSet
+        expr: max(epochwall_store_witnesses) == 0 and count(up{job="epochwall-witness"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The dedicated witnesses form no set, so a store outage would stop all traffic; see `epochwall cluster status`."
+      - alert: EpochwallWitnessesUnreachable
+        expr: epochwall_agent_witnesses_unreachable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No majority of the witnesses answers {{ $labels.instance }} over UDP, so a store outage would stop its traffic."
       - alert: EpochwallWitnessInactive
         expr: epochwall_witness_is_active == 0
         for: 2m

@@ -175,6 +175,11 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
         )?;
         writer.write_gauge("agent_lease_valid", "1 while the agent may forward", agent.has_lease(now).into())?;
         writer.write_gauge(
+            "agent_witnesses_unreachable",
+            "1 while no majority of the witness set that the agent asks first answers its renewals",
+            agent.are_witnesses_unreachable().into(),
+        )?;
+        writer.write_gauge(
             "agent_applied_revision",
             "Revision that is enforced",
             agent.get_applied_revision() as f64,

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 
 use epochwall_harness::cluster::{ClusterConfig, LocalCluster, RestartDisk};
 
@@ -40,11 +41,8 @@ fn dead_host_counts_as_silent_after_every_witness_has_restarted() {
     wait_until("the host is silent", || has_metric(&cluster, "store-0", "leader_silent_hosts 1"));
 }
 
-#[test]
-fn restarted_agent_reports_that_it_has_no_session() {
-    let (directory, config) = (tempfile::tempdir().unwrap(), ClusterConfig::new(1, 0, 1));
-    let binary = env!("CARGO_BIN_EXE_epochwall");
-    let cluster = LocalCluster::start_with_node_edits(binary, directory.path(), &config, |node| {
+fn start_with_agent_metrics(directory: &Path, config: &ClusterConfig) -> LocalCluster {
+    LocalCluster::start_with_node_edits(env!("CARGO_BIN_EXE_epochwall"), directory, config, |node| {
         if node.metrics_address.is_none() {
             // The third port of each node is reserved for its metrics.
             let address = format!("{}:{}", node.machine, node.port + 2);
@@ -52,7 +50,24 @@ fn restarted_agent_reports_that_it_has_no_session() {
             node.metrics_address = Some(address);
         }
     })
-    .unwrap();
+    .unwrap()
+}
+
+#[test]
+fn agent_reports_witnesses_that_do_not_answer_its_renewals() {
+    let (directory, mut config) = (tempfile::tempdir().unwrap(), ClusterConfig::new(1, 0, 1));
+    config.options.witnesses = Some(0);
+    let cluster = start_with_agent_metrics(directory.path(), &config);
+    wait_until("the agent has a lease", || has_metric(&cluster, "host-0", "agent_lease_valid 1"));
+    wait_until("the witness answers", || has_metric(&cluster, "host-0", "agent_witnesses_unreachable 0"));
+    cluster.kill_node("store-0").unwrap();
+    wait_until("no witness answers", || has_metric(&cluster, "host-0", "agent_witnesses_unreachable 1"));
+}
+
+#[test]
+fn restarted_agent_reports_that_it_has_no_session() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = start_with_agent_metrics(directory.path(), &ClusterConfig::new(1, 0, 1));
     wait_until("the agent has a session", || has_metric(&cluster, "host-0", "agent_has_session 1"));
     ["store-0", "host-0"].iter().for_each(|node| cluster.kill_node(node).unwrap());
     cluster.restart_node("host-0", RestartDisk::Current).unwrap();

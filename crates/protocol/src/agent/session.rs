@@ -125,6 +125,10 @@ impl<I: RuleIndex> Agent<I> {
         self.session.is_some()
     }
 
+    pub fn are_witnesses_unreachable(&self) -> bool {
+        self.get_renewer().is_some_and(Renewer::is_first_set_unreachable)
+    }
+
     pub fn get_session_terms(&self) -> Option<&crate::lease::SessionTerms> {
         self.get_renewer().map(Renewer::get_terms)
     }

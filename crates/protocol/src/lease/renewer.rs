@@ -298,6 +298,11 @@ impl Renewer {
         &self.view
     }
 
+    /// Returns whether a majority of the set that is asked first has let a request time out, and not replied since.
+    pub fn is_first_set_unreachable(&self) -> bool {
+        self.sets.first().is_some_and(|set| !set.is_responsive())
+    }
+
     fn is_barred(&self) -> bool {
         self.floor.bars_session(self.terms.session)
     }
