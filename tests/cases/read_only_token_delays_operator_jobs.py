@@ -48,7 +48,10 @@ def list_violations():
         print(
             f"the operator waited {time.monotonic() - start:.2f} s; unanswered lists before and after: {pending_counts}"
         )
-        has_waited = pending_counts[0] > 300 and pending_counts[1] < pending_counts[0] / 10
+        require(
+            pending_counts[0] > 100, f"only {pending_counts[0]} lists were unanswered before the operator's request"
+        )
+        has_waited = pending_counts[1] < pending_counts[0] / 2
         return ["the operator's list waited for those of the read-only token"] * has_waited
 
 

@@ -14,7 +14,7 @@ use epochwall_store::StoreError;
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// A parser's message can quote any amount of the request.
 const MAX_DETAIL_BYTES: usize = 1000;
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 

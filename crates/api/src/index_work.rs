@@ -7,10 +7,15 @@ use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::HostIndex;
+use epochwall_protocol::command::Command;
 use epochwall_protocol::state::{State, Vm};
+use epochwall_store::Store;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout_at;
 
-use crate::error::Result;
-use crate::limits::TenantPermit;
+use crate::call::Call;
+use crate::error::{ApiError, Result};
+use crate::limits::{BUSY_RETRY_DELAY, TenantPermit};
 
 /// A tenant may spend this much of its `indexed_rules_per_second` at once: by default, its whole quota of rules.
 const BURST: Duration = Duration::from_secs(10);
@@ -94,6 +99,50 @@ impl TenantPermit {
         let result = self.tenant.index_budget.lock().acquire(work, rate, read_authority_clock());
         let unit = "indexed rules per second on each host (quota indexed_rules_per_second)";
         result.map_err(|delay| self.tenant.describe_limit(delay, rate, unit))
+    }
+}
+
+/// Computes the work of a write from the state at the time of its proposal.
+pub type WorkFunction<'a> = &'a (dyn Fn(&State) -> IndexWork + Sync);
+
+/// Held from the charge of a write until it is applied, even if its request is dropped before.
+pub struct WorkPermit(Option<(OwnedSemaphorePermit, Store)>);
+
+impl WorkPermit {
+    /// Call this once the log has answered.
+    pub fn release_permit(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for WorkPermit {
+    fn drop(&mut self) {
+        let Some(((permit, store), runtime)) = self.0.take().zip(tokio::runtime::Handle::try_current().ok()) else {
+            return;
+        };
+        runtime.spawn(async move {
+            // This entry changes nothing, and is applied after the write.
+            let _ = store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await;
+            drop(permit);
+        });
+    }
+}
+
+impl Call {
+    /// Charges a tenant's write that is about to be proposed. The state lacks the entries that are queued ahead of it, which
+    /// can make its `If-Match` expensive to check. The permits bound the number of writes that are charged too little.
+    pub async fn admit_work(&self, compute_work: Option<WorkFunction<'_>>) -> Result<WorkPermit> {
+        let Some((admission, compute_work)) = self.admission.as_ref().zip(compute_work) else {
+            return Ok(WorkPermit(None));
+        };
+        let mut permit = None;
+        if self.parameters.expected_version.is_some() {
+            let slot = timeout_at(self.deadline, admission.tenant.conditional_edit_slots.clone().acquire_owned()).await;
+            let detail = "the tenant's earlier VM edits with If-Match delayed this one past timeout_ms";
+            permit = slot.map_err(|_| ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail))?.ok();
+        }
+        admission.charge_index_work(&self.read_local_state(|state| Ok(compute_work(state)))?)?;
+        Ok(WorkPermit(permit.map(|permit| (permit, self.api.store.clone()))))
     }
 }
 

@@ -39,7 +39,9 @@ const UPLOAD_BYTES_PER_SECOND: u32 = 4 << 20;
 const UPLOAD_BURST: Duration = Duration::from_secs(64);
 /// Each upload holds up to three copies of its policy's rules on every replica. Further ones wait.
 const CONCURRENT_UPLOAD_LIMIT: usize = 4;
-const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The conditional VM edits of a tenant that are charged and not yet applied. Further ones wait.
+const CONCURRENT_CONDITIONAL_EDIT_LIMIT: usize = 8;
+pub const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The large bodies and unread large responses of one token without a tenant share this budget.
 const TOKEN_BUDGET_BYTES: usize = 8 * MAX_BODY_BYTES;
 
@@ -73,6 +75,7 @@ pub struct TenantLimits {
     request_bytes: Arc<Semaphore>,
     response_bytes: Arc<Semaphore>,
     pub upload_slots: Semaphore,
+    pub conditional_edit_slots: Arc<Semaphore>,
     pub jobs: Arc<JobQueue>,
     pub index_budget: Mutex<IndexBudget>,
 }
@@ -153,6 +156,7 @@ impl TenantLimits {
             request_bytes: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
             response_bytes: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
             upload_slots: Semaphore::new(CONCURRENT_UPLOAD_LIMIT),
+            conditional_edit_slots: Arc::new(Semaphore::new(CONCURRENT_CONDITIONAL_EDIT_LIMIT)),
             jobs: Arc::new(JobQueue::new(1)),
             index_budget: Mutex::default(),
         }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use epochwall_policy::Id;
+use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal};
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{DependencyId, Difference, UploadChunk, Uploadable, Versioned, Write};
+use epochwall_protocol::state::{DependencyId, Difference, UploadChunk, UploadPlan, Uploadable, Versioned, Write};
 use epochwall_store::StoreError;
+use tokio::sync::{RwLock, RwLockWriteGuard};
 
 use crate::call::Call;
 use crate::error::{ApiError, Result};
@@ -68,14 +70,26 @@ impl Call {
             Some(admission) => admission.tenant.upload_slots.acquire().await.ok(),
             None => None,
         };
-        let _exclusive_guard = lock.write().await;
         let write = Arc::new(write);
-        let mut is_charged = false;
+        let read_current = || self.read_local_state(|state| Ok(C::get_table(state).get(id).cloned()));
+        let create_job = |current: Option<Arc<Versioned<C>>>| {
+            let (id, write) = (id.clone(), write.clone());
+            move || (get_base_version(current.as_deref()), write.plan_upload(&id, current.as_deref()))
+        };
+        let job = create_job(read_current()?);
+        let (first_plan, _exclusive_guard) = lock_after_job(self.run_blocking(move || Ok(job())), &lock).await?;
+        let (mut first_plan, mut is_charged) = (Some(first_plan), false);
         loop {
             if let Some(result) = attempt.find_repeated_result()? {
                 return Ok(result);
             }
-            match self.upload_write(attempt, id, &write, &mut is_charged).await? {
+            let current = read_current()?;
+            let (base, plan) = match first_plan.take().filter(|(base, _)| *base == get_base_version(current.as_deref()))
+            {
+                Some(first_plan) => first_plan,
+                None => self.run_job_under_lock(create_job(current)).await?,
+            };
+            match self.upload_write::<C>(attempt, id, base, plan, &mut is_charged).await? {
                 // A bulk load, a deletion or an earlier leader's entry came first.
                 Err(StoreError::Refused(Refusal::BaseMoved(_))) => {}
                 result => return Ok(result),
@@ -87,14 +101,12 @@ impl Call {
         &self,
         attempt: &Attempt<'_>,
         id: &Id,
-        write: &Arc<Write<C>>,
+        base: Revision,
+        plan: std::result::Result<UploadPlan, Refusal>,
         is_charged: &mut bool,
     ) -> Result<LogResult> {
-        let current = self.read_local_state(|state| Ok(C::get_table(state).get(id).cloned()))?;
-        let base = current.as_deref().map_or(0, Versioned::get_version);
         let (store, build_request) = (&self.api.store, |command| attempt.build_request(command));
-        let (job_id, job_write) = (id.clone(), write.clone());
-        let plan = match self.run_blocking(move || Ok(job_write.plan_upload(&job_id, current.as_deref()))).await? {
+        let plan = match plan {
             Ok(plan) => plan,
             Err(refusal) => {
                 return Ok(store.confirm_refusal(&C::qualify_id(id.clone()), base, refusal, build_request).await);
@@ -130,10 +142,41 @@ impl Call {
     }
 }
 
+/// `job` may wait for a permit and run at low priority, which must not delay the other writers that need `lock`.
+async fn lock_after_job<T>(
+    job: impl Future<Output = Result<T>>,
+    lock: &RwLock<()>,
+) -> Result<(T, RwLockWriteGuard<'_, ()>)> {
+    let result = job.await?;
+    Ok((result, lock.write().await))
+}
+
+fn get_base_version<C: Uploadable>(current: Option<&Versioned<C>>) -> Revision {
+    current.map_or(0, Versioned::get_version)
+}
+
 fn count_chunk_bytes(chunk: &UploadChunk) -> usize {
     match chunk {
         UploadChunk::Remove(ids) | UploadChunk::KeepOnly(ids) => ids.iter().map(|id| id.as_str().len()).sum(),
         UploadChunk::Add(rules) => rules.get_encoded_size(),
         UploadChunk::EditAddresses(delta) => delta.get_size_bytes(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn write_whose_job_is_queued_does_not_hold_the_lock() {
+        let (lock, (sender, receiver)) = (RwLock::new(()), tokio::sync::oneshot::channel());
+        let mut write = Box::pin(lock_after_job(receiver.map(Ok), &lock));
+        assert!(write.as_mut().now_or_never().is_none());
+        assert!(lock.try_read().is_ok());
+        sender.send(()).unwrap();
+        let _guard = write.now_or_never().unwrap().unwrap();
+        assert!(lock.try_read().is_err());
     }
 }

@@ -24,7 +24,7 @@ use crate::Api;
 use crate::access::read_unix_time_ms;
 use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
-use crate::index_work::IndexWork;
+use crate::index_work::WorkFunction;
 use crate::sequencing::{PREDECESSOR_TIMEOUT, Slot};
 
 /// The greatest number of awaited hosts that a response names.
@@ -181,17 +181,21 @@ impl Call {
 
     /// Returns once the command is stored on a majority and applied here.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
-        self.commit_with_work(command, IndexWork::default()).await
+        self.commit_with_work(command, None).await
     }
 
-    /// Like [`Self::commit`], and charges `work` to the tenant unless the request is a repeat.
-    pub async fn commit_with_work(&self, command: Command, mut work: IndexWork) -> Result<Outcome> {
+    /// Like [`Self::commit`], and charges the result of `compute_work` to the tenant unless the request is a repeat.
+    pub async fn commit_with_work(
+        &self,
+        command: Command,
+        mut compute_work: Option<WorkFunction<'_>>,
+    ) -> Result<Outcome> {
         let attempt = self.begin_attempt().await?;
         loop {
             let result = match attempt.find_repeated_result()? {
                 Some(result) => result,
                 None => {
-                    self.charge_index_work(&std::mem::take(&mut work))?;
+                    let work_permit = self.admit_work(compute_work.take()).await?;
                     // A restarted node without a leader honours each revocation in its log, even a refused one.
                     let guard = match command {
                         Command::RevokeToken { .. } => {
@@ -209,10 +213,12 @@ impl Call {
                         return Err(Refusal::LastOperatorToken(id.clone()).into());
                     }
                     let proposal = attempt.run_until_deadline(attempt.submit(command.clone()));
-                    match guard {
+                    let result = match guard {
                         Some(guard) => guard.track_proposal(proposal).await?,
                         None => proposal.await?,
-                    }
+                    };
+                    work_permit.release_permit();
+                    result
                 }
             };
             let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result

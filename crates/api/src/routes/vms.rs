@@ -9,15 +9,17 @@ use epochwall_client::types::{
     PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
 use epochwall_policy::{Id, NicIdentity};
+use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, NicEdit, Tables, VmEdit};
+use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, NicEdit, Tables, VersionCache, VmEdit};
 use imbl::OrdSet;
 
 use crate::access::check_tenant_id;
 use crate::call::{Call, CallExtension, encode_json, encode_versioned_json};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
+use crate::jobs::Cancellation;
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
 use crate::write::Completion;
@@ -116,18 +118,14 @@ async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     if call.caller.get_tenant().is_none() {
         check_operator_policies(call, &edit)?;
     }
-    let work = call.read_local_state(|state| {
-        let policies = edit
-            .policies
-            .iter()
-            .chain(&edit.operator_policies)
-            .flatten()
-            .filter(|policy| call.caller.can_access_policy(policy));
+    let policies = edit.policies.iter().chain(&edit.operator_policies).flatten();
+    let policies = Vec::from_iter(policies.filter(|policy| call.caller.can_access_policy(policy)).cloned());
+    let compute_work = |state: &state::State| {
         let vm = call.caller.find_vm(state, &id);
-        Ok(vm.map(|vm| IndexWork::of_attachment(state, vm, policies)).unwrap_or_default())
-    })?;
-    let command = Command::EditVm { id, edit: Box::new(edit), tenant: call.caller.get_tenant().cloned() };
-    call.await_completion(call.commit_with_work(command, work).await?, Completion::Acknowledged).await
+        vm.map(|vm| IndexWork::of_attachment(state, vm, policies.iter())).unwrap_or_default()
+    };
+    let command = Command::EditVm { id: id.clone(), edit: Box::new(edit), tenant: call.caller.get_tenant().cloned() };
+    call.await_completion(call.commit_with_work(command, Some(&compute_work)).await?, Completion::Acknowledged).await
 }
 
 /// An orchestrator must not lift an operator's restriction.
@@ -201,10 +199,9 @@ fn check_bulk_fields(call: &Call, bulk: &BulkLoad) -> Result<()> {
 pub async fn get_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let (tables, vm) =
         call.read_state(|state| Ok((Tables::clone(state), call.caller.find_vm(state, &id)?.clone()))).await?;
-    let vm = match tables.count_vm_references(&vm) > INLINE_REFERENCE_LIMIT {
-        true => call.run_blocking(move || Ok(describe_vm(&tables, &id, &vm))).await?,
-        false => describe_vm(&tables, &id, &vm),
-    };
+    let needs_job = tables.count_vm_references(&vm) > INLINE_REFERENCE_LIMIT;
+    let describe = move || describe_vm(&tables, &id, &vm, tables.get_vm_version(&vm));
+    let vm = if needs_job { call.run_blocking(move || Ok(describe())).await? } else { describe() };
     Ok(encode_versioned_json(&vm, vm.version))
 }
 
@@ -218,19 +215,32 @@ pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
     let paging = Paging::parse(call.get_query())?;
     let (tables, candidate_ids) =
         call.read_state(|state| Ok((Tables::clone(state), select_candidates(state, &filter)))).await?;
-    call.run_blocking(move || {
+    call.run_cancellable_job(move |cancellation| {
         let list_departures = |host| tables.list_unconfirmed_departures(host).cloned().collect();
         let candidate_ids = filter.departing_from.as_ref().map(list_departures).or(candidate_ids);
         let candidates: Box<dyn Iterator<Item = _>> = match &candidate_ids {
             Some(ids) => Box::new(ids.range::<_, str>(paging.get_range()).map(|id| (id, &tables.vms[id]))),
             None => Box::new(tables.vms.range::<_, str>(paging.get_range())),
         };
-        let vms = candidates
-            .filter(|(_, vm)| matches_filter(&tables, vm, &filter))
-            .map(|(id, vm)| describe_vm(&tables, id, vm));
-        Ok(encode_json(&paging.collect_page(vms, |vm| vm.id.to_string())))
+        let vms = candidates.filter(|(_, vm)| matches_filter(&tables, vm, &filter)).map(|(id, vm)| (id, &**vm));
+        let Page { items, next } = paging.collect_page(vms, |(id, _)| id.to_string());
+        let items = describe_vms(&tables, items, &mut VersionCache::default(), cancellation)?;
+        Ok(encode_json(&Page { items, next }))
     })
     .await
+}
+
+fn describe_vms<'a>(
+    tables: &'a Tables,
+    vms: Vec<(&Id, &'a state::Vm)>,
+    cache: &mut VersionCache<'a>,
+    cancellation: &Cancellation,
+) -> Result<Vec<Vm>> {
+    let describe_row = |(id, vm)| {
+        cancellation.require_active_request()?;
+        Ok(describe_vm(tables, id, vm, tables.get_cached_vm_version(vm, cache)))
+    };
+    vms.into_iter().map(describe_row).collect()
 }
 
 /// Returns a superset of the matching VMs from the narrowest index, or `None` if no index applies.
@@ -254,7 +264,7 @@ fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
 }
 
-fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
+fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm, version: Revision) -> Vm {
     let get_host_id = |host| tables.get_host(host).id.clone();
     let (nic, placement) = (&vm.spec.identity.primary_nic, vm.get_placement());
     let cutover = vm
@@ -277,7 +287,7 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
         host: placement.map(|grant| get_host_id(grant.host)),
         epoch: placement.map_or(0, |grant| grant.epoch),
         latest_epoch: vm.latest_epoch,
-        version: tables.get_vm_version(vm),
+        version,
         migration: vm.get_open_migration().map(|migration| Migration {
             source: get_host_id(migration.source),
             target: get_host_id(migration.target),
@@ -335,5 +345,48 @@ pub(super) fn add_defaults(edit: VmEdit) -> VmEdit {
         advertises_routers: edit.advertises_routers.or(Some(default.advertises_routers)),
         additional_nics: edit.additional_nics.or(Some(Vec::new())),
         ..edit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Has one VM, whose policy names a group.
+    fn create_state() -> state::State {
+        let mut state = state::State::from(Tables::new(1, Duration::from_secs(5)));
+        let [policy, tenant, id] = ["acme.web", "acme", "vm"].map(|id| id.parse::<Id>().unwrap());
+        let rules = json!([{"id": "peers", "priority": 1, "direction": "ingress", "action": "allow", "source_group": "acme.web"}]);
+        let spec = state::VmSpec {
+            tenant,
+            operator_policies: Vec::new(),
+            policies: vec![policy.clone()],
+            identity: Default::default(),
+        };
+        let rules = epochwall_policy::RuleSet::from_rules(serde_json::from_value::<Vec<_>>(rules).unwrap()).unwrap();
+        for command in [Command::PutPolicy { id: policy, rules }, Command::PutVm { id, spec }] {
+            state.apply(1, Some(command.into())).0.unwrap();
+        }
+        state
+    }
+
+    #[test]
+    fn list_caches_policy_versions_and_stops_once_its_request_is_dropped_or_has_timed_out() {
+        let (state, mut cache) = (create_state(), VersionCache::default());
+        let vms = Vec::from_iter(state.vms.iter().map(|(id, vm)| (id, &**vm)));
+        let (cancellation, guard) = Cancellation::new(Instant::now() + Duration::from_secs(3600));
+        let rows = describe_vms(&state, vms.clone(), &mut cache, &cancellation).unwrap();
+        assert_eq!(rows[0].version, state.get_vm_version(vms[0].1));
+        assert!(format!("{cache:?}").contains("acme.web"));
+        drop(guard);
+        let (expired_cancellation, _guard) = Cancellation::new(Instant::now());
+        for cancellation in [cancellation, expired_cancellation] {
+            assert_eq!(describe_vms(&state, vms.clone(), &mut cache, &cancellation).unwrap_err().0.status, 504);
+        }
     }
 }

@@ -55,6 +55,7 @@ pub use self::placement::PlacementWrite;
 pub use self::placement_outcomes::{PlacementOutcome, PlacementOutcomes, PlacementRecord};
 pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
+pub use self::references::VersionCache;
 pub(crate) use self::requests::AcceptedRequest;
 pub(crate) use self::restore::SOURCE_LIMIT;
 pub use self::restore::{Restore, RestoreSource};

@@ -171,3 +171,32 @@ fn index_work_is_charged_to_its_tenant_on_each_host() {
     attach("builder-far", "builder.unattached").expect(200);
     put_rules(&operator, "builder.web", 2000..5000).expect(200);
 }
+
+#[test]
+fn conditional_edits_that_arrive_before_an_attachment_are_charged_for_its_references() {
+    const EDIT_COUNT: usize = 30;
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    let mut rules = build_rules(1..1201);
+    (0..).zip(&mut rules).for_each(|(index, rule)| rule["source_group"] = format!("acme.group{index}").into());
+    for index in 0..rules.len() {
+        operator.send(&format!("PUT /v1/policies/acme.group{index}"), json!({"rules": []})).expect(200);
+    }
+    operator.send("PUT /v1/policies/acme.web", json!({"rules": rules})).expect(200);
+    operator.send("PUT /v1/vms/vm", json!({"tenant": "acme", "policies": []})).expect(200);
+    // One charge exhausts this quota.
+    operator.send("PATCH /v1/quotas/acme", json!({"indexed_rules_per_second": 1})).expect(200);
+    let (attachment, edit) = (tenant.with_header("idempotency-key", "attach"), tenant.with_header("if-match", "\"1\""));
+    let edit = edit.with_header("epochwall-after", "attach");
+    let statuses = std::thread::scope(|scope| {
+        let send_edit = || edit.send("PATCH /v1/vms/vm", json!({"policies": []})).status;
+        let threads = Vec::from_iter((0..EDIT_COUNT).map(|_| scope.spawn(send_edit)));
+        // The delay lets the edits arrive first. The bound below holds in any order.
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        attachment.send("PATCH /v1/vms/vm", json!({"policies": ["acme.web"]})).expect(200);
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+    });
+    // An edit that gave up waiting for the attachment gets 424.
+    assert!(statuses.iter().all(|&status| status == 412 || status == 424 || status == 429), "{statuses:?}");
+    assert!(statuses.iter().filter(|&&status| status == 412).count() <= 9, "{statuses:?}");
+}
