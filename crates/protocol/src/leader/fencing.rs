@@ -172,14 +172,15 @@ impl Fencing {
         });
         let blocks_recovery = awaited.is_some() && state.lineage.continuity == Continuity::Recovered;
         let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;
+        let is_path_healthy = awaited.is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since));
+        let has_working_route = is_path_healthy && progress.routes.list_routes(host).next().is_some();
         (awaited.is_some() || needs_expiry).then(|| LateHost {
             host,
             session,
             failure_domain: state.get_host(host).failure_domain.as_str().into(),
             reported_revision: progress.get_enforced_revision(state, host),
-            is_path_healthy: awaited
-                .as_ref()
-                .is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since)),
+            is_path_healthy,
+            is_revoked: !has_working_route && state.is_host_revoked(host),
             awaited,
             needs_expiry,
         })

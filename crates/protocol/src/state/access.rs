@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Quota, State, Tables, Token, TokenRole};
+use crate::HostIndex;
 use crate::command::{Outcome, Refusal};
 
 /// The certificate that a node uses.
@@ -58,6 +59,13 @@ impl Tables {
     /// Returns the certificate of each node in `nodes`, unless it is revoked.
     pub fn list_certificates(&self, nodes: impl RangeBounds<str>) -> impl Iterator<Item = (&String, &NodeCertificate)> {
         self.certificates.range(nodes).filter(|(_, certificate)| !self.revoked_serials.contains(&certificate.serial))
+    }
+
+    /// Returns whether the certificate that `host` last reported is revoked. The host may have replaced it since.
+    pub fn is_host_revoked(&self, host: HostIndex) -> bool {
+        !self.revoked_serials.is_empty()
+            && (self.certificates.get(&format!("agent/{}", self.get_host(host).id)))
+                .is_some_and(|certificate| self.revoked_serials.contains(&certificate.serial))
     }
 }
 

@@ -440,6 +440,7 @@ impl World {
                 awaited,
                 needs_expiry: host.needs_expiry,
                 is_path_healthy: host.is_path_healthy,
+                is_revoked: false,
             })
         };
         (0..).zip(&self.hosts).filter_map(describe_host).collect()

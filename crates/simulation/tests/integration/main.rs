@@ -22,6 +22,7 @@ mod recoveries;
 mod recovery_model;
 mod releases;
 mod restore_model;
+mod revoked_hosts;
 mod rollback_model;
 mod rollbacks;
 mod scenario;

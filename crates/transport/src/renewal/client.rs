@@ -24,6 +24,8 @@ const SERVER_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 const REPORT_DELAY_PER_HOST: Duration = Duration::from_millis(20);
 /// Bounds the time until a replaced file or a step of the wall clock is noticed.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Applies until an agent's first session. The leader can attribute a revoked serial to a host only after its report.
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The number of addresses that one attempt tries.
 const MAX_ADDRESS_COUNT: usize = 16;
 
@@ -66,10 +68,11 @@ pub async fn run_agent_renewals(
             }
             let is_due = unix_time >= renewal_time;
             if now < attempt_time || (!is_due && now < report_time) {
+                let awaits_session = is_agent && known_history.is_none();
                 sleep(
                     compute_spread(&status, unix_time)
                         .div_f64(4.0)
-                        .min(MAX_CHECK_INTERVAL)
+                        .min(if awaits_session { SESSION_CHECK_INTERVAL } else { MAX_CHECK_INTERVAL })
                         .min(attempt_time.checked_duration_since(now).unwrap_or(Duration::MAX)),
                 )
                 .await;

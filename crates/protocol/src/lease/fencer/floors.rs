@@ -217,7 +217,8 @@ impl HostTracker {
         if silence >= silence_limit {
             return Some(bar);
         }
-        let blame = blame?;
+        // No relay admits a revoked certificate, so the state of the relays does not explain that host's lateness.
+        let blame = blame.or(late.is_revoked.then_some(Blame { since: Time::ZERO, steady_since: now }))?;
         let is_stuck = self.is_fenced() && self.stuck_since.is_some_and(|since| now >= since.max(blame.since) + lease);
         // A change needs no expiry, so a host that still asks for leases keeps its session.
         if is_stuck && late.needs_expiry {
@@ -243,6 +244,10 @@ impl HostTracker {
         // A host that has missed two renewals loses nothing by a floor.
         if silence >= silence_limit * 2 / 3 {
             return Some((floor, false));
+        }
+        // A receipt shows that the host has replaced the revoked certificate.
+        if late.is_revoked && !awaited.has_received() {
+            return (heard_at >= since + FLOOR_DELAY).then_some((floor, false));
         }
         let has_waited = |delay| heard_at >= (since + lease).min(since.max(blame.steady_since) + delay);
         if table.is_on_probation(late.host) {

@@ -61,6 +61,8 @@ pub struct LateHost {
     pub needs_expiry: bool,
     /// One of the host's relays has answered the leader promptly throughout the wait.
     pub is_path_healthy: bool,
+    /// The certificate that the host last reported is revoked, and no working route shows that it has another.
+    pub is_revoked: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +89,7 @@ pub struct FencerInput<'a> {
     /// The hosts awaited for [`LISTING_DELAY`](super::LISTING_DELAY), and at once those that need expiry or are in
     /// [`Fencer::list_watched_hosts`].
     pub late_hosts: &'a [LateHost],
-    /// False while the control plane may be what keeps changes from the hosts. Only silent hosts are fenced then.
+    /// False while the control plane may be what keeps changes from the hosts. Only silent and revoked hosts are fenced then.
     pub can_blame_hosts: bool,
     pub session_count: usize,
     pub voters: &'a [Id],

@@ -1,0 +1,53 @@
+//! A revoked host loses its lease whatever the state of the relays, and no other host does.
+
+use epochwall_protocol::command::Command;
+use epochwall_protocol::state::NodeCertificate;
+use epochwall_simulation::cluster::{Config, Exit, Fault};
+
+use crate::scenario::*;
+
+fn record_source_certificate(scenario: &mut Scenario, serial: &str) {
+    let certificate = NodeCertificate {
+        serial: serial.into(),
+        issued_unix_time_ms: 0,
+        expires_unix_time_ms: u64::MAX,
+        overdue_unix_time_ms: u64::MAX,
+        authority_expires_unix_time_ms: u64::MAX,
+    };
+    let node = format!("agent/{}", scenario.get_identity(scenario.source));
+    scenario.accept(Command::RecordCertificate { node, certificate });
+}
+
+#[test]
+fn only_the_revoked_host_stops_forwarding_while_every_relay_is_down() {
+    run_scenario(Config { host_count: 8, embedded_relay_capacity: 0, ..Config::default() }, |scenario| {
+        record_source_certificate(scenario, "0a");
+        let other_hosts = Vec::from_iter(scenario.list_hosts().filter(|&host| host != scenario.source));
+        scenario.require_availability(&other_hosts);
+        for relay in scenario.list_dedicated_relays() {
+            scenario.inject(Fault::Stopped(relay, Exit::Crash));
+        }
+        let (source, stores) = (scenario.source, scenario.list_stores());
+        scenario.block_senders(stores, source);
+        scenario.wait(LEASE * 2);
+        assert!(scenario.get_gate("vm").is_some());
+        scenario.accept(Command::RevokeCertificate { serial: "0a".into() });
+        scenario.wait(LEASE + millis(500));
+        assert_eq!(scenario.get_gate("vm"), None);
+        scenario.wait(LEASE * 2);
+        assert_eq!(scenario.get_gate("vm"), None);
+    });
+}
+
+/// The simulated links check no certificate, as if the host had installed a new one and not yet reported it.
+#[test]
+fn host_that_has_replaced_its_revoked_certificate_keeps_forwarding() {
+    run_scenario(Config::default(), |scenario| {
+        record_source_certificate(scenario, "0a");
+        scenario.require_full_availability();
+        scenario.accept(Command::RevokeCertificate { serial: "0a".into() });
+        scenario.wait(LEASE * 2);
+        scenario.enforce_change("web", LEASE);
+        scenario.wait(LEASE * 2);
+    });
+}
