@@ -6,5 +6,4 @@
 - **Fix.** It depends on the greater of that and an upper bound for the next version, which is the sum of its policies' references.
 - **Tests.** `work_of_a_policy_that_gains_its_sets_in_one_event_does_not_grow_with_the_vms`. Case: `growing_references_expire_host_lease`.
 - **Cost.** A VM whose policies name the same sets takes turns sooner.
-- **Open.** Staged migrations take no turns, so edits with 300 of them on one host still drop traffic (`--migrating 300`). A release or a handoff would have to end the wait for a turn; that was not attempted.
-  `work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations` is expected to fail.
+- **Later.** [Staged migrations took no turns](bug-edits-of-staged-vms-expire-lease.md).

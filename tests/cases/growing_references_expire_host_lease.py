@@ -7,7 +7,7 @@ Expected (P6): the VM of the tenant `acme` on that host keeps forwarding.
 Got: a VM that had at most 64 dependencies does not take turns, so one event builds all 300 gates. The host goes on
 probation, and drops every VM's traffic.
 --control: the smaller policy names 3,999 sets, so that the gates take turns.
---migrating N: as the control, but N of the VMs have a staged migration, which also exempts them from the turns.
+--migrating N: as the control, but N of the VMs have a staged migration, which also exempted them from the turns.
 """
 
 import argparse

@@ -30,7 +30,7 @@ pub(super) struct HostedVm<I> {
     pub versions: RuleVersions<I>,
     /// The epoch of the gate that the datapath has.
     pub open_epoch: Option<Epoch>,
-    /// The VM is from the predecessor of a takeover, and its gate has not been open in this process.
+    /// The VM is from the predecessor of a takeover, and its gate has yet to reopen in this process.
     pub is_inherited: bool,
 }
 
@@ -40,11 +40,24 @@ impl<I: RuleIndex> HostedVm<I> {
         self.dependencies.ids.len().max(graph.estimate_dependency_count(&self.view))
     }
 
-    /// Whether the VM may stay outdated between events: its gate is costly to build, and no migration or takeover waits for it.
+    /// Whether the VM may stay outdated between events: its gate is costly to build, and no release, handoff or takeover
+    /// waits for it.
     fn is_deferrable(&self, graph: &DependencyGraph) -> bool {
+        let is_gate_released = self.open_epoch.is_some() && self.open_epoch != self.grants.permitted_epoch;
+        let has_pending_handoff = self.grants.handoff_link.is_some() || self.grants.is_handing_off();
         self.count_dependencies(graph) > EAGER_DEPENDENCY_LIMIT
-            && matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active)
+            && !is_gate_released
+            && !has_pending_handoff
             && !self.is_inherited
+    }
+
+    /// Whether the view has a staged migration that neither opens nor closes the gate on this host.
+    fn is_staged_without_gate_change(&self) -> bool {
+        let [source, target] = &self.view.grants[..] else { return false };
+        let expected_epoch = source.peer.is_none().then_some(source.epoch);
+        (source.state, target.state) == (GrantState::Active, GrantState::Staged)
+            && (self.open_epoch, self.grants.permitted_epoch) == (expected_epoch, expected_epoch)
+            && !self.versions.is_empty()
     }
 }
 
@@ -178,8 +191,12 @@ impl<I> HostedVms<I> {
     /// Visits each unsettled VM that has a rule version for the view. `visit` returns whether it has settled.
     pub fn visit_unsettled_vms(&mut self, mut visit: impl FnMut(&Id, &mut HostedVm<I>) -> bool) {
         self.unsettled_ids.retain(|id| {
-            self.outdated_revisions.contains_key(id)
-                || !visit(id, self.vms.get_mut(id).expect("an unsettled VM is hosted"))
+            if self.outdated_revisions.contains_key(id) {
+                return true;
+            }
+            let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
+            vm.is_inherited &= vm.grants.permitted_epoch.is_some();
+            !visit(id, vm)
         });
     }
 }
@@ -212,7 +229,7 @@ impl<I: RuleIndex> HostedVms<I> {
         for (id, &revision) in &self.outdated_revisions {
             let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
             if vm.is_deferrable(&self.graph) && vm.versions.get_lag().unwrap_or(revision) < required {
-                vm.versions = RuleVersions::default();
+                vm.versions.discard_versions();
                 closed_ids.extend(vm.open_epoch.take().map(|_| id.clone()));
             }
         }
@@ -220,12 +237,12 @@ impl<I: RuleIndex> HostedVms<I> {
     }
 
     /// Like [`Self::add_versions`], for the VMs that have few dependencies, or a view in `changes` that is more than an
-    /// edit of an open gate.
+    /// edit of an open gate or a staged VM.
     pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
         let changed_ids = BTreeSet::from_iter(changes.vms.iter().map(|(id, _)| id));
         let is_eager = |id: &Id, vm: &HostedVm<I>, graph: &DependencyGraph| {
             vm.count_dependencies(graph) <= EAGER_DEPENDENCY_LIMIT
-                || changed_ids.contains(id) && !vm.is_active_and_open()
+                || changed_ids.contains(id) && !vm.is_active_and_open() && !vm.is_staged_without_gate_change()
         };
         self.add_selected_versions(cache, is_eager);
     }

@@ -156,6 +156,11 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.skip_versions(self.versions.len().saturating_sub(1));
     }
 
+    /// Gives up every version, and keeps the history.
+    pub fn discard_versions(&mut self) {
+        self.skip_versions(self.versions.len());
+    }
+
     fn skip_versions(&mut self, count: usize) {
         for version in self.versions.drain(..count).filter(RuleVersion::is_complete) {
             if let Some(history) = self.history.as_mut().filter(|_| version.version <= self.history_limit) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
+use epochwall_protocol::agent::{AgentAction, TransferAdmission};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{Content, DependencyId, GrantState};
 
@@ -206,18 +207,104 @@ fn work_of_a_policy_that_gains_its_sets_in_one_event_does_not_grow_with_the_vms(
     assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
 }
 
-/// A known issue: the gate of a migrating VM takes no turns.
+const STAGED_EPOCH: u64 = 9;
+
+/// Gives the VMs of `load_vms` a staged migration, from this host if `is_source`, and otherwise to it.
+fn send_staged_views(fixture: &mut AgentFixture, vm_count: usize, is_source: bool) {
+    let mut view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
+    let peer = Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() };
+    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    view.grants[usize::from(is_source)].peer = Some(peer);
+    let vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index:03}")), view.clone())).collect();
+    fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
+}
+
+fn load_staged_vms(vm_count: usize, is_source: bool) -> AgentFixture {
+    let mut fixture = load_vms(vm_count);
+    send_staged_views(&mut fixture, vm_count, is_source);
+    finish_update(&mut fixture);
+    assert_eq!(fixture.gates.len(), if is_source { vm_count } else { 0 });
+    fixture
+}
+
+#[track_caller]
+fn assert_staged_work_is_bounded(send_change: impl Fn(&mut AgentFixture, usize, bool)) {
+    for is_source in [true, false] {
+        let [few, many] = [10, 80].map(|vm_count| {
+            let mut fixture = load_staged_vms(vm_count, is_source);
+            let size_bytes = count_allocated_bytes(|| send_change(&mut fixture, vm_count, is_source));
+            finish_update(&mut fixture);
+            size_bytes
+        });
+        assert!(many < 2 * few, "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "staged VMs")]
 fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations() {
-    let [few, many] = [10, 80].map(|vm_count| {
-        let mut fixture = load_vms(vm_count);
-        let mut view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
-        let peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "target:7400".to_owned() });
-        view.grants.push(GrantView { epoch: fixture.revision + 1, state: GrantState::Staged, peer });
-        let vms = fixture.gates.keys().map(|id| (id.clone(), view.clone())).collect();
-        fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
-        count_allocated_bytes(|| remove_reference(&mut fixture, 2))
-    });
-    assert!(many < 2 * few, "{few} bytes for 10 staged VMs, and {many} for 80");
+    assert_staged_work_is_bounded(|fixture, _, _| remove_reference(fixture, 2));
+}
+
+#[test]
+fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
+    assert_staged_work_is_bounded(send_staged_views);
+}
+
+#[test]
+fn target_defers_its_staged_vms_after_a_takeover() {
+    let mut successor = load_staged_vms(80, false).resume_successor();
+    successor.finish_build(&[1]);
+    assert_eq!(successor.agent.get_staged_version(&parse_id("vm-079"), STAGED_EPOCH), Some(11));
+    assert!(successor.agent.get_next_deadline() <= successor.now, "no VM is deferred");
+}
+
+#[test]
+fn release_closes_a_deferred_gate_in_the_same_event() {
+    let mut fixture = load_staged_vms(80, true);
+    remove_reference(&mut fixture, 2);
+    // The middle one is not among the next VMs to be updated.
+    let deferred_vms = Vec::from_iter(fixture.gates.iter().filter(|(_, gate)| gate.0 < fixture.revision));
+    let (vm, version) = (deferred_vms[35].0.clone(), deferred_vms[35].1.0);
+    fixture.agent.handle_peer_version(&vm, STAGED_EPOCH, Some(version));
+    fixture.agent.release_for_cutover(&vm, STAGED_EPOCH, fixture.now).unwrap();
+    fixture.poll();
+    assert!(!fixture.gates.contains_key(&vm));
+    assert_report_is_true(&fixture);
+}
+
+#[test]
+fn handoff_opens_a_deferred_gate_in_the_same_event() {
+    for index in [0, 40, 79] {
+        let mut fixture = load_staged_vms(80, false);
+        remove_reference(&mut fixture, 2);
+        let (vm, version) = (parse_id(&format!("vm-{index:03}")), fixture.revision);
+        let handoff = Handoff { history: 1, vm: vm.clone(), epoch: STAGED_EPOCH, version, caveats: Default::default() };
+        let admission = fixture.agent.handle_handoff(7, &parse_id(HOSTS[1]), &handoff, fixture.now);
+        assert_eq!(admission, TransferAdmission::Accepted);
+        fixture.poll();
+        assert_eq!(fixture.get_gate(vm.as_str()), Some((version, vec![1, 2])));
+    }
+}
+
+/// A known issue: a deferred VM gets one version for all changes since its last turn.
+#[test]
+#[should_panic(expected = "the earlier versions lack")]
+fn late_table_knows_a_version_that_a_deferred_target_skipped() {
+    let mut fixture = load_staged_vms(80, false);
+    remove_reference(&mut fixture, 2);
+    let version = fixture.revision;
+    let is_deferred = |id: &String| fixture.agent.get_staged_version(&parse_id(id), STAGED_EPOCH) < Some(version);
+    let id = (0..80).map(|index| format!("vm-{index:03}")).filter(is_deferred).nth(35).unwrap();
+    remove_reference(&mut fixture, 3);
+    let mut changes = fixture.describe_vm(&id, &[POLICY]);
+    changes.vms[0].1.grants[0].epoch = STAGED_EPOCH;
+    let effect = fixture.append_effect(EffectKind::Rules(changes));
+    fixture.agent.handle_relay_message(0, RelayToAgent::Update(vec![effect]), fixture.now);
+    let get_version = |action| match action {
+        AgentAction::AddEarlierRules { gate, .. } => Some(gate.version),
+        _ => None,
+    };
+    let versions = Vec::from_iter(std::iter::from_fn(|| fixture.agent.poll_action()).filter_map(get_version));
+    assert!(!versions.is_empty());
+    assert!(versions.contains(&version), "the earlier versions lack {version}: {versions:?}");
 }
