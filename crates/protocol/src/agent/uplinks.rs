@@ -314,9 +314,14 @@ impl Uplinks {
         self.links.iter_mut().filter(|link| link.id == id).for_each(|link| link.pings.record_pong(now));
     }
 
-    /// Pings the relays whose last ping was slow. An idle or late host pings them all, which gives the first sample.
+    /// Pings each new link, and the relays whose last ping was slow. An idle or late host pings them all.
     pub fn sample_round_trips<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
         self.links.iter_mut().for_each(|link| link.pings.record_poll(now));
+        // This ping has no timeout: a relay that is busy with many new links must not lose them for it.
+        for link in self.links.iter_mut().filter(|link| link.is_primary.is_some() && link.pings.needs_first_sample()) {
+            link.pings.record_ping(now);
+            actions.push_back(AgentAction::Send(link.id, AgentToRelay::Ping));
+        }
         for id in Vec::from_iter(self.links.iter().filter(|link| link.pings.needs_sample(now)).map(|link| link.id)) {
             actions.extend(self.start_ping(id, now));
         }

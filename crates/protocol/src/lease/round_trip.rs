@@ -89,6 +89,11 @@ impl PingMeter {
         self.meter.record_activity(self.get_poll_deadline().unwrap_or(Time::MAX), now);
     }
 
+    /// Returns whether the link has neither a sample nor an unanswered ping.
+    pub fn needs_first_sample(&self) -> bool {
+        self.ping_times.is_empty() && self.meter.last_exchange.1.is_zero()
+    }
+
     /// Returns whether a slow sample has to be confirmed or refreshed.
     pub fn needs_sample(&self, now: Time) -> bool {
         let is_due = self.get_stated_round_trip().is_none() || now >= self.meter.last_exchange.1 + RESAMPLE_INTERVAL;

@@ -232,7 +232,14 @@ impl Fencer {
             }
         }
         self.probation.record_floor_delays(&self.floors, self.blame, now);
-        self.probation.update_hosts(context, input, self.blame, &self.congestion, self.config.probation_lease);
+        self.probation.update_hosts(
+            context,
+            input,
+            self.blame,
+            &self.congestion,
+            &self.round_trips,
+            self.config.probation_lease,
+        );
     }
 
     /// `id` and `kind` follow from the peer's certificate.

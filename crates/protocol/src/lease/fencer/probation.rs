@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use super::congestion::Congestion;
 use super::floors::Floors;
+use super::round_trips::RoundTrips;
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::lease::table::LeaseCommand;
 use crate::lease::timing::{
     EVICTION_QUIET_PERIOD, MAX_COUNTED_DELAY, MIN_COUNTED_DELAY, PROBATION_DELAY_LIMIT, PROBATION_WINDOW, QUIET_PERIOD,
+    ROUND_TRIPS_PER_LEASE,
 };
 use crate::{HostIndex, Revision, SessionId, Time};
 
@@ -45,9 +47,19 @@ struct Delay {
     is_excused: bool,
 }
 
+/// Returns the total that counts toward `PROBATION_DELAY_LIMIT`. Each delay counts only beyond the shortest lease of a host
+/// with `round_trip`, because probation could not shorten that part. It also covers the opening of a link after a takeover.
+fn sum_counted_delays(delays: &[Delay], round_trip: Duration) -> Duration {
+    let durations = delays.iter().filter(|delay| !delay.is_excused).map(|delay| delay.end - delay.start);
+    let minimum_lease = round_trip.saturating_mul(ROUND_TRIPS_PER_LEASE);
+    durations.map(|duration| duration.saturating_sub(minimum_lease).min(MAX_COUNTED_DELAY)).sum()
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Probation {
     delays: BTreeMap<HostIndex, Vec<Delay>>,
+    /// The delays for which this leader has put each host on probation.
+    admission_delays: BTreeMap<HostIndex, Vec<Delay>>,
     /// Since when each host on probation has been prompt, in this term.
     quiet_since: BTreeMap<HostIndex, Time>,
     proposals: BTreeMap<HostIndex, Time>,
@@ -62,6 +74,7 @@ impl Probation {
         input: &FencerInput,
         blame: Option<Blame>,
         congestion: &Congestion,
+        round_trips: &RoundTrips,
         lease: Option<Duration>,
     ) {
         let Context { table, now, .. } = *context;
@@ -78,18 +91,33 @@ impl Probation {
         if lease.is_none() {
             return;
         }
-        for host in self.record_delays(context, input, blame, congestion) {
+        self.release_distant_hosts(context, round_trips);
+        for host in self.record_delays(context, input, blame, congestion, round_trips) {
             let admission_count = self.proposals.keys().filter(|&&host| !table.is_on_probation(host)).count();
             if self.proposals.contains_key(&host) {
                 continue;
             }
             if self.quiet_since.len() + admission_count < get_probation_limit(input.session_count) {
+                self.admission_delays.insert(host, self.delays[&host].clone());
                 self.propose_change(context, host, lease);
             } else if self.proposals.is_empty()
                 && let Some(quiet_host) = self.find_quiet_host(EVICTION_QUIET_PERIOD, now)
             {
                 self.propose_change(context, quiet_host, None);
             }
+        }
+    }
+
+    /// Ends the probation of each host whose delays are explained by a round trip that it has stated only afterwards.
+    fn release_distant_hosts(&mut self, context: &mut Context, round_trips: &RoundTrips) {
+        let table = context.table;
+        self.admission_delays.retain(|host, _| table.is_on_probation(*host) || self.proposals.contains_key(host));
+        let is_explained = |&(&host, delays): &(&HostIndex, &Vec<Delay>)| {
+            !self.proposals.contains_key(&host)
+                && sum_counted_delays(delays, round_trips.get_round_trip(host)) <= MAX_COUNTED_DELAY
+        };
+        for host in Vec::from_iter(self.admission_delays.iter().filter(is_explained).map(|(&host, _)| host)) {
+            self.propose_change(context, host, None);
         }
     }
 
@@ -136,6 +164,7 @@ impl Probation {
         input: &FencerInput,
         blame: Option<Blame>,
         congestion: &Congestion,
+        round_trips: &RoundTrips,
     ) -> Vec<HostIndex> {
         let now = context.now;
         let overdue_hosts: Vec<_> = list_overdue_hosts(context, input).collect();
@@ -165,10 +194,7 @@ impl Probation {
                     delays.push(Delay { position, start, end: now, is_excused });
                 }
             }
-            let counted = delays.iter().filter(|delay| !delay.is_excused);
-            if counted.map(|delay| (delay.end - delay.start).min(MAX_COUNTED_DELAY)).sum::<Duration>()
-                >= PROBATION_DELAY_LIMIT
-            {
+            if sum_counted_delays(delays, round_trips.get_round_trip(late.host)) >= PROBATION_DELAY_LIMIT {
                 offenders.push(late.host);
             }
         }

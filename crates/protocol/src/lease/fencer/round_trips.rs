@@ -21,6 +21,11 @@ impl RoundTrips {
         self.0.retain(|_, (_, reported_at)| now < *reported_at + AGE_LIFETIME);
     }
 
+    /// Returns zero unless `host` has stated a round trip.
+    pub fn get_round_trip(&self, host: HostIndex) -> Duration {
+        self.0.get(&host).map_or(Duration::ZERO, |&(round_trip, _)| round_trip)
+    }
+
     /// Returns `late_hosts`, with each wait starting one round trip later.
     pub fn adjust_waits<'a>(&self, late_hosts: &'a [LateHost]) -> Cow<'a, [LateHost]> {
         let mut adjusted = Cow::from(late_hosts);
