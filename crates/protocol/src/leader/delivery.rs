@@ -10,12 +10,12 @@ use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 
 use super::hedging::HedgeDelays;
-use super::large_states::{LARGE_STATE_BYTES, LargeStates, estimate_transfer_time};
+use super::large_states::{LARGE_STATE_BYTES, LargeStates, StateKey, estimate_transfer_time};
 use super::routes::{RelayIndex, Route, Routes};
 use crate::lineage::Position;
 use crate::messages::{Delivery, Effect, EffectKind, HostState, MAX_EFFECT_BYTES, RuleChanges};
-use crate::state::State;
-use crate::store::{EffectLog, Replica, build_host_state, may_state_exceed};
+use crate::state::{State, Tables};
+use crate::store::{EffectLog, HostStateBuilder, Replica, may_state_exceed};
 use crate::timing::{
     LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST,
     RETRANSMISSION_DELAY_LIMIT,
@@ -26,6 +26,8 @@ use crate::{HostIndex, Revision, Time};
 const STATE_BATCH_SIZE: usize = 8;
 /// The most that one batch of host events has built.
 const STATE_BATCH_LIMIT: usize = 256;
+/// One event builds this much of a whole state. The rest follows in later events.
+const STATE_STEP_BYTES: usize = 10 << 20;
 /// A larger batch for one relay is split, so that it stays far below the link's message limit.
 const BATCH_DELIVERY_LIMIT: usize = 512;
 /// Only a batch of one effect is larger.
@@ -51,6 +53,16 @@ struct Retransmission {
     is_state_queued: bool,
 }
 
+/// A whole state that takes several events to build. It is sent only once it is complete.
+#[derive(Clone, Debug)]
+struct StateBuild {
+    host: HostIndex,
+    key: StateKey,
+    /// As of the first step. The host gets the later entries as effects.
+    tables: Tables,
+    builder: HostStateBuilder,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deliveries {
     /// Whole states stay in their queue, so that no host enters a new era.
@@ -66,6 +78,8 @@ pub(super) struct Deliveries {
     state_queue: VecDeque<HostIndex>,
     /// The hosts from `state_queue` whose state is large.
     large_states: LargeStates,
+    /// No other large state is built meanwhile.
+    state_build: Option<Box<StateBuild>>,
     /// Each host whose state exceeded [`MAX_EFFECT_BYTES`], with that size, until it is logged.
     pub withheld_states: VecDeque<(Id, usize)>,
     /// What has gathered for each relay.
@@ -213,7 +227,7 @@ impl Deliveries {
         self.send_states(replica, routes, STATE_BATCH_SIZE, now);
     }
 
-    /// Sends up to `count` of the queued whole states, and one large one.
+    /// Sends up to `count` of the queued whole states, and builds one step of a large one.
     ///
     /// Call this with the size of each batch of host events too. Hosts that wait for their state repeat their requests, and
     /// would otherwise leave the timer too few turns to ever answer them.
@@ -223,25 +237,31 @@ impl Deliveries {
         }
         for _ in 0..count.min(STATE_BATCH_LIMIT) {
             let Some(host) = self.state_queue.pop_front() else { break };
-            let key = (replica.get_session_id(host), replica.lineage.get_era());
-            if let Some(expires_at) = self.large_states.find_expiry_time(host, key, now) {
+            let key = get_state_key(replica, host);
+            if self.state_build.as_ref().is_some_and(|build| (build.host, build.key) == (host, key)) {
+                // The end of the build starts the host's timer.
+                self.retransmissions[host as usize].is_state_queued = false;
+            } else if let Some(expires_at) = self.large_states.find_expiry_time(host, key, now) {
                 self.retransmissions[host as usize].is_state_queued = false;
                 self.start_timer(host, expires_at);
             } else if may_state_exceed(replica, host, LARGE_STATE_BYTES) {
                 self.large_states.queue_host(host);
             } else {
-                self.send_state(replica, routes, host, now);
+                self.start_state(replica, routes, host, usize::MAX, now);
             }
         }
-        if let Some(host) = self.large_states.take_host(now) {
-            self.send_state(replica, routes, host, now);
+        if let Some(build) = self.state_build.take() {
+            self.continue_state(replica, routes, build, now);
+        } else if let Some(host) = self.large_states.take_host(now) {
+            self.start_state(replica, routes, host, STATE_STEP_BYTES, now);
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let hedge_at = self.hedge_timers.peek().map(|Reverse((time, _))| *time);
         let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
-        let state_at = self.state_queue.front().map(|_| Time::ZERO).or_else(|| self.large_states.get_next_deadline());
+        let has_state_work = !self.state_queue.is_empty() || self.state_build.is_some();
+        let state_at = has_state_work.then_some(Time::ZERO).or_else(|| self.large_states.get_next_deadline());
         let state_at = state_at.filter(|_| !self.are_states_held);
         let send_at = self.due_relays.front().map(|_| self.budget.get_available_time(LEADER_MESSAGE_BURST));
         [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
@@ -315,22 +335,46 @@ impl Deliveries {
         (chain.len() + cost_count).az::<u32>()
     }
 
-    fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, now: Time) {
+    /// Sends the host's whole state, or leaves it in `state_build` if it costs more than `limit_bytes`.
+    fn start_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, limit_bytes: usize, now: Time) {
         self.retransmissions[host as usize].is_state_queued = false;
-        let mut host_routes = routes.list_routes(host).peekable();
-        if host_routes.peek().is_none() {
+        if routes.list_routes(host).next().is_none() {
             return;
         }
-        let mut due_at = now + RETRANSMISSION_DELAY_LIMIT;
-        if let Some(effect) = build_host_state(&replica.state, host).map(Arc::new) {
-            let size_bytes = effect.estimate_size_bytes();
-            if size_bytes > LARGE_STATE_BYTES {
-                let key = (replica.get_session_id(host), effect.era);
-                due_at = self.large_states.record_sent(host, key, effect.revision, size_bytes, now);
-            }
-            self.add_state(&replica.get_host(host).id, host_routes, &effect, size_bytes);
-            self.state_count += 1;
+        let Some(mut builder) = HostStateBuilder::new(&replica.state, host) else {
+            return self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
+        };
+        let tables: &Tables = &replica.state;
+        if builder.run_step(tables, limit_bytes) {
+            self.send_state(replica, routes, host, builder.into_effect(tables), now);
+        } else {
+            let key = get_state_key(replica, host);
+            self.state_build = Some(Box::new(StateBuild { host, key, tables: tables.clone(), builder }));
         }
+    }
+
+    fn continue_state(&mut self, replica: &Replica, routes: &Routes, mut build: Box<StateBuild>, now: Time) {
+        if build.key != get_state_key(replica, build.host) {
+            self.queue_state(build.host);
+        } else if build.builder.run_step(&build.tables, STATE_STEP_BYTES) {
+            self.send_state(replica, routes, build.host, build.builder.into_effect(&build.tables), now);
+        } else {
+            self.state_build = Some(build);
+        }
+    }
+
+    fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, effect: Effect, now: Time) {
+        // A new route resumes the host.
+        if routes.list_routes(host).next().is_none() {
+            return;
+        }
+        let (size_bytes, mut due_at) = (effect.estimate_size_bytes(), now + RETRANSMISSION_DELAY_LIMIT);
+        if size_bytes > LARGE_STATE_BYTES {
+            due_at =
+                self.large_states.record_sent(host, get_state_key(replica, host), effect.revision, size_bytes, now);
+        }
+        self.add_state(&replica.get_host(host).id, routes.list_routes(host), &Arc::new(effect), size_bytes);
+        self.state_count += 1;
         self.start_timer(host, due_at);
     }
 
@@ -370,6 +414,10 @@ impl Deliveries {
             None => batch.insert(end, Delivery { effect: effect.clone(), targets: vec![target] }),
         }
     }
+}
+
+fn get_state_key(replica: &Replica, host: HostIndex) -> StateKey {
+    (replica.get_session_id(host), replica.lineage.get_era())
 }
 
 fn pop_due<T: Ord>(timers: &mut Timers<T>, now: Time) -> Option<(Time, T)> {

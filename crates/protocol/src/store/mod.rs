@@ -4,6 +4,7 @@
 mod audiences;
 mod bodies;
 mod effect_log;
+mod host_states;
 mod reach;
 mod relay_links;
 mod views;
@@ -14,9 +15,10 @@ use epochwall_policy::Id;
 
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
+pub(crate) use self::host_states::HostStateBuilder;
 pub(crate) use self::reach::Reach;
 pub use self::relay_links::RelayLinks;
-pub(crate) use self::views::{build_host_state, may_state_exceed};
+pub(crate) use self::views::may_state_exceed;
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{

@@ -7,27 +7,10 @@ use epochwall_policy::{Id, Reference};
 
 use crate::lineage::encode_era_field;
 use crate::messages::{
-    Announcement, BodyKey, ContentSource, Effect, EffectKind, GrantView, HostState, ITEM_BYTES, Peer, RuleChanges,
-    SessionOffer, VmView, estimate_identity_bytes,
+    Announcement, BodyKey, ContentSource, GrantView, ITEM_BYTES, Peer, RuleChanges, VmView, estimate_identity_bytes,
 };
 use crate::state::{Collection, DependencyId, Difference, Edit, Grant, State, Tables, Versioned, Vm};
 use crate::{HostIndex, Revision};
-
-/// Returns the host's whole view at the current revision, or `None` until the cluster has its secret.
-pub fn build_host_state(state: &State, host: HostIndex) -> Option<Effect> {
-    let session = match &state.get_host(host).session {
-        Some(session) => Some(SessionOffer {
-            nonce: session.nonce,
-            terms: state.leases.get_session_terms(host, session.id)?,
-            witnesses: state.leases.get_witness_view(),
-        }),
-        None => None,
-    };
-    let vms = state.get_host_vms(host).iter().filter(|_| session.is_some());
-    let rules = build_rule_changes(state, host, vms, &BTreeMap::new(), RuleChanges::default());
-    let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: state.lineage.copy_eras() }));
-    Some(Effect { history: state.history, era: state.lineage.get_era(), revision: state.revision, kind })
-}
 
 /// Returns whether the host's whole state may exceed `limit_bytes`, without visiting its references.
 pub fn may_state_exceed(state: &State, host: HostIndex, limit_bytes: usize) -> bool {
@@ -120,7 +103,7 @@ pub fn build_body_key(tables: &Tables, id: &DependencyId, revision: Revision) ->
     BodyKey { id: id.clone(), revision, token: *digest.first_chunk().expect("a token is shorter than a digest") }
 }
 
-fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) -> VmView {
+pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) -> VmView {
     let build_grant_view = |grant: &Grant| {
         let holder = (grant.host != host).then(|| tables.get_host(grant.host));
         let peer =

@@ -181,16 +181,68 @@ fn tenant_cannot_grow_its_rules_beyond_the_bytes_of_its_quota_but_can_shrink_the
     apply_as_tenant(put_rules(accepted_count)).unwrap();
 }
 
-/// A known issue: the event holds the lock that every write needs.
+/// The event holds the lock that every write needs.
 #[test]
-#[should_panic(expected = "one event builds the whole state")]
 fn large_state_is_built_in_bounded_steps() {
     let count_event_bytes = |vm_count| {
         let mut fixture = LeaderFixture::new();
         fixture.commit(load_large_vms(vm_count));
         fixture.commit(open_session(0, 1, &[0]));
-        (0..10).map(|_| count_allocated_bytes(|| fixture.run_for(1))).max().unwrap()
+        let size_bytes = (0..10).map(|_| count_allocated_bytes(|| fixture.run_for(1))).max().unwrap();
+        assert!(!take_state_hosts(&mut fixture).is_empty());
+        size_bytes
     };
     let (small_bytes, large_bytes) = (count_event_bytes(100), count_event_bytes(400));
     assert!(large_bytes < 2 * small_bytes, "one event builds the whole state: {small_bytes}, then {large_bytes} bytes");
+}
+
+/// Returns a fixture that has built the first step of the state of host 0.
+fn start_state_build() -> LeaderFixture {
+    let mut fixture = LeaderFixture::new();
+    let revision = fixture.commit(load_large_vms(400));
+    fixture.run_for(20);
+    fixture.confirm(PRIMARY, &[0, 1, 2], revision);
+    fixture.take_sent();
+    fixture.deliveries.clear();
+    fixture.commit(open_session(0, 1, &[0]));
+    fixture.run_for(1);
+    assert!(take_state_hosts(&mut fixture).is_empty());
+    fixture
+}
+
+fn list_host_states(fixture: &LeaderFixture) -> Vec<(u64, &HostState)> {
+    let effects = fixture.deliveries.iter().map(|delivery| &delivery.effect);
+    let states = effects.filter_map(|effect| match &effect.kind {
+        EffectKind::Host(state) => Some((effect.revision, &**state)),
+        _ => None,
+    });
+    states.collect()
+}
+
+#[test]
+fn state_that_is_built_in_steps_shows_one_revision_and_is_sent_once() {
+    let mut fixture = start_state_build();
+    let (start_revision, vm_count) = (fixture.get_state().revision, fixture.get_state().get_host_vms(0).len());
+    let last_id = format!("{}-99", HOSTS[0]);
+    fixture.commit(put_member(&last_id, &[], 1));
+    let Command::OpenSession { request, .. } = open_session(0, 1, &[0]) else { unreachable!() };
+    fixture.send_event(PRIMARY, 0, HostEvent::Open(request));
+    fixture.run_for(20);
+    assert_eq!(take_state_hosts(&mut fixture), [0]);
+    let (revision, state) = list_host_states(&fixture)[0];
+    assert!(revision <= start_revision);
+    assert_eq!(state.rules.vms.len(), vm_count);
+    assert!(state.rules.vms.iter().all(|(_, view)| view.spec_version <= revision));
+    assert_eq!(state.rules.dependencies.len(), 1);
+}
+
+#[test]
+fn new_session_restarts_the_build_of_its_state() {
+    let mut fixture = start_state_build();
+    fixture.commit(open_session(0, 2, &[1]));
+    fixture.run_for(20);
+    let session = fixture.get_state().get_session_id(0);
+    let states = list_host_states(&fixture);
+    assert!(!states.is_empty());
+    assert!(states.iter().all(|(_, state)| state.session.as_ref().map(|offer| offer.terms.session) == session));
 }
