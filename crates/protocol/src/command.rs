@@ -581,4 +581,6 @@ pub enum Refusal {
     ResultEvicted,
     #[error("the entry is stale or repeated")]
     Void,
+    #[error("the VMs of host {host} would take {size_bytes} bytes; the limit is {limit_bytes}. Use another host")]
+    HostFull { host: Id, size_bytes: usize, limit_bytes: usize },
 }

@@ -52,6 +52,7 @@ impl Refusal {
             QuotaExceeded { .. } => (409, "quota-exceeded"),
             HostHasSession(_) => (409, "host-live"),
             HostHasVms { .. } | HostInMigration { .. } => (409, "host-in-use"),
+            HostFull { .. } => (409, "host-full"),
             HostCordoned(_) => (409, "host-cordoned"),
             TokenExists(_) => (409, "token-exists"),
             LastOperatorToken(_) => (409, "last-operator-token"),

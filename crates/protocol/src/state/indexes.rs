@@ -7,6 +7,7 @@ use epochwall_policy::{Id, Reference};
 use imbl::OrdSet;
 
 use super::attachments::{Attachments, GrantCounts, build_attachments, build_tenant_hosts};
+use super::host_sizes::{compute_vm_bytes, list_distinct_hosts};
 use super::requests::RequestIndex;
 use super::{Collection, DependencyId, Detachment, GrantState, State, Tables, Usage, Vm};
 use crate::{Epoch, HostIndex, Revision, SessionId};
@@ -24,6 +25,8 @@ pub(super) struct Indexes {
     session_count: usize,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
+    /// The sum of [`compute_vm_bytes`] over each host's `host_vms`.
+    pub host_vm_bytes: Vec<usize>,
     /// The number of VMs that are placed on each host.
     pub placed_vm_counts: Vec<usize>,
     /// An upper bound of the epochs of each host's grants.
@@ -119,6 +122,7 @@ impl Indexes {
         let host = self.removed_hosts.remove(&id).unwrap_or_else(|| {
             self.sessions.push(None);
             self.host_vms.push(BTreeSet::new());
+            self.host_vm_bytes.push(0);
             self.placed_vm_counts.push(0);
             self.epoch_bounds.push(0);
             self.sessions.len().az::<HostIndex>() - 1
@@ -164,6 +168,7 @@ impl Indexes {
 
     pub fn add_grants(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] += 1);
+        list_distinct_hosts(vm).for_each(|host| self.host_vm_bytes[host as usize] += compute_vm_bytes(&vm.spec));
         if is_unplaced_member(vm) {
             self.unplaced_vms.entry(vm.spec.tenant.clone()).or_default().insert(id.clone());
         }
@@ -179,6 +184,7 @@ impl Indexes {
 
     pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] -= 1);
+        list_distinct_hosts(vm).for_each(|host| self.host_vm_bytes[host as usize] -= compute_vm_bytes(&vm.spec));
         self.remove_attachments(vm);
         if is_unplaced_member(vm) {
             let vms = self.unplaced_vms.get_mut(&vm.spec.tenant).expect("add_grants indexed the VM");

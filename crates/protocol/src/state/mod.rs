@@ -11,6 +11,7 @@ mod continuity;
 mod evicted_keys;
 mod groups;
 mod history;
+mod host_sizes;
 mod indexes;
 mod key_map;
 mod nic_edits;

@@ -102,7 +102,10 @@ impl State {
         let vm = self.get_vm(id.as_str()).filter(|vm| vm.latest_epoch == expected_epoch);
         match vm.and_then(|vm| vm.get_undecided_migration()).filter(|_| self.feature_level >= LEVEL_3) {
             Some(migration) => Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch }),
-            None => self.place_vm(id, host, expected_epoch),
+            None => {
+                self.check_host_sizes(vm.map(|vm| (&id, &vm.spec, self.find_host(host.as_str()))))?;
+                self.place_vm(id, host, expected_epoch)
+            }
         }
     }
 
@@ -159,6 +162,7 @@ impl State {
             return Err(Refusal::AlreadyPlaced { vm: id, host: target.clone() });
         }
         self.check_cordon(None, host)?;
+        self.check_host_sizes([(&id, &vm.spec, Some(host))])?;
         let epoch = self.revision;
         vm.latest_epoch = epoch;
         vm.grants.push(Grant { host, epoch, state: Staged, since: epoch });

@@ -16,6 +16,7 @@ impl State {
     pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
         self.check_spec(&id, &spec, |policy| self.policies.contains_key(policy))?;
         self.check_proposal(&Proposal { vms: vec![(&id, &spec)], ..Proposal::default() }, None)?;
+        self.check_host_sizes([(&id, &spec, None)])?;
         self.store_spec(id, spec)
     }
 
@@ -95,6 +96,12 @@ impl State {
             vms: vms.iter().map(|vm| (&vm.id, &vm.spec)).collect(),
         };
         self.check_proposal(&proposal, None)?;
+        // A load places only the VMs that have never been placed.
+        let find_new_host = |vm: &BulkVm| {
+            let is_new = self.vms.get(&vm.id).is_none_or(|old| old.latest_epoch == 0);
+            self.find_host(vm.host.as_ref().filter(|_| is_new)?.as_str())
+        };
+        self.check_host_sizes(vms.iter().map(|vm| (&vm.id, &vm.spec, find_new_host(vm))))?;
         for (id, addresses) in sets {
             prerequisites.push(self.put_address_set(id, addresses, author.as_ref())?.revision);
         }

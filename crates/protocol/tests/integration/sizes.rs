@@ -1,6 +1,7 @@
 //! The work and the bytes that large state causes. Allocated bytes stand for work, because they do not depend on timing.
 
 mod agent;
+mod host_limit;
 mod many_vms;
 mod store;
 
