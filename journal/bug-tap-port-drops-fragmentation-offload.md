@@ -6,16 +6,20 @@
 
 **Cause.** A packet socket with virtio headers cannot describe such a frame. `packet_recvmsg` dequeues it, discards it, and returns `EINVAL`.
 
-**Fix, with a remainder.** A peek fails too, but keeps the frame. The port then reads it with virtio headers turned off, and splits it before the filter, which judges each fragment. It peeks when its queue was empty and, after the guest's first such frame, before every frame. Only the worker uses the socket meanwhile, and no socket is reused after a crash. Other interfaces than a TAP are left alone, because `EINVAL` there can mean UDP segmentation before Linux 6.2.
+**Fix.** A peek fails too, but keeps the frame. The port peeks before every frame of a TAP, reads such a frame with virtio headers turned off, and splits it before the filter, which judges each fragment. Only the worker uses the socket meanwhile, and no socket is reused after a crash. Other interfaces than a TAP are left alone, because `EINVAL` there can mean UDP segmentation before Linux 6.2.
 
-**Still lost:** the first such datagram of a port and process, if it is queued behind another frame. The manual therefore still turns the offload off. These designs for it were rejected by reading, and not built:
+The kernel does not report the guest's fragment size. Fragments have 1,280 bytes, or for IPv4 the lower MTU of the port's interfaces; at first an uplink with such an MTU refused them.
 
-- Peeking before every frame of every port: two system calls for each frame in place of one for 64.
-- A second socket for large UDP frames. A classic filter cannot read the kind of offload, and `EINVAL` has no timestamp. After an overflow of the first socket, a segmented frame could be taken for the lost one, and its datagrams merged. eBPF needs a capability that the agent lacks.
-- A `tc` action. The kernel segments only on transmission, so it needs another device for each port, and would reorder.
+**Tried and failed.**
 
-**Tests.** `a_datagram_with_fragmentation_offload_is_filtered_and_crosses_as_fragments_in_order`, `fragmentation_offload_on_a_fragment_is_dropped`. The peek and IPv6 are covered by the cases only.
+- Peeking only at an empty queue, and always once the guest had used the offload. That lost the first such datagram if it was queued behind another frame.
+- The TAP's features. `set_offload` in `tun.c` describes what the guest receives, not what it sends, and discards `TUN_F_UFO` (read in the source).
+- `recvmmsg` with `MSG_PEEK`. A peek leaves the first frame queued, so each message of the batch would be that frame (not run).
+- A second socket for large UDP frames. A classic filter cannot read the kind of offload, and `EINVAL` has no timestamp. eBPF needs a capability that the agent lacks (not built).
+- A `tc` action. The kernel segments only on transmission, so it needs another device for each port, and would reorder (not built).
 
-**Cases.** `tap_port_drops_fragmentation_offload`, `fragmentation_offload_keeps_order`; `busy_tap_port_drops_first_offloaded_datagram` still fails.
+**Tests.** `a_datagram_with_fragmentation_offload_is_filtered_and_crosses_as_fragments_in_order`, `fragmentation_offload_on_a_fragment_is_dropped`, and on a real TAP `a_first_offloaded_datagram_behind_another_frame_is_transmitted` and `ipv4_fragments_of_an_offloaded_datagram_fit_the_uplink`. IPv6 is covered by the cases only.
 
-**Cost.** One peek before a batch that follows an empty queue, and none between full batches. A guest that has used the offload costs two system calls for each frame. Neither was timed. Fragments have 1,280 bytes, because the kernel does not report the guest's size, so an IPv4 uplink with a lower MTU still loses them.
+**Cases.** `tap_port_drops_fragmentation_offload`, `fragmentation_offload_keeps_order`, `busy_tap_port_drops_first_offloaded_datagram`.
+
+**Cost.** Two system calls for each frame from a guest's TAP, in place of one for each batch. The worker's time for a queued frame of 60 bytes, delivery to a socket behind a bridge included, rose from 5.8 to 6.9 µs (17%; medians of three alternating runs of 63,000 frames, development builds, on a busy machine). Frames to the guest, veth pairs and vhost-user are unaffected.

@@ -5,6 +5,7 @@ Trigger: a mock guest sends 2,000 permitted frames per second through a ring of 
 ring is full. strace delays each `dup3` of the successor, which makes its restoration of the port last 1.2 s.
 Expected (P6): the switch receives every frame.
 Got: no process serves the rings during the pause, and the ring overflows.
+--delay-messages: the rate is 8,000, and the successor pauses for 200 ms after each message, also after the commit point.
 --control: without the delay.
 """
 
@@ -20,16 +21,18 @@ def run_case(testbed, arguments):
     guest, switch, _ = ring_driver.attach_ring_port(testbed)
     ring_driver.wait_for_delivery(guest, switch)
     start_count, predecessor_id = switch.get_used_index(), testbed.signal_agent("host-0", 0)
-    injection = [] if arguments.control else ["-e", f"inject=dup3:delay_enter={DELAY_MS}ms"]
+    batch_size = FRAMES_PER_SECOND // 100 * (4 if arguments.delay_messages else 1)
+    delay = "sendto:delay_exit" if arguments.delay_messages else "dup3:delay_enter"
+    injection = [] if arguments.control else ["-e", f"inject={delay}={DELAY_MS}ms"]
     trace_file = testbed.directory / "successor.trace"
-    tracer = ["strace", "-f", "--seccomp-bpf", "-o", trace_file, "-e", "trace=dup3", *injection]
+    tracer = ["strace", "-f", "--seccomp-bpf", "-o", trace_file, "-e", "trace=dup3,sendto", *injection]
     testbed.start_process([*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"])
     due_count, lost_count, deadline = 0, 0, time.monotonic() + 30
     while not driver.has_exited(predecessor_id):
         driver.require_condition(time.monotonic() < deadline, "the successor did not take over")
         switch.offer_descriptors(switch.QUEUE_SIZE)
-        due_count += FRAMES_PER_SECOND // 100
-        lost_count += FRAMES_PER_SECOND // 100 - guest.offer_descriptors(FRAMES_PER_SECOND // 100)
+        due_count += batch_size
+        lost_count += batch_size - guest.offer_descriptors(batch_size)
         time.sleep(0.01)
     driver.require_condition(trace_file.read_text().count("dup3(") >= 6, "the successor restored no vhost-user device")
     deadline = time.monotonic() + 5
@@ -41,4 +44,8 @@ def run_case(testbed, arguments):
     return has_bug, f"the switch received {delivered_count} of {due_count} frames; {lost_count} found the ring full"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1)
+def add_arguments(parser):
+    parser.add_argument("--delay-messages", action="store_true", help="delay the successor after each message")
+
+
+driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)

@@ -4,9 +4,10 @@
 Trigger: a mock guest sends 1M permitted frames per second through a ring of 1,024 descriptors to a mock switch, and discards
 a frame when the ring is full, as a DPDK application does. The operator runs `local restart`.
 Expected (P6): a takeover drops no permitted traffic.
-Got: no process serves the rings between the predecessor's last turn and the successor's first, and the ring overflows.
+Got: other threads that the takeover wakes preempt the worker on its CPU, and the ring overflows.
 A descheduled worker loses frames too. So each takeover is followed by an equally long interval without one, and the bug counts
-only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT. A machine without idle CPUs can hide it.
+only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT.
+A run in which over half of those intervals lose frames proves nothing, and is a harness error.
 --control: the command is `local status`.
 """
 
@@ -58,6 +59,10 @@ def run_case(testbed, arguments):
         baseline_losses.append(send_for(duration))
     print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
     has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
+    driver.require_condition(
+        has_bug or baseline_losses.count(0) >= ROUND_COUNT // 2,
+        f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames",
+    )
     return has_bug, (
         f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
         f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
 use epochwall_policy::{Direction, PacketHeader, VmIdentity, protocol};
+use serde::{Deserialize, Serialize};
 
 pub(crate) mod tcp_flag {
     pub const FIN: u8 = 0x01;
@@ -17,7 +18,7 @@ pub(crate) mod tcp_flag {
 ///
 /// An ICMP echo has its identifier as the local port, and its code and the direction of its requests in the remote
 /// port. Any other ICMP message has its type as the source port and its code as the destination port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(C)]
 pub(crate) struct FlowKey {
     /// The low and high halves of the VM's address. An IPv4 address is in the low half.
@@ -126,7 +127,7 @@ pub(crate) fn has_distinct_tag(identity: &VmIdentity, nic: Option<&str>) -> bool
 }
 
 /// The part of a packet that connection tracking reads.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Flow {
     pub key: FlowKey,
     /// The sequence number of an ingress TCP segment, or the acknowledgement number of an egress one.

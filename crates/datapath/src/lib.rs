@@ -32,10 +32,12 @@ pub use config::{ConnectionConfig, DatapathConfig};
 pub use connections::{ConnectionTable, ImportError, TABLE_FILE_VERSION, decode_notice, encode_notice};
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
-pub use filter::{Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, is_identity_declared, predict_verdict};
+pub use filter::{
+    Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_identity_declared, predict_verdict,
+};
 pub use flow::compute_stable_hash;
 pub use gate::{Gate, GateIndex, IndexReplacement, Tiers};
-pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
+pub use ports::backlog::{Backlog, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};
 pub use ports::kernel_device::{DeviceKind, KernelDevice};
 pub use ports::port_id::PortId;

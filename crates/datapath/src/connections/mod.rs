@@ -30,7 +30,7 @@ use transfer::TableContent;
 pub use transfer::{ImportError, decode_notice, encode_notice};
 
 use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::{EarlierRules, RuleVersion, VmState};
+use crate::filter::{EarlierRules, RuleVersion, SavedFilterState, VmState};
 use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
@@ -100,6 +100,16 @@ impl ConnectionTable {
         let (mut cursor, now) = (transfer::ExportCursor::default(), to_milliseconds(read_clock()));
         let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut cursor, now)).flatten();
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
+    }
+
+    /// Returns the state that a successor on this host needs besides the connections, or `None` for an unused table.
+    pub fn export_filter_state(&self) -> Option<SavedFilterState> {
+        self.access_state(|state| state.save_filter_state(to_milliseconds(read_clock())))
+    }
+
+    /// Call this before the first packet. An imported datagram is judged again before its next fragment passes.
+    pub fn import_filter_state(&self, saved: SavedFilterState) {
+        self.lock().restore_filter_state(saved);
     }
 
     /// Completes when so many connections have changed since the last export that the next one should not wait.

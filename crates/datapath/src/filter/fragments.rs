@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use epochwall_policy::Direction;
+use serde::{Deserialize, Serialize};
 
 use crate::DropReason;
 use crate::flow::{Flow, FlowKey};
@@ -15,7 +16,7 @@ const TIMEOUT_MILLISECONDS: u64 = 30_000;
 /// The most separate byte ranges in one datagram. 64 KiB in fragments of 1,280 bytes has at most 27.
 const MAX_RANGES: usize = 64;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct DatagramKey {
     addresses: [u128; 2],
     identification: u32,
@@ -39,7 +40,7 @@ impl DatagramKey {
 }
 
 /// What decides a packet that has passed the address check and is not exempt.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Subject {
     pub flow: Flow,
     pub extensions: ExtensionSet,
@@ -65,6 +66,17 @@ struct DatagramState {
     expiry: u64,
     /// Tells this datagram from an earlier one with the same key in `FragmentTracker::orders`.
     serial: u64,
+}
+
+/// A permitted datagram without its verdict.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedDatagram {
+    key: DatagramKey,
+    subject: Subject,
+    ranges: Vec<(u16, u16)>,
+    total_length: Option<u16>,
+    has_overlap: bool,
+    expiry: u64,
 }
 
 #[derive(Default)]
@@ -93,6 +105,32 @@ impl FragmentTracker {
         order.push_back((key, serial));
         let state = DatagramState { first, ranges: Vec::new(), total_length: None, has_overlap: false, expiry, serial };
         self.datagrams.insert(key, state);
+    }
+
+    /// Returns the incomplete datagrams whose first fragment was forwarded, oldest first.
+    pub fn save_datagrams(&self, now: u64) -> Vec<SavedDatagram> {
+        let save_datagram = |&(key, serial): &(DatagramKey, u64)| {
+            let state = self.datagrams.get(&key).filter(|state| state.serial == serial && state.expiry > now)?;
+            let &DatagramState { first, ref ranges, total_length, has_overlap, expiry, .. } = state;
+            Some(SavedDatagram {
+                key,
+                subject: first.subject,
+                ranges: ranges.clone(),
+                total_length,
+                has_overlap,
+                expiry,
+            })
+        };
+        self.orders[usize::from(true)].iter().filter_map(save_datagram).collect()
+    }
+
+    pub fn restore_datagrams(&mut self, datagrams: Vec<SavedDatagram>) {
+        for SavedDatagram { key, subject, ranges, total_length, has_overlap, expiry } in datagrams {
+            // No rules have generation 0, so the next fragment replaces the verdict.
+            self.start_datagram(key, FirstFragment { subject, verdict: Verdict::Forward, generation: 0 }, 0);
+            let state = self.datagrams.get_mut(&key).expect("the datagram has been started");
+            *state = DatagramState { ranges, total_length, has_overlap, expiry, ..*state };
+        }
     }
 
     /// Records `fragment` in its started datagram, and forgets the datagram once it is complete.

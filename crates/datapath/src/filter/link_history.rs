@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 
 use epochwall_policy::Direction;
+use serde::{Deserialize, Serialize};
 
 const CAPACITY: usize = 32;
 
 /// At most [`CAPACITY`] keys, each for `TIMEOUT_SECONDS` after its last insertion. Times are milliseconds of the clock.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RecentSet<K, const TIMEOUT_SECONDS: u64> {
     /// With their expiry, oldest first.
     keys: VecDeque<(K, u64)>,
@@ -32,7 +34,7 @@ impl<K: PartialEq, const TIMEOUT_SECONDS: u64> RecentSet<K, TIMEOUT_SECONDS> {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct LinkHistory {
     /// The senders of neighbor discovery whose address does not show that they are on the link.
     pub neighbors: RecentSet<u128, 3600>,

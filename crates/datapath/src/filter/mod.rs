@@ -9,6 +9,7 @@ mod first_packets;
 mod fragments;
 mod link_history;
 mod policies;
+mod saved_state;
 mod set_indexing;
 mod set_versions;
 mod tracking;
@@ -27,6 +28,7 @@ pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
 use link_history::LinkHistory;
 use policies::{PolicyTracker, Query};
+pub use saved_state::SavedFilterState;
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;

@@ -11,8 +11,10 @@ use super::{Content, ETHERNET_HEADER_LENGTH, parse_frame, read_u16};
 
 /// The kernel does not report the sender's fragment size. Every IPv6 link carries this many bytes.
 const MAX_PACKET_LENGTH: usize = 1280;
-/// Bounds the IP headers that each fragment repeats, so that a datagram has at most 65 fragments.
+/// Bounds the IP headers that each fragment repeats, so that a datagram has at most 65 fragments of that length.
 const MAX_IP_HEADERS_LENGTH: usize = 256;
+/// RFC 791: the longest IPv4 header and 8 bytes.
+const MIN_IPV4_MTU: usize = 68;
 const UDP_CHECKSUM_OFFSET: usize = 6;
 const IPV4_MORE_FRAGMENTS: u16 = 0x2000;
 const IPV6_HEADER_LENGTH: usize = 40;
@@ -21,8 +23,8 @@ const IPV6_AUTHENTICATION: u8 = 51;
 const IPV6_FRAGMENT_HEADER_LENGTH: usize = 8;
 
 /// Returns the fragments of `message`, a virtio header and a frame, with a complete checksum and without offloads.
-/// Returns `None` unless the frame is a whole UDP datagram.
-pub(crate) fn create_fragments(message: &[u8]) -> Option<Vec<Vec<u8>>> {
+/// Returns `None` unless the frame is a whole UDP datagram. `mtu` limits only IPv4 fragments.
+pub(crate) fn create_fragments(message: &[u8], mtu: Option<usize>) -> Option<Vec<Vec<u8>>> {
     let (virtio_header, frame) = message.split_first_chunk::<HEADER_LENGTH>()?;
     let Content::Ip(datagram) = parse_frame(frame, Direction::Ingress, None).ok()?.content else { return None };
     let is_valid = datagram.protocol == protocol::UDP
@@ -38,7 +40,8 @@ pub(crate) fn create_fragments(message: &[u8]) -> Option<Vec<Vec<u8>>> {
         append_fragment_header(&mut headers, ip_offset);
     }
     let headers_length = headers.len() - ip_offset;
-    let fragment_size = (MAX_PACKET_LENGTH - headers_length) & !7;
+    let mtu = mtu.filter(|_| !datagram.is_ipv6).unwrap_or(MAX_PACKET_LENGTH);
+    let fragment_size = (mtu.clamp(MIN_IPV4_MTU, MAX_PACKET_LENGTH) - headers_length) & !7;
     let create_fragment = |(index, data): (usize, &[u8])| {
         let (mut fragment, start) = ([&headers, data].concat(), index * fragment_size);
         let (header, has_more) = (&mut fragment[ip_offset..headers.len()], start + data.len() < payload.len());

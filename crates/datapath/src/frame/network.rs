@@ -18,7 +18,7 @@ const DESTINATION_OPTIONS: u8 = 60;
 const EXTENSIONS: [u8; 5] = [HOP_BY_HOP, ROUTING, FRAGMENT, AUTHENTICATION, DESTINATION_OPTIONS];
 
 /// The kinds of IPv6 extension header in a packet, with one bit for each protocol number.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ExtensionSet(u64);
 
 impl ExtensionSet {

@@ -46,11 +46,11 @@ impl DeferredFrames {
         std::mem::take(&mut self.frames)
     }
 
-    /// Removes the frames of one turn, at most `frame_limit`.
+    /// Removes the frames of one turn, at most `frame_limit`. `read_mtu` returns the limit of a fragment, if known.
     #[inline]
-    pub fn take_turn(&mut self, frame_limit: usize) -> Vec<Vec<u8>> {
+    pub fn take_turn(&mut self, frame_limit: usize, read_mtu: impl FnOnce() -> Option<usize>) -> Vec<Vec<u8>> {
         if self.frames.front().is_some_and(|frame| needs_fragmentation(frame)) {
-            self.fragment_first_frame();
+            self.fragment_first_frame(read_mtu());
         }
         let (frame_count, _) = measure_turn(self.frames.iter().take(frame_limit).map(Vec::as_slice));
         self.frames.drain(..frame_count).collect()
@@ -58,8 +58,8 @@ impl DeferredFrames {
 
     /// A frame that cannot be fragmented keeps an offload that the filter drops.
     #[cold]
-    fn fragment_first_frame(&mut self) {
-        let Some(fragments) = create_fragments(&self.frames[0]) else {
+    fn fragment_first_frame(&mut self, mtu: Option<usize>) {
+        let Some(fragments) = create_fragments(&self.frames[0], mtu) else {
             self.frames[0][1] = virtio::UDP_FRAGMENTS;
             return;
         };

@@ -69,6 +69,14 @@ impl PortDevice {
         if let Self::VhostUser(device) = self { Some(device) } else { None }
     }
 
+    /// Adopts what another process has changed since [`Self::save`]. That process must have stopped using the device.
+    pub(super) fn restore_state(&self) {
+        match self {
+            Self::Kernel(device) => device.restore_headers(),
+            Self::VhostUser(device) => device.restore_position(),
+        }
+    }
+
     /// Makes the device's frames and requests wake the worker of `watcher`.
     pub(crate) fn start_watching(&mut self, watcher: &Watcher) -> io::Result<()> {
         match self {
@@ -127,6 +135,10 @@ impl PortDevice {
             Self::Kernel(device) => device.write_frames(frames),
             Self::VhostUser(device) => device.write_frames(frames),
         }
+    }
+
+    pub(super) fn read_mtu(&self) -> Option<usize> {
+        if let Self::Kernel(device) = self { device.read_mtu() } else { None }
     }
 
     /// Returns how many buffers the receiver has for transmitted frames, if the device knows it.

@@ -13,7 +13,7 @@ use libc::c_int;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, sockopt};
 
-use super::tap_receiver::TapReceiver;
+use super::tap_receiver::{is_bound_to_tap, receive_tap_messages, set_virtio_headers};
 use super::{FRAME_CAPACITY, FrameBuffers};
 use crate::filter::BATCH_SIZE;
 use crate::frame::virtio;
@@ -36,8 +36,7 @@ pub enum DeviceKind {
 pub struct KernelDevice {
     pub kind: DeviceKind,
     pub descriptor: OwnedFd,
-    /// Present for a packet socket on a TAP.
-    tap_receiver: Option<TapReceiver>,
+    is_socket_on_tap: bool,
 }
 
 /// The control message of one received frame.
@@ -49,7 +48,7 @@ struct AuxiliaryMessage {
 
 impl KernelDevice {
     pub fn new(kind: DeviceKind, descriptor: OwnedFd) -> Self {
-        Self { kind, tap_receiver: TapReceiver::detect_tap(&descriptor), descriptor }
+        Self { kind, is_socket_on_tap: is_bound_to_tap(&descriptor), descriptor }
     }
 
     /// Opens an AF_PACKET socket on an existing interface, such as a hypervisor's TAP or a veth. Needs `CAP_NET_RAW`.
@@ -97,6 +96,25 @@ impl KernelDevice {
         (needs_carrier && flags & libc::IFF_RUNNING == 0).then_some("has no carrier")
     }
 
+    /// Returns the present MTU of the device's interface, or `None` if it cannot be queried.
+    pub(super) fn read_mtu(&self) -> Option<usize> {
+        let mut request = match self.kind {
+            DeviceKind::PacketSocket => create_interface_request(&self.descriptor)?,
+            // SAFETY: all zeros is a valid `ifreq`, and it outlives the call, which sets its name and flags.
+            DeviceKind::Tap => unsafe {
+                let mut request: libc::ifreq = zeroed();
+                check_result(libc::ioctl(self.descriptor.as_raw_fd(), libc::TUNGETIFF, &raw mut request)).ok()?;
+                request
+            },
+        };
+        let socket = std::os::unix::net::UnixDatagram::unbound().ok()?;
+        // SAFETY: `request` outlives the call, which sets `ifru_mtu`.
+        unsafe {
+            check_result(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU, &raw mut request)).ok()?;
+            request.ifr_ifru.ifru_mtu.try_into().ok()
+        }
+    }
+
     /// Opens or creates a TAP device, with checksum and TCP segmentation offloads. Creating needs `CAP_NET_ADMIN`.
     pub fn open_tap(name: &str) -> io::Result<Self> {
         let open = || {
@@ -133,9 +151,9 @@ impl KernelDevice {
         let buffers = &mut buffers[..frame_limit * FRAME_CAPACITY];
         let mut lengths = ArrayVec::<usize, BATCH_SIZE>::new();
         let result = match self.kind {
-            DeviceKind::PacketSocket => match &mut self.tap_receiver {
-                Some(receiver) => receiver.receive_messages(&self.descriptor, buffers, &mut lengths),
-                None => receive_messages(&self.descriptor, buffers, 0, &mut lengths),
+            DeviceKind::PacketSocket => match self.is_socket_on_tap {
+                true => receive_tap_messages(&self.descriptor, buffers, &mut lengths),
+                false => receive_messages::<BATCH_SIZE>(&self.descriptor, buffers, 0, &mut lengths),
             },
             DeviceKind::Tap => buffers.chunks_exact_mut(FRAME_CAPACITY).try_for_each(|buffer| {
                 rustix::io::read(&self.descriptor, buffer).map(|length| lengths.push(length.min(FRAME_CAPACITY)))
@@ -146,6 +164,13 @@ impl KernelDevice {
             return None;
         }
         Some(buffers.chunks_exact(FRAME_CAPACITY).zip(lengths).map(|(buffer, length)| &buffer[..length]).collect())
+    }
+
+    /// A process that was killed while it read from a TAP can have left the virtio headers off.
+    pub(super) fn restore_headers(&self) {
+        if self.is_socket_on_tap {
+            set_virtio_headers(&self.descriptor, true);
+        }
     }
 
     /// Returns the number of frames that found a packet socket's queue full since the last call. A TAP counts them in
@@ -203,8 +228,21 @@ impl KernelDevice {
     }
 }
 
-/// Receives one frame into each [`FRAME_CAPACITY`] bytes of `buffers`, after the first `offset` bytes.
-pub(super) fn receive_messages(
+/// Returns a request with the name of the interface that `socket` is bound to, if it is a packet socket.
+pub(super) fn create_interface_request(socket: &OwnedFd) -> Option<libc::ifreq> {
+    // SAFETY: all zeros is valid for these C structures.
+    let (mut address, mut request): (libc::sockaddr_ll, libc::ifreq) = unsafe { zeroed() };
+    let mut length = size_of_val(&address).az::<libc::socklen_t>();
+    // SAFETY: the kernel writes at most `length` bytes to `address`.
+    let result = unsafe { libc::getsockname(socket.as_raw_fd(), (&raw mut address).cast(), &raw mut length) };
+    check_result(result).ok().filter(|_| c_int::from(address.sll_family) == libc::AF_PACKET)?;
+    let name = netdevice::index_to_name(socket, address.sll_ifindex.try_into().ok()?).ok()?;
+    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte.wrapping_as());
+    Some(request)
+}
+
+/// Receives up to `MAX_COUNT` frames, one into each [`FRAME_CAPACITY`] bytes of `buffers`, after the first `offset` bytes.
+pub(super) fn receive_messages<const MAX_COUNT: usize>(
     socket: &OwnedFd,
     buffers: &mut [u8],
     offset: usize,
@@ -212,11 +250,11 @@ pub(super) fn receive_messages(
 ) -> Result<(), Errno> {
     // SAFETY: all zeros is valid for these C structures.
     let (mut messages, mut vectors, mut controls): (
-        [libc::mmsghdr; BATCH_SIZE],
-        [libc::iovec; BATCH_SIZE],
-        [AuxiliaryMessage; BATCH_SIZE],
+        [libc::mmsghdr; MAX_COUNT],
+        [libc::iovec; MAX_COUNT],
+        [AuxiliaryMessage; MAX_COUNT],
     ) = unsafe { zeroed() };
-    let capacity = (buffers.len() / FRAME_CAPACITY).min(BATCH_SIZE);
+    let capacity = (buffers.len() / FRAME_CAPACITY).min(MAX_COUNT);
     let parts = vectors.iter_mut().zip(&mut controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
     for (message, ((vector, control), buffer)) in messages.iter_mut().zip(parts) {
         *vector = libc::iovec { iov_base: buffer[offset..].as_mut_ptr().cast(), iov_len: buffer.len() - offset };

@@ -251,3 +251,13 @@ fn no_rule_lets_a_guest_act_as_dhcp_server_or_router() {
         vm.assert_dropped(&message.with_extension(60, &[0], 8).to_fragment(1, 0..8), InvalidFragment);
     }
 }
+
+#[test]
+fn a_successor_remembers_neighbors_and_dhcp_requests() {
+    let (mut vm, [own, remote]) = (create_quarantined_vm(), FAMILIES[1]);
+    vm.assert_forwarded(&create_dhcp_message(["0.0.0.0", "255.255.255.255"], Egress, true));
+    vm.assert_forwarded(&Packet { direction: Ingress, ..create_neighbor_message(135, remote, own, OTHER_MAC) });
+    vm.reimport_filter_state();
+    vm.assert_forwarded(&create_dhcp_message(["10.0.0.5", "10.0.0.1"], Ingress, false));
+    vm.assert_forwarded(&Packet { destination: remote, ..create_neighbor_message(136, own, own, VM_MAC) });
+}

@@ -103,6 +103,14 @@ impl TestVm {
         self.publish_gate();
     }
 
+    /// Replaces the table by one with only the filter state, as a successor receives it.
+    pub fn reimport_filter_state(&mut self) {
+        let bytes = postcard::to_stdvec(&self.gate.connections.export_filter_state().unwrap()).unwrap();
+        self.gate.connections = Arc::new(ConnectionTable::new(DatapathConfig::default().connections));
+        self.gate.connections.import_filter_state(postcard::from_bytes(&bytes).unwrap());
+        self.publish_gate();
+    }
+
     pub fn publish_gate(&mut self) {
         self.gate.version += 1;
         let gate = self.gate.clone();

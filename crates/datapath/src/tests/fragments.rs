@@ -114,3 +114,18 @@ fn a_dropped_fragment_does_not_refresh_its_connection() {
     vm.advance_seconds(1);
     vm.assert_dropped(&datagram.to_reply(), NoMatchingRule);
 }
+
+#[test]
+fn a_successor_continues_datagrams_in_transit_under_its_own_rules() {
+    for ends in FAMILIES {
+        let mut vm = TestVm::new(&[allow_port(Ingress, 53), allow_port(Ingress, 22)]);
+        let (allowed, revoked) = (create_datagram(ends, 53, 22), create_datagram(ends, 22, 53));
+        vm.assert_forwarded(&allowed.to_fragment(1, 0..16));
+        vm.assert_forwarded(&revoked.to_fragment(2, 0..16));
+        vm.reimport_filter_state();
+        vm.set_rules(&[allow_port(Ingress, 53)]);
+        vm.assert_dropped(&allowed.to_fragment(1, 8..16), OverlappingFragment);
+        vm.assert_forwarded(&allowed.to_fragment(1, 16..64));
+        vm.assert_dropped(&revoked.to_fragment(2, 16..64), NoMatchingRule);
+    }
+}

@@ -10,4 +10,5 @@ mod publication_model;
 mod replay;
 mod synchronization;
 mod synthetic;
+mod tap;
 mod vhost_user;
