@@ -49,6 +49,9 @@ pub trait StateMachine: Send + Sync + 'static {
         true
     }
 
+    /// Precedes each call of `apply` and `restore_snapshot`. `term` is at least that of the leader that committed their entries.
+    fn record_term(&self, _term: u64) {}
+
     /// Receives every entry once and in order, Raft's own included, and returns one output per entry.
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output>;
 
@@ -62,6 +65,7 @@ pub trait StateMachine: Send + Sync + 'static {
 /// A [`StateMachine`] without its output type, so that the rest of the crate is not generic.
 pub(crate) trait ErasedMachine: Send + Sync {
     fn is_certificate_revoked(&self, serial: &str) -> bool;
+    fn record_term(&self, term: u64);
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Box<dyn Any + Send>>;
     fn capture_snapshot(&self) -> SnapshotWriter;
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()>;
@@ -70,6 +74,10 @@ pub(crate) trait ErasedMachine: Send + Sync {
 impl<M: StateMachine> ErasedMachine for M {
     fn is_certificate_revoked(&self, serial: &str) -> bool {
         StateMachine::is_certificate_revoked(self, serial)
+    }
+
+    fn record_term(&self, term: u64) {
+        StateMachine::record_term(self, term);
     }
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Box<dyn Any + Send>> {
@@ -146,7 +154,14 @@ impl Applier {
         MachineAdapter { applier: Arc::clone(self), guard }
     }
 
+    /// Raft saves a leader's vote before it applies what that leader has committed.
+    fn report_term(&self) {
+        let vote = *self.log.watch_vote().borrow();
+        self.machine.record_term(vote.map_or(0, |vote| vote.leader_id.term));
+    }
+
     pub fn restore_snapshot(&self, snapshot: &SnapshotFile) -> io::Result<()> {
+        self.report_term();
         self.machine.restore_snapshot(&mut snapshot.create_state_reader())?;
         self.set_membership(snapshot.meta.last_membership.clone());
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
@@ -156,6 +171,7 @@ impl Applier {
 
     fn apply_batch(&self, batch: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let entries = batch.iter().map(|(entry, _)| load_committed_entry(entry)).collect::<io::Result<_>>()?;
+        self.report_term();
         let outputs = self.machine.apply(entries);
         if outputs.len() != batch.len() {
             let message = format!("apply returned {} outputs for {} entries", outputs.len(), batch.len());

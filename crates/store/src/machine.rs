@@ -258,6 +258,10 @@ impl StateMachine for Machine {
         self.core.lock().node.get_state().is_none_or(|state| state.revoked_serials.contains(serial))
     }
 
+    fn record_term(&self, term: u64) {
+        self.core.lock().node.record_raft_term(term);
+    }
+
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
         let decode_entry = |entry: &CommittedEntry| {

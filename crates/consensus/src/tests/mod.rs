@@ -62,6 +62,7 @@ type TermAndData = (u64, Option<Bytes>);
 pub struct History {
     /// `None` until a snapshot is restored.
     entries: Mutex<Option<Vec<TermAndData>>>,
+    term: Mutex<u64>,
     /// While it is set, `apply` blocks.
     is_stalled: AtomicBool,
     /// While it is set, snapshots fail as on a full disk, and are counted.
@@ -81,7 +82,13 @@ impl StateMachine for History {
         self.entries.lock().iter().flatten().any(|(_, data)| data.as_deref() == Some(serial.as_bytes()))
     }
 
+    fn record_term(&self, term: u64) {
+        *self.term.lock() = term;
+    }
+
     fn apply(&self, new_entries: Vec<CommittedEntry>) -> Vec<usize> {
+        let term = *self.term.lock();
+        assert!(new_entries.iter().all(|entry| entry.term <= term), "an entry is later than the recorded term {term}");
         block_while(&self.is_stalled);
         let mut entries = self.entries.lock();
         let entries = entries.as_mut().expect("a snapshot must be restored before the first entry");

@@ -124,10 +124,16 @@ pub struct WitnessFeed {
 
 impl WitnessFeed {
     pub fn handle_message(&mut self, table: &LeaseTable, message: &WitnessToStore) -> Option<StoreToWitness> {
+        let keepalive = self.record_status(message)?;
+        self.poll_update(table).or(Some(keepalive))
+    }
+
+    /// Like [`Self::handle_message`], but answers without an update.
+    pub fn record_status(&mut self, message: &WitnessToStore) -> Option<StoreToWitness> {
         let WitnessToStore::Status(status) = message else { return None };
         self.has_status = true;
         self.table = self.table.max(status.table);
-        self.poll_update(table).or(Some(StoreToWitness::Keepalive))
+        Some(StoreToWitness::Keepalive)
     }
 
     /// Returns the changes that this link has not carried yet.

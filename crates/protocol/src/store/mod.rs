@@ -22,9 +22,9 @@ pub(crate) use self::views::may_state_exceed;
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{
-    Member, STATUS_TIMEOUT, SetKind, SetStatus, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
+    LeaseTable, Member, STATUS_TIMEOUT, SetKind, SetStatus, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
 };
-use crate::lineage::Era;
+use crate::lineage::{Era, get_era};
 use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
 use crate::relay::encode_refusal;
 use crate::state::{Garbage, State};
@@ -39,6 +39,14 @@ const WAITING_FETCH_LIMIT: usize = 1024;
 pub struct Replica {
     pub state: State,
     pub effects: EffectLog,
+}
+
+impl Replica {
+    /// Returns `None` until the first entry of `raft_era` is applied. The entries before it may have been committed only by the
+    /// recovery, so a witness must not take them for part of a verified log, which has every floor.
+    fn find_witness_table(&self, raft_era: Era) -> Option<&LeaseTable> {
+        (self.lineage.get_era() >= raft_era).then_some(&self.state.leases)
+    }
 }
 
 impl std::ops::Deref for Replica {
@@ -94,6 +102,8 @@ pub struct StoreNode {
     leader: Option<Leader>,
     /// The term of the last entry that was applied.
     applied_term: Term,
+    /// The era of Raft's term, as of the last entry or snapshot.
+    raft_era: Era,
     /// The snapshot or a later entry shows that the log had committed this revision before any recovery that has yet to skip.
     committed_revision: Revision,
     /// The log had entries when the process started, so applying its first one does not show when the history began.
@@ -121,6 +131,7 @@ impl StoreNode {
             replica: None,
             leader: None,
             applied_term: 0,
+            raft_era: 0,
             committed_revision: 0,
             has_stored_entries: false,
             history_started_at: None,
@@ -202,6 +213,11 @@ impl StoreNode {
     /// Call this before any entry is applied, if the node's log held entries when its process started.
     pub fn record_stored_entries(&mut self) {
         self.has_stored_entries = true;
+    }
+
+    /// Call this before [`Self::restore_state`] and [`Self::apply_entry`], with at least the term in which their entries committed.
+    pub fn record_raft_term(&mut self, term: Term) {
+        self.raft_era = get_era(term);
     }
 
     /// Replaces the state, and returns the previous replica, which can take long to drop.
@@ -330,7 +346,10 @@ impl StoreNode {
             let message = StoreToWitness::RevokedSerials(serials.iter().cloned().collect());
             self.actions.push_back(StoreAction::SendToWitness(link, message));
         }
-        let answer = witness.feed.handle_message(&replica.state.leases, message);
+        let answer = match replica.find_witness_table(self.raft_era) {
+            Some(table) => witness.feed.handle_message(table, message),
+            None => witness.feed.record_status(message),
+        };
         self.actions.extend(answer.map(|answer| StoreAction::SendToWitness(link, answer)));
         if let Some(leader) = &mut self.leader {
             leader.handle_witness_message(replica, link, (&witness.id, witness.kind), message, now);
@@ -362,9 +381,11 @@ impl StoreNode {
     }
 
     fn feed_witnesses(&mut self) {
-        let Some(replica) = &self.replica else { return };
+        let Some(table) = self.replica.as_ref().and_then(|replica| replica.find_witness_table(self.raft_era)) else {
+            return;
+        };
         for (&link, witness) in &mut self.witnesses {
-            let update = witness.feed.poll_update(&replica.state.leases);
+            let update = witness.feed.poll_update(table);
             self.actions.extend(update.map(|update| StoreAction::SendToWitness(link, update)));
         }
     }

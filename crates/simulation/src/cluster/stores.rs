@@ -58,6 +58,7 @@ impl Cluster {
 
     fn load_snapshot(&mut self, node: NodeId) {
         let state = self.stores[node].snapshot.clone().into();
+        self.stores[node].get_machine().record_raft_term(self.raft.term);
         self.drive_store(node, |store, _| drop(store.restore_state(state)));
     }
 
@@ -102,6 +103,7 @@ impl Cluster {
         if self.stores[node].term.is_some_and(|own| entries.iter().any(|entry| own < entry.term)) {
             self.set_elected_term(node, None);
         }
+        self.stores[node].get_machine().record_raft_term(self.raft.term);
         self.drive_store(node, |store, now| {
             entries.into_iter().for_each(|Entry { term, request }| drop(store.apply_entry(term, request, now)));
         });

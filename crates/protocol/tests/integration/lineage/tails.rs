@@ -83,3 +83,43 @@ fn terms_survive_the_encodings_of_release_0_2() {
     let ended_eras: Vec<(u64, u64)> = postcard::from_bytes(&bytes).unwrap();
     assert_eq!(Vec::from_iter(ended_eras.into_iter().filter(|&(_, last)| last > 0)), [(0, position.revision)]);
 }
+
+/// Restarts every witness, and returns the registrations that the leader would propose.
+fn restart_witnesses(world: &mut World) -> Vec<Command> {
+    for (link, witness) in (0..).zip(&mut world.witnesses) {
+        let (id, status) = (parse_id(&format!("witness-{link}")), witness.get_status(world.now));
+        let member = Member { id: id.clone(), address: status.address, failure_domain: status.failure_domain };
+        *witness = Witness::new(member, status.nonce + 100, world.now);
+        world.node.handle_witness_link_opened(link, id, SetKind::Dedicated);
+    }
+    world.is_committing = false;
+    world.run_for(LEADER_TICK_INTERVAL);
+    world.is_committing = true;
+    let build_registration = |witness: &Witness| {
+        let WitnessStatus { failure_domain, nonce, phase, .. } = witness.get_status(world.now);
+        let WitnessPhase::Registering { replaces } = phase else { panic!("expected a registration, got {phase:?}") };
+        Command::Lease(LeaseCommand::RegisterWitness { id: parse_id(&failure_domain), nonce, replaces })
+    };
+    world.witnesses.iter().map(build_registration).collect()
+}
+
+#[test]
+fn a_witness_that_the_tail_registers_renews_no_lapsed_lease_before_the_verification() {
+    for (commit_term, is_renewal_expected) in [(TERM, true), (RECOVERY_TERM, false)] {
+        let mut world = World::start();
+        let (session, position) = (world.get_state().get_session_id(0).unwrap(), world.get_state().get_position());
+        assert!(world.renew(0, session, position));
+        let registrations = restart_witnesses(&mut world);
+        world.node.record_raft_term(commit_term);
+        registrations.into_iter().for_each(|command| world.commit(command));
+        // The statuses of the witnesses also arrive between the tail and the era's first entry.
+        world.run_for(LEADER_TICK_INTERVAL);
+        world.recover();
+        world.run_for(LEASE / 10);
+        assert!(world.get_suspension().is_some() && world.witnesses.iter().all(Witness::is_member));
+        assert_eq!(world.renew(0, session, position), is_renewal_expected, "commit_term={commit_term}");
+        world.report_every_session();
+        world.run_for(2 * LEASE);
+        assert_eq!(world.get_suspension(), None);
+    }
+}
