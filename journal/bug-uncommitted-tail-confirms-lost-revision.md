@@ -15,5 +15,4 @@
 - **Case.** `uncommitted_tail_confirms_lost_revision`, also with `--rollback`. It now has a long election timeout, and requires that the revisions collide.
 - **Cost.** A command at level 3. `/v1/changes` answers 410 for a surviving write that is not proven committed. After the loss of a majority's disks, or a power loss during repeated elections or
   a recovery, that is every write since the last logged acknowledgement or snapshot. The skip can wait for the other voters' answers, for at most their timeout.
-- **Still open.** The surviving entries keep their revisions as versions and epochs, so a lost write of the same resource at the same revision passes for them in a condition. A fix would give those
-  resources new versions at the skip, and was not attempted. Test, expected to fail: `version_of_a_lost_write_does_not_match_a_surviving_write`.
+- **Versions** of the surviving entries: see [the next bug](bug-lost-version-matches-surviving-write.md).

@@ -57,8 +57,10 @@ def check_promise(is_control):
         cluster.start_nodes(*cluster.stores, "host-0")
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
         cluster.wait_until_ready()
-        versions = [policy["version"] for policy in cluster.call_api("GET", "/v1/policies")["items"]]
-        require(is_control or change["revision"] in versions, f"no write has revision {change['revision']}: {versions}")
+        revisions = [record["revision"] for record in cluster.call_api("GET", "/v1/audit?limit=1000")["items"]]
+        require(
+            is_control or change["revision"] in revisions, f"no write has revision {change['revision']}: {revisions}"
+        )
         status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
         require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
         return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"

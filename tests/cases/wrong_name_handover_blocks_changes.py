@@ -5,19 +5,26 @@ Trigger: clients use a DNS name that every store node's certificate has. Only st
 of its default `api-advertise`. store-2 is then cut off from the relays and the dedicated witnesses.
 Expected (B14): a voter that reaches them leads, and acknowledges the changes that clients send to it.
 Got: store-2 leads and never hands over, and every change gets 504.
+--witnesses-only: store-2 keeps its relays, and the VM's host is killed, so each change must wait out its lease.
 --control: the certificate of store-2 lacks its IP address too.
 """
 
 import itertools
 import shutil
+import sys
 import time
 
-from fault_driver import build_rule, get_address, wait_until
+from fault_driver import build_rule, enter_namespaces, get_address, wait_until
 from leases_driver import ALLOW_RULE, run_scenario
 from operator_driver import OperatorCluster
 
 DNS_NAME = "store.example.net"
 RECOVERY_TIMEOUT_SECONDS = 25
+HAS_RELAYS = "--witnesses-only" in sys.argv
+# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
+enter_namespaces()
+if HAS_RELAYS:
+    sys.argv.remove("--witnesses-only")
 
 
 def install_certificate(cluster, store, names):
@@ -56,8 +63,10 @@ def check_changes(is_control):
 
         if not is_change_acknowledged():
             raise RuntimeError(f"no change was acknowledged before the partition: {statuses}")
-        links = [("store-2", node) for node in [*cluster.relays, *cluster.witnesses]]
+        links = [("store-2", node) for node in [*cluster.witnesses, *([] if HAS_RELAYS else cluster.relays)]]
         cluster.block_links(links + [link[::-1] for link in links])
+        if HAS_RELAYS:
+            cluster.stop_nodes("host-0")
         statuses.clear()
         elapsed_seconds = wait_until(is_change_acknowledged, RECOVERY_TIMEOUT_SECONDS)
         return (

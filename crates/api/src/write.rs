@@ -147,9 +147,13 @@ impl Call {
     /// Answers a write whose change is committed.
     pub async fn await_completion(&self, outcome: Outcome, completion: Completion) -> Result<Response> {
         let mut change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
-        // `/v1/changes` cannot tell this write from a lost one with the same revision, so the caller could not wait there.
-        let is_skipped = || self.api.store.read_state(|state| state.is_skipped(outcome.revision)) == Some(true);
-        if !self.parameters.should_wait && !is_skipped() {
+        // `/v1/changes` cannot tell this write from a lost one with the same revision, nor a placement before a restore from
+        // the restore itself, so the caller could not wait there.
+        let is_ambiguous = |state: &Tables| {
+            let is_restored = state.is_restored_history() && outcome.revision == state.history;
+            state.is_skipped(outcome.revision) || is_restored && !matches!(completion, Completion::Acknowledged)
+        };
+        if !self.parameters.should_wait && self.api.store.read_state(|state| is_ambiguous(state)) != Some(true) {
             return Ok(encode_change(&change));
         }
         let commit_time = (self.deadline - self.parameters.timeout).elapsed();

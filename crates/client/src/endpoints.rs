@@ -165,6 +165,22 @@ impl Client {
         self.write(Method::GET, &format!("/v1/changes/{revision}"), NO_BODY, options).await
     }
 
+    /// Waits for the staging of the VM `id` on `target` at `epoch`, also if a recovery has skipped that revision.
+    pub async fn wait_for_staging(&self, id: &Id, target: &Id, epoch: u64) -> Result<Change> {
+        let options = &WriteOptions::default();
+        match self.get_change(epoch, options).await {
+            Err(error) if error.get_status() == Some(410) => {
+                let migration = self.get_vm(id).await?.migration;
+                if migration.is_none_or(|migration| migration.epoch != epoch) {
+                    return Err(error);
+                }
+                let body = MigrationTarget { target: target.clone(), expected_epoch: Some(epoch) };
+                self.stage_migration(id, &body, options).await
+            }
+            result => result,
+        }
+    }
+
     /// Lists the changes that await acknowledgement, oldest first.
     pub async fn list_changes(&self, page: &PageQuery) -> Result<Page<Change>> {
         self.read("/v1/changes", page).await

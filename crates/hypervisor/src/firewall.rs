@@ -245,7 +245,7 @@ impl Firewall for ClusterFirewall {
             && vm.migration.is_some()
         {
             // A staged epoch is the revision of its preparation, which may still await the connection table.
-            self.client.get_change(epoch, options).await?;
+            self.client.wait_for_staging(&self.vm, &self.target, epoch).await?;
             return Ok(epoch);
         }
         // This also replaces a migration whose staged epoch the recovery of the source has revoked.

@@ -85,7 +85,10 @@ pub(super) async fn release_vm(
             break release;
         }
     };
-    release.map_err(|error| LocalError::new(StatusCode::CONFLICT, error))?;
+    release.map_err(|error| match error {
+        ReleaseError::OutcomeUnknown { .. } => LocalError::describe_unknown_outcome(error),
+        _ => LocalError::new(StatusCode::CONFLICT, error),
+    })?;
     node.find_gate(&vm).or_else(|error| {
         let epoch = node.read(|agent, _| agent.find_completed_release(&vm, epoch)).ok_or(error)?;
         Ok(Json(GateStatus { vm, epoch, grant: GrantState::Revoked, is_ready: false, is_open: false, version: None }))

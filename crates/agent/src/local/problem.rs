@@ -2,7 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use epochwall_client::types::Problem;
+use epochwall_client::types::{ChangeState, Problem};
 use epochwall_policy::Id;
 use serde_json::json;
 
@@ -14,11 +14,17 @@ pub(super) type Result<T> = std::result::Result<T, LocalError>;
 pub(super) struct LocalError {
     status: StatusCode,
     detail: String,
+    /// This request or an earlier attempt at it may have taken effect.
+    is_outcome_unknown: bool,
 }
 
 impl LocalError {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string() }
+        Self { status, detail: detail.to_string(), is_outcome_unknown: false }
+    }
+
+    pub fn describe_unknown_outcome(detail: impl ToString) -> Self {
+        Self { is_outcome_unknown: true, ..Self::new(StatusCode::CONFLICT, detail) }
     }
 
     pub fn describe_unknown_vm(vm: &Id) -> Self {
@@ -36,7 +42,11 @@ impl IntoResponse for LocalError {
     fn into_response(self) -> Response {
         let title = self.status.canonical_reason().unwrap_or_default();
         let kind = format!("{}{}", Problem::KIND_PREFIX, title.to_lowercase().replace(' ', "-"));
-        let body = json!({"type": kind, "title": title, "status": self.status.as_u16(), "detail": self.detail});
+        let mut body = json!({"type": kind, "title": title, "status": self.status.as_u16(), "detail": self.detail});
+        if self.is_outcome_unknown {
+            body["type"] = json!(format!("{}outcome-unknown", Problem::KIND_PREFIX));
+            body["state"] = json!(ChangeState::Unknown);
+        }
         (self.status, [(header::CONTENT_TYPE, CONTENT_TYPE)], body.to_string()).into_response()
     }
 }

@@ -46,8 +46,24 @@ pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathI
     call.caller.require_operator_or_orchestrator()?;
     let MigrationTarget { target, expected_epoch } = call.parse_body().await?;
     let command = call.read_local_state(|state| build_preparation(state, &id, &target, expected_epoch))?;
-    let result = call.write(command, Completion::Staged(id.clone())).await;
+    let find_staging = |state: &State| Ok(find_skipped_staging(state, &id, &target, expected_epoch));
+    let staging = match call.read_local_state(find_staging)?.filter(|_| call.parameters.expected_version.is_none()) {
+        Some(_) => call.read_state(find_staging).await?,
+        None => None,
+    };
+    let result = match staging {
+        Some(outcome) => call.await_completion(outcome, Completion::Staged(id.clone())).await,
+        None => call.write(command, Completion::Staged(id.clone())).await,
+    };
     result.map_err(|error| explain_staging_timeout(&call, &id, &target, error))
+}
+
+/// Returns the open staging on `target` at `expected_epoch`, if `/v1/changes` cannot tell it from a write that a recovery lost.
+fn find_skipped_staging(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Option<Outcome> {
+    let epoch = expected_epoch.filter(|&epoch| state.is_skipped(epoch))?;
+    let migration = state.get_vm(id.as_str())?.get_open_migration()?;
+    (migration.epoch == epoch && state.get_host(migration.target).id == *target)
+        .then_some(Outcome { revision: epoch, epoch: Some(epoch) })
 }
 
 /// Below level 3 the log has no command that compares `expected_epoch`, so this node compares it.
@@ -192,18 +208,27 @@ async fn finish_migration(call: &Call, id: &Id, commit: impl Future<Output = Res
         Ok((state.revision, idempotency.and_then(|key| state.find_repeated_result(key)).is_some()))
     })?;
     let outcome = commit.await?;
-    if outcome.revision <= known_revision && !is_repeat && call.parameters.should_wait {
+    if outcome.revision <= known_revision && !is_repeat {
         wait_for_present_gate(call, id, outcome).await?;
     }
     call.await_completion(outcome, Completion::Open(id.clone())).await
 }
 
-/// A new request for a decision that was already made is confirmed only if its gate is open now.
+/// A new request for a decision that was already made is confirmed only if its gate is open now. With `wait=false`, it fails
+/// only if that gate will never open.
 async fn wait_for_present_gate(call: &Call, id: &Id, outcome: Outcome) -> Result<()> {
     let change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
     let epoch = outcome.epoch.unwrap_or_default();
     let condition = Condition::Open { vm: id.clone(), epoch };
-    let error = match call.wait_for(condition.clone()).await {
+    let result = match call.parameters.should_wait {
+        true => call.wait_for(condition.clone()).await,
+        false => {
+            let is_open =
+                call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &condition));
+            is_open.map(|is_open| is_open.or(Some(true))).map_err(ApiError::from)
+        }
+    };
+    let error = match result {
         Ok(Some(true)) => return Ok(()),
         Ok(Some(false)) => describe_superseded_epoch(format!("a later change revoked epoch {epoch}")),
         Ok(None) => return Err(describe_timeout(describe_unmet_condition(&call.api, &condition, change))),

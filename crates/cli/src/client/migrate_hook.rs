@@ -138,8 +138,7 @@ pub async fn resume_migration(
 ) -> Result<Change> {
     let epoch = if is_open { epoch } else { restage_migration(client, vm, target, epoch).await? };
     let describe_migration = || describe_undecided_migration(vm, target, epoch);
-    // A staged epoch is the revision of its preparation.
-    client.get_change(epoch, &WriteOptions::default()).await.with_context(describe_migration)?;
+    client.wait_for_staging(vm, target, epoch).await.with_context(describe_migration)?;
     // That also succeeds for a staging that was complete before its abort, or before a recovery of its source.
     let record = client.get_vm(vm).await.with_context(describe_migration)?;
     let is_staged = record.migration.is_some_and(|migration| migration.epoch == epoch);

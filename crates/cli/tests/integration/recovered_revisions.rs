@@ -37,9 +37,12 @@ fn a_surviving_revision_is_confirmed_only_if_a_majority_of_the_disks_holds_it() 
         operator.send(&format!("GET /v1/changes/{revision}"), Value::Null).expect(expected_status);
 
         // The same write has another way to its confirmation.
+        let version = operator.get("/v1/policies/acme.port-3")["version"].clone();
+        assert_eq!(version != revision, is_majority_empty);
+        operator.send(&format!("GET /v1/changes/{version}"), Value::Null).expect(200);
         let policy = json!({"rules": [create_rule(3)]});
         let repeat = operator.send("PUT /v1/policies/acme.port-3?wait=false", policy.clone());
-        assert_eq!(repeat.expect(if is_majority_empty { 200 } else { 202 })["revision"], revision);
+        assert_eq!(repeat.expect(202)["revision"], version);
         std::fs::write(cluster.get_directory().join("policy.json"), policy.to_string()).unwrap();
         operator.run("policy apply acme.port-3 policy.json").expect(0, "");
     }
@@ -81,4 +84,40 @@ fn a_host_write_that_waits_for_a_recovery_commits_after_the_skip() {
     for revision in revisions {
         operator.run(&format!("cluster wait {revision}")).expect(0, "is enforced");
     }
+}
+
+/// Loses two disks after a staging and an edit. Returns `None` if the log has proven the staging committed.
+fn skip_staging() -> Option<TestCluster> {
+    let mut config = ClusterConfig::new(3, 0, 2).with_lease_ms(5000);
+    config.options.witnesses = Some(0);
+    let cluster = TestCluster::start(&config);
+    let (leader, follower) = cluster.find_leader_and_follower();
+    let operator = cluster.get_operator().with_store(&leader);
+    write_policy(&operator, 1);
+    operator.send("PUT /v1/vms/web", json!({"tenant": "acme", "policies": ["acme.port-1"]})).expect(200);
+    operator.send("POST /v1/vms/web/place", json!({"host": "host-0"})).expect(200);
+    // The log records the acknowledgements so far, and no later change is acknowledged while host-1 has its lease.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    power_off(&cluster, &["host-1", &follower]);
+    [2, 3].into_iter().for_each(|port| drop(write_policy(&operator, port)));
+    let staging = operator.send("POST /v1/vms/web/migration?wait=false", json!({"target": "host-1"})).expect(202);
+    operator.send("PUT /v1/policies/acme.port-1?wait=false", json!({"rules": [create_rule(4)]})).expect(202);
+    power_off(&cluster, &Vec::from_iter(STORES.into_iter().filter(|store| *store != follower)));
+    for node in STORES.into_iter().chain(["host-1"]) {
+        let is_kept = node == leader || node == "host-1";
+        cluster.restart_node(node, if is_kept { RestartDisk::Current } else { RestartDisk::Empty }).unwrap();
+    }
+    operator.run("policy list").expect(0, "acme.port-3");
+    let reply = operator.send(&format!("GET /v1/changes/{}", staging["revision"]), Value::Null);
+    reply.text.contains("history-replaced").then_some(cluster)
+}
+
+#[test]
+fn a_migration_whose_staging_a_recovery_has_skipped_is_continued() {
+    let cluster = (0..5).find_map(|_| skip_staging()).expect("no recovery has skipped the staging");
+    let operator = cluster.get_operator();
+    let version = operator.get("/v1/policies/acme.port-1")["version"].clone();
+    operator.send(&format!("GET /v1/changes/{version}"), Value::Null).expect(200);
+    operator.run("vm migrate web --to host-1 --hook /bin/true").expect(0, "");
+    assert!(cluster.is_forwarded("host-1", "web", 4));
 }

@@ -36,6 +36,11 @@ pub enum ReleaseError {
         "{target} has not confirmed that it has version {version} of the rules of VM {vm}; the gate stays open here"
     )]
     TargetBehind { vm: Id, target: Id, version: Revision },
+    #[error(
+        "VM {vm} is not on this host, whose agent has restarted or lost its session since epoch {epoch}; whether it was \
+         released for that epoch is unknown here, so read the VM from the store"
+    )]
+    OutcomeUnknown { vm: Id, epoch: Epoch },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -194,7 +199,15 @@ impl<I: RuleIndex> Agent<I> {
         if self.find_completed_release(id, epoch).is_some() {
             return Ok(false);
         }
-        let vm = self.vms.get(id).ok_or_else(|| ReleaseError::NotActive(id.clone()))?;
+        let Some(vm) = self.vms.get(id) else {
+            // No view tells this host what has become of a release by an earlier session.
+            let is_session_later = self.get_session_key().is_none_or(|session| session.id > epoch);
+            let is_unreleased = self.unreleased_orphans.iter().any(|(orphan, _)| orphan == id);
+            return Err(match is_session_later && !is_unreleased {
+                true => ReleaseError::OutcomeUnknown { vm: id.clone(), epoch },
+                false => ReleaseError::NotActive(id.clone()),
+            });
+        };
         let transfer = vm.grants.transfer.as_ref().filter(|transfer| transfer.epoch == epoch);
         if transfer.is_some_and(|transfer| transfer.released_at.is_some()) {
             let is_held = vm.view.grants.iter().any(|grant| grant.epoch == epoch && grant.state != Revoked);

@@ -69,7 +69,12 @@ impl Leader {
             (HostEvent::End(session), Some(host)) => match state.is_session_live(host, session) {
                 // The key has no era, and lost entries may have given another process the same one. Only a report shows the era.
                 true if !self.routes.has_reported(host, route, session.id) => {}
-                true => self.propose(Command::EndSession { host, session: session.id }),
+                true => {
+                    if let Some(report) = self.reports.find_live_report(state, host) {
+                        self.recoveries.record_final_report(state, host, report);
+                    }
+                    self.propose(Command::EndSession { host, session: session.id });
+                }
                 false => self.deliveries.queue_state(host),
             },
             (HostEvent::Report(report), Some(host)) => self.handle_report(replica, host, route, report, now),

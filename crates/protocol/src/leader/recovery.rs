@@ -3,9 +3,9 @@
 //! That session may have handed the VM off, so the log removed its grant. Only the target knows whether a handoff
 //! arrived. Recovery is safe either way, because it fences the target; asking first keeps a running VM's gate open.
 //! A target that does not answer is waited for until it stops renewing, or for one lease if the source's new session
-//! reports that it has not released the VM.
+//! reports that it has not released the VM, or the final report of its old one has shown that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::Id;
 
@@ -13,13 +13,16 @@ use super::proposals::ProposalTimer;
 use super::reports::Reports;
 use crate::command::Command;
 use crate::lease::Fencer;
+use crate::messages::Report;
 use crate::state::{Migration, State};
-use crate::{Epoch, Revision, Time};
+use crate::{Epoch, HostIndex, Revision, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recoveries {
     /// The migrations whose source has lost its grant and has a session again.
     waiting: BTreeMap<(Id, Epoch), Recovery>,
+    /// The open migrations whose source has stopped without a release.
+    unreleased: BTreeSet<(Id, Epoch)>,
 }
 
 #[derive(Clone, Debug)]
@@ -32,9 +35,23 @@ struct Recovery {
 }
 
 impl Recoveries {
+    /// `report` is the last one of a session of `host` that has forgotten its grants. An agent reports a release at once on
+    /// every link, so that report precedes its request to end the session on the same route.
+    pub fn record_final_report(&mut self, state: &State, host: HostIndex, report: &Report) {
+        for status in report.statuses.iter().filter(|status| !status.is_handing_off) {
+            let Some(migration) = state.vms.get(&status.vm).and_then(|vm| vm.get_open_migration()) else { continue };
+            if migration.source == host && status.handoff.is_none_or(|handoff| handoff.epoch != migration.epoch) {
+                self.unreleased.insert((status.vm.clone(), migration.epoch));
+            }
+        }
+    }
+
     pub fn plan_recoveries(&mut self, state: &State, reports: &Reports, fencer: &Fencer, now: Time) -> Vec<Command> {
         let mut previous = std::mem::take(&mut self.waiting);
         let mut commands = Vec::new();
+        self.unreleased.retain(|(id, epoch)| {
+            state.vms.get(id).and_then(|vm| vm.get_open_migration()).is_some_and(|migration| migration.epoch == *epoch)
+        });
         for id in state.get_migrating_vms() {
             let vm = &state.vms[&id];
             let is_recoverable = |migration: &&Migration| {
@@ -54,7 +71,8 @@ impl Recoveries {
                 // Witnesses that have restarted know of no renewal at all.
                 None => reported_at >= recovery.deadline,
             });
-            let is_wait_over = is_silent || now >= recovery.deadline && is_unreleased(state, reports, &id, migration);
+            let is_on_source = self.unreleased.contains(&key) || is_unreleased(state, reports, &id, migration);
+            let is_wait_over = is_silent || now >= recovery.deadline && is_on_source;
             if recovery.is_due(state, reports, &id, migration, is_wait_over) && recovery.timer.claim_proposal(now) {
                 commands.push(Command::RecoverSource { id, epoch: migration.epoch });
             }

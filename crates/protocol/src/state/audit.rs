@@ -157,13 +157,22 @@ impl AuditLog {
         self.common_dropped_through = self.last_sequence;
     }
 
-    /// Call this before [`Self::skip_sequences`], with its `count`. Lost records may have had the sequences of those after
-    /// `committed_revision`.
-    pub(super) fn record_skipped_sequences(&mut self, committed_revision: Revision, count: u64) {
+    /// Like [`Self::skip_sequences`]. Lost records may have had the sequences of those after `committed_revision`, so these
+    /// get new ones: only a cursor from before the recovery is then in the skipped range.
+    pub(super) fn skip_unproven_sequences(&mut self, committed_revision: Revision, count: u64) {
         let is_unproven = |(_, bytes): &(_, &Arc<[u8]>)| decode_revision(bytes) > committed_revision;
         let first_unproven = self.records.iter().rev().take_while(is_unproven).last();
         let start = first_unproven.map_or(self.last_sequence.saturating_add(1), |(&sequence, _)| sequence);
-        self.skipped_sequences.push_back(start..self.last_sequence.saturating_add(count));
+        self.skip_sequences(count);
+        self.skipped_sequences.push_back(start..self.last_sequence);
+        for (sequence, bytes) in self.records.clone().range(start..) {
+            self.last_sequence += 1;
+            self.records.remove(sequence);
+            self.records.insert(self.last_sequence, bytes.clone());
+            let sequences = &mut self.trails[&decode_prefix(bytes).0].sequences;
+            sequences.remove(sequence);
+            sequences.insert(self.last_sequence);
+        }
     }
 
     /// A recovery may have lost records, and readers may hold their sequences. Most lose none, so other readers get no gap.

@@ -160,6 +160,15 @@ impl State {
         }
     }
 
+    /// See [`Self::renumber_skipped_versions`].
+    pub(super) fn renumber_skipped_groups(&mut self) {
+        let groups = self.groups.iter().filter(|(_, group)| self.is_skipped(group.members.get_version()));
+        for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
+            Arc::make_mut(&mut self.tables.groups[&key].members).renumber_version(self.tables.revision);
+            self.effects.changed.push(DependencyId::Group { policy: key.0, tenant: key.1 });
+        }
+    }
+
     fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
         let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
         if let Some(members) = self.find_group(&policy, &tenant) {

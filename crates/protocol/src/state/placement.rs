@@ -199,7 +199,15 @@ impl State {
                 let source = self.require_host(&self.get_host(source).id)?;
                 Ok(self.move_vm(id, vm, source))
             }
-            _ => self.finish_migration(id, epoch, Decision::Abort),
+            _ => match vm.migration.as_deref().zip(vm.get_placement()) {
+                // An earlier attempt has returned the VM.
+                Some((&Migration { source, epoch: staged, result: Some((Decision::Cutover, _)), .. }, grant))
+                    if staged == epoch && grant.host == source =>
+                {
+                    Ok(Outcome { revision: grant.epoch, epoch: Some(grant.epoch) })
+                }
+                _ => self.finish_migration(id, epoch, Decision::Abort),
+            },
         }
     }
 

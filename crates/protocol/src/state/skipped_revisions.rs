@@ -3,8 +3,12 @@
 //! A skip has the effect of that many empty entries, so the eras' ends still decide which positions are lost.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::{State, Tables};
+use epochwall_address_set::AddressSet;
+use epochwall_policy::RuleSet;
+
+use super::{Collection, State, Tables, Vm};
 use crate::command::{LEVEL_3, Outcome, Refusal};
 use crate::lineage::{Continuity, Era, choose_later_history, get_era};
 use crate::{Revision, Term};
@@ -81,17 +85,55 @@ impl State {
         let last_era = self.find_last_covered_era();
         let mut start = self.lineage.find_era_end(last_era).map_or(self.revision, |last| last + 1);
         let end = self.choose_skip_target(self.revision, unix_time_us);
+        let count = end - self.revision;
         if let Some(committed_revision) = committed_revision {
             let first_revision = if self.is_restored_history() { self.history } else { 0 };
             let committed_revision =
                 committed_revision.max(self.skipped_revisions.last().map_or(first_revision, |range| range.end));
             // Where two logs first differ, the lost one has the first entry of a term, which is no write.
             start = start.min(committed_revision.saturating_add(2));
-            self.tables.audit.record_skipped_sequences(committed_revision, end - self.tables.revision);
+            self.tables.audit.skip_unproven_sequences(committed_revision, count);
+        } else {
+            self.tables.audit.skip_sequences(count);
         }
         self.tables.skipped_revisions.push_back(Range { start, end });
-        self.tables.audit.skip_sequences(end - self.tables.revision);
         self.tables.revision = end;
+        if committed_revision.is_some() {
+            self.renumber_skipped_versions(start);
+        }
         self.accept()
+    }
+
+    /// Makes the current entry the version of everything that was last written from `start` on. A lost write can have had the
+    /// old version, so no condition may match it, and `/v1/changes` cannot answer for it.
+    fn renumber_skipped_versions(&mut self, start: Revision) {
+        self.renumber_skipped_records::<RuleSet>();
+        self.renumber_skipped_records::<AddressSet>();
+        self.renumber_skipped_groups();
+        if self.is_skipped(self.fleet.version) {
+            self.tables.fleet.version = self.revision;
+            self.effects.added_fleet_policies = Some(Vec::new());
+        }
+        for (id, vm) in &self.vms.clone() {
+            if !vm.is_deleted && self.is_skipped(vm.spec_version) {
+                self.store_vm(id.clone(), Vm { spec_version: self.revision, ..Vm::clone(vm) });
+            }
+        }
+        if self.effects.changed.is_empty() && self.effects.vm_write_count == 0 && self.fleet.version != self.revision {
+            return;
+        }
+        // A wait for the new version stands for a wait for the write itself.
+        self.effects.prerequisites.extend(self.tables.unacknowledged.range(start..).map(|(&revision, _)| revision));
+        self.update_groups();
+        self.record_change();
+    }
+
+    fn renumber_skipped_records<C: Collection>(&mut self) {
+        let records = C::get_table(self).iter().filter(|(_, record)| self.is_skipped(record.get_version()));
+        let revision = self.revision;
+        for id in Vec::from_iter(records.map(|(id, _)| id.clone())) {
+            Arc::make_mut(&mut C::get_table_mut(&mut self.tables)[&id]).renumber_version(revision);
+            self.effects.changed.push(C::qualify_id(id));
+        }
     }
 }

@@ -132,6 +132,15 @@ impl<C: Collection> Versioned<C> {
         Ok(dropped)
     }
 
+    /// Gives the current version the number `version`, and keeps its content, author and predecessor.
+    pub(super) fn renumber_version(&mut self, version: Revision) {
+        let entry = Arc::make_mut(self.history.last_mut().expect("a history has the current version"));
+        (entry.version, self.summary.version) = (version, version);
+        if let Some(edit) = &mut entry.edit {
+            Arc::make_mut(edit).version = version;
+        }
+    }
+
     fn exceeds_budget(&self, budget_bytes: usize, exempts_largest_edit: bool) -> bool {
         let excess_bytes = self.summary.edit_bytes.saturating_sub(budget_bytes);
         let covers_excess = |entry: &Arc<Version<C::Delta>>| entry.get_size_bytes() >= excess_bytes;

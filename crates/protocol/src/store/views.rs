@@ -85,7 +85,9 @@ pub fn announce_dependency(tables: &Tables, id: DependencyId) -> Announcement {
 
 fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revision, ContentSource) {
     let version = record.get_version();
-    let edit = (version == tables.revision).then(|| record.get_last_edit()).flatten();
+    // A skip only renumbers a version, so hosts are beyond the base of its edit.
+    let is_edited = version == tables.revision && !tables.is_skipped(version.saturating_sub(1));
+    let edit = is_edited.then(|| record.get_last_edit()).flatten();
     // A larger edit needs a build anyway, so it stays out of the chain of effects, where it would delay other changes.
     let edit = edit.filter(|edit| edit.delta.is_patchable());
     let edit = edit.map(|edit| Arc::new(Edit { base: edit.base, version, delta: C::wrap_delta(edit.delta.clone()) }));

@@ -157,11 +157,12 @@ fn cutover_is_reverted_to_a_cordoned_source_until_the_vm_is_placed_again() {
         let reversal = Command::RevertMigration { id: parse_id("vm"), epoch };
         if is_placed_again {
             fixture.accept(place_vm("vm", 2, epoch));
+            assert!(matches!(fixture.refuse(reversal), Refusal::AlreadyDecided { .. }));
         } else {
             let outcome = fixture.accept(reversal.clone());
+            assert_eq!(fixture.accept(reversal), outcome);
             let grant = fixture.state.vms["vm"].get_placement().unwrap();
             assert_eq!((grant.host, Some(grant.epoch)), (0, outcome.epoch));
         }
-        assert!(matches!(fixture.refuse(reversal), Refusal::AlreadyDecided { .. }));
     }
 }

@@ -1,6 +1,7 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
 use epochwall_protocol::Epoch;
+use epochwall_protocol::agent::ReleaseError;
 use epochwall_protocol::command::{Command, Idempotency, Refusal, Request};
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision::{Abort, Cutover};
@@ -215,4 +216,50 @@ fn host_forwards_in_an_outage_after_a_change_that_commits_just_before_the_cutove
         attempt_cutover(scenario, first_version);
         assert_eq!(["outdated cutovers", "cutovers at a version"].map(|name| scenario.get_count(name)), [10, 2]);
     });
+}
+
+/// An agent of release 0.2 keeps no label either.
+#[test]
+fn source_that_stops_and_loses_its_tables_is_recovered_unless_it_has_released() {
+    for is_released in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+            let epoch = scenario.stage(target);
+            scenario.block_senders(relays.clone(), target);
+            scenario.block_receivers(target, relays);
+            if is_released {
+                scenario.release(source, epoch);
+                scenario.wait_for_gate(LEASE, target);
+                scenario.wait(millis(100));
+            }
+            scenario.inject(Fault::Stopped(source, Exit::Shutdown));
+            scenario.wait(millis(100));
+            scenario.repair(Fault::Stopped(source, Exit::Shutdown));
+            scenario.restart_node(source, Exit::PowerLoss);
+            scenario.wait(LEASE * 5);
+            assert_eq!(find_host(scenario, "vm"), Some(if is_released { target } else { source }));
+        });
+    }
+}
+
+#[test]
+fn repeated_release_has_an_unknown_outcome_if_the_source_restarted_before_the_decision() {
+    // The source's next view lacks the VM after both decisions.
+    for decision in [Cutover, Abort] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+            let epoch = scenario.stage(target);
+            scenario.release(source, epoch);
+            scenario.wait_for_gate(LEASE, target);
+            scenario.inject(Fault::Stopped(source, Exit::Crash));
+            scenario.finish(epoch, decision);
+            if decision == Abort {
+                scenario.place("vm", third);
+            }
+            scenario.repair_all();
+            scenario.wait_for_convergence();
+            let result = scenario.release_vm(source, &parse_id("vm"), epoch).unwrap();
+            assert_eq!(result, Err(ReleaseError::OutcomeUnknown { vm: parse_id("vm"), epoch }));
+        });
+    }
 }

@@ -58,7 +58,11 @@ fn mistaken_cutover_is_reverted_to_a_cordoned_source() {
     operator.run("vm migrate acme-vm --cutover").expect(0, "");
     operator.send(abort, json!({"epoch": epoch})).expect_problem(409, "already ended");
     operator.send(abort, json!({"epoch": epoch, "reverts_cutover": true, "unless_released": true})).expect(400);
-    operator.send(abort, json!({"epoch": epoch, "reverts_cutover": true})).expect(200);
+    for _ in 0..2 {
+        operator.send(abort, json!({"epoch": epoch, "reverts_cutover": true})).expect(200);
+    }
+    let cutover = operator.send("POST /v1/vms/acme-vm/migration/cutover?wait=false", json!({"epoch": epoch}));
+    cutover.expect_problem(409, "a later change revoked");
     assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
 }
 
@@ -71,4 +75,19 @@ fn repeat_of_a_successful_cutover_is_not_superseded_by_a_restore() {
     operator.run("cluster backup backup").expect(0, "");
     restore_backup(&cluster, 2);
     cut_over().expect_problem(409, "no record of whether its host was ready");
+    // A 202 would name the restore's revision, which `/v1/changes` confirms.
+    let repeat = operator.send("POST /v1/vms/acme-vm/migration/cutover?wait=false", json!({"epoch": epoch}));
+    repeat.expect_problem(409, "no record of whether its host was ready");
+}
+
+#[test]
+fn repeated_release_is_not_refused_after_a_restart_before_the_cutover() {
+    let (cluster, epoch) = stage_migration();
+    let (operator, directory) =
+        (cluster.get_operator(), &cluster.get_manifest().find_node("host-0").unwrap().data_directory);
+    let release = format!("local release acme-vm --epoch {epoch} --data-directory {}", directory.display());
+    operator.run(&release).expect(0, "");
+    wait_until("host-1 forwards", || cluster.is_forwarded("host-1", "acme-vm", 80));
+    restart_source(&cluster);
+    operator.run(&release).expect(6, "is unknown here");
 }

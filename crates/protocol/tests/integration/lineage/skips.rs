@@ -1,8 +1,8 @@
 //! The revisions that a recovery skips.
 
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Author, Idempotency, LEVEL_2, Request};
-use epochwall_protocol::state::{AuditNote, AuditScope};
+use epochwall_protocol::command::{Author, Idempotency, LEVEL_2, Outcome, Request};
+use epochwall_protocol::state::{AuditNote, AuditScope, Decision};
 
 use super::*;
 
@@ -193,7 +193,11 @@ fn only_a_reader_that_may_have_read_lost_audit_records_gets_a_gap() {
         let mut snapshot = Vec::new();
         world.get_state().write_snapshot(&mut snapshot).unwrap();
         let audit = Tables::read_snapshot(&mut &snapshot[..]).unwrap().audit;
-        let end = audit.get_last_sequence();
+        // Each write has a record in the cluster's trail and one in its tenant's.
+        let end = audit.get_last_sequence() - 2 * tail_count;
+        let sequences = Vec::from_iter(audit.list_records(None, first - 1).map(|(sequence, _)| sequence));
+        assert_eq!(sequences, if tail_count == 0 { [first, last - 1, last] } else { [first, end + 1, end + 2] });
+        assert!(sequences.iter().all(|&sequence| audit.find_skip_end(sequence).is_none()), "a new reader gets a gap");
         let expected_ends = expected_gaps.map(|has_gap| has_gap.then_some(end));
         assert_eq!([first, last, last + 1].map(|after| audit.find_skip_end(after)), expected_ends);
         assert_eq!(audit.find_skip_end(end), None);
@@ -211,21 +215,63 @@ fn a_skip_without_any_proof_covers_no_earlier_history() {
     }
 }
 
-/// A known issue: the entries of an uncommitted tail keep their revisions as versions.
+/// Returns the recovered state of a log that ends with `surviving`, and the outcome of `lost`, which a later term has committed
+/// at the same revision. Both logs start with `common`.
+fn recover_colliding_write(common: &[Command], lost: Command, surviving: Command) -> (State, Outcome) {
+    let mut state = Fixture::new().state;
+    common.iter().for_each(|command| _ = state.apply(TERM, Some(command.clone().into())).0.unwrap());
+    let committed_revision = state.revision;
+    let mut lost_state = state.clone();
+    let _ = lost_state.apply(TERM + 1, None);
+    let outcome = lost_state.apply(TERM + 1, Some(lost.into())).0.unwrap();
+    let _ = state.apply(TERM, None);
+    assert_eq!(state.apply(TERM, Some(surviving.into())).0.unwrap().revision, outcome.revision);
+    let _ = state.apply(RECOVERY_TERM, None);
+    let (era, unix_time_us) = (state.lineage.get_era(), state.history + SECOND_US);
+    let skip = Command::SkipRevisionsAfter { era, unix_time_us, committed_revision };
+    state.apply(RECOVERY_TERM, Some(skip.into())).0.unwrap();
+    (state, outcome)
+}
+
 #[test]
-#[should_panic(expected = "the version of a lost write matches")]
 fn version_of_a_lost_write_does_not_match_a_surviving_write() {
-    let [mut surviving, _] = create_states();
-    let mut lost = surviving.clone();
-    let committed_revision = surviving.revision;
-    let _ = lost.apply(TERMS_PER_ERA + 1, None);
-    let lost_version = lost.apply(TERMS_PER_ERA + 1, Some(put_policy("acme.web", [1]).into())).0.unwrap().revision;
-    for priority in [2, 3] {
-        surviving.apply(TERMS_PER_ERA, Some(put_policy("acme.web", [priority]).into())).0.unwrap();
+    let put_member =
+        |address| Command::PutVm { id: parse_id("member"), spec: build_member_spec(&["acme.db"], [address]) };
+    let common = [
+        put_set("acme.set", [9]),
+        put_member(9),
+        put_referrer("acme.refs", [reference_set("acme.set"), reference_group("acme.db")]),
+        put_vm("vm", &["acme.web", "acme.refs"]),
+        put_policy("fleet-a", [1]),
+        put_policy("fleet-b", [1]),
+    ];
+    for [lost, surviving] in [
+        [1, 2].map(|priority| put_policy("acme.web", [priority + 50])),
+        [1, 2].map(|address| put_set("acme.set", [address])),
+        [1, 2].map(put_member),
+        ["fleet-a", "fleet-b"].map(|policy| set_fleet_policies(&[policy])),
+        ["acme.web", "acme.db"].map(|policy| put_vm("vm", &[policy])),
+    ] {
+        let (mut state, outcome) = recover_colliding_write(&common, lost.clone(), surviving.clone());
+        let (skip, source) = (state.revision, state.vms["vm"].grants[0].host);
+        assert_eq!(state.get_vm_version(&state.vms["vm"]), skip, "{surviving:?}");
+        let change = &state.unacknowledged[&skip];
+        assert!(change.holders.contains(&source) && change.prerequisites.contains(&outcome.revision), "{surviving:?}");
+        let mut apply = |command: &Command, expected_version| {
+            state.apply(RECOVERY_TERM, Some(Request { expected_version, ..command.clone().into() })).0
+        };
+        let expected_refusal = Refusal::VersionMismatch { expected: outcome.revision, actual: skip };
+        assert_eq!(apply(&lost, Some(outcome.revision)), Err(expected_refusal));
+        assert_eq!(apply(&surviving, None).unwrap().revision, skip, "`/v1/changes` refuses the revision of a no-op");
+        apply(&lost, Some(skip)).unwrap();
     }
-    let _ = surviving.apply(2 * TERMS_PER_ERA, None);
-    let skip = Command::SkipRevisionsAfter { era: 2, unix_time_us: HISTORY + SECOND_US, committed_revision };
-    surviving.apply(2 * TERMS_PER_ERA, Some(skip.into())).0.unwrap();
-    let request = Request { expected_version: Some(lost_version), ..put_policy("acme.web", [4]).into() };
-    assert!(surviving.apply(2 * TERMS_PER_ERA, Some(request)).0.is_err(), "the version of a lost write matches");
+}
+
+/// A known issue: the entries of an uncommitted tail keep their revisions as epochs.
+#[test]
+#[should_panic(expected = "the epoch of a lost write matches")]
+fn epoch_of_a_lost_write_does_not_match_a_surviving_write() {
+    let (mut state, outcome) = recover_colliding_write(&[], prepare_migration("vm", 1), prepare_migration("vm", 2));
+    let cutover = Command::FinishMigration { id: parse_id("vm"), epoch: outcome.revision, decision: Decision::Cutover };
+    assert!(state.apply(RECOVERY_TERM, Some(cutover.into())).0.is_err(), "the epoch of a lost write matches");
 }
