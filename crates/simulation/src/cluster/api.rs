@@ -144,6 +144,7 @@ impl Cluster {
         }
         self.continue_staged_write(request, result);
         match (&request.command, result) {
+            (Command::SkipRevisionsAfter { .. }, Ok(_)) => self.oracle.ledger.renumber_versions(&self.raft.state),
             (Command::CutOverAtVersion { .. }, Ok(_)) => self.count("cutovers at a version"),
             (Command::CutOverAtVersion { .. }, Err(Refusal::RulesChanged(_))) => self.count("outdated cutovers"),
             (Command::PrepareMigrationAtEpoch { .. }, Ok(_)) => self.count("stagings at an epoch"),

@@ -256,6 +256,20 @@ impl Ledger {
         self.derive_versions(revision)
     }
 
+    /// Call this for the entry that has skipped revisions. Only the skipped range is read from `tables`.
+    pub fn renumber_versions(&mut self, tables: &Tables) {
+        let live_vms = self.vms.values_mut().filter(|vm| vm.spec.is_some());
+        let versions = live_vms.map(|vm| &mut vm.spec_version).chain([&mut self.fleet.0]);
+        let versions = versions.chain(self.policies.values_mut().map(|(version, _)| version));
+        let versions =
+            versions.chain(self.sets.values_mut().chain(self.groups.values_mut()).map(|(version, _)| version));
+        versions.filter(|version| tables.is_skipped(**version)).for_each(|version| *version = tables.revision);
+        for (id, (version, rules)) in &self.policies {
+            self.policy_versions.insert((id.clone(), *version), rules.clone());
+        }
+        self.derive_versions(tables.revision).expect("no content has changed");
+    }
+
     /// Only the renumbered epochs are read from `tables`.
     pub(super) fn start_history(&mut self, tables: &Tables) {
         self.history = tables.history;
