@@ -92,6 +92,8 @@ pub fn choose_stopped_node(directories: &[PathBuf]) -> anyhow::Result<LogChoice>
 /// Returns a description of the damage that ended the prefix, if any. Acknowledged entries may follow it.
 pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<Option<String>> {
     let (snapshot, replay, _lock) = open_stopped_node(data_directory)?;
+    // No leader may have committed the last entries yet.
+    machine.record_term(u64::MAX);
     machine.restore_snapshot(&mut snapshot.create_state_reader()).context("cannot restore the snapshot")?;
     for entry in &replay.entries {
         machine.apply(vec![load_committed_entry(entry)?]);
