@@ -3,7 +3,7 @@
 | Item | Verdict | Evidence |
 |---|---|---|
 | The record of evicted flows does not move with the table; short flows and an import's evictions leave none | Reproduced and [fixed](bug-evicted-flows-are-forgotten.md) | Run: the datapath's `evicted_flows`, and the cases |
-| An eviction drops permitted outbound flows from its port | Fixed up to 4,096 flows, and outside the evicted addresses; the rest is a known issue | Run: `eviction_drops_permitted_outbound_flow`, `outbound_flow_between_many_evicted_flows_is_forwarded` |
+| An eviction drops permitted outbound flows from its port | Fixed, except after a revocation with a saturated filter, which is a known issue | Run: `eviction_drops_permitted_outbound_flow`, `outbound_flow_between_many_evicted_flows_is_forwarded` |
 | "A full table never evicts a stream" | No fix that also admits new flows | Read: a forged stream has the same packets as a real one. A table that evicts none is blocked by `forged_udp_streams_fill_table`, and exact keys outside it are only a larger table |
 | A restart, takeover or move forgets the earlier rule versions | Reproduced and [fixed](bug-restart-reopens-revoked-flow.md) within limits, which are known issues | Run: `restart_reopens_revoked_udp_flow` in three variants |
 | A late table confirms an origin whose entry has expired | Reproduced and [fixed](bug-expired-late-entry-confirms-origin.md) | Run: `expired_late_entry_confirms_wrong_origin` |

@@ -65,7 +65,8 @@ impl AgentNode {
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
                 let table = status.and_then(|_| core.tables.get(&vm).cloned());
-                Box::new(move || encode(&table.map(|table| table.has_connection(origin, &header, is_revoked))))
+                let version = self.datapath.get_gate(vm.as_str()).map_or(0, |gate| gate.version);
+                Box::new(move || encode(&table.map(|table| table.has_connection(origin, &header, is_revoked, version))))
             }
         }
     }

@@ -11,3 +11,11 @@ fn pipeline_reports_the_rate_over_all_requested_connections() {
     assert!(report["steady"]["packets_per_second"]["p50"].is_number(), "{report}");
     assert!(report["steady"]["connections"].as_u64() >= Some(1000), "{report}");
 }
+
+/// The command fails if any packet gets a wrong verdict.
+#[test]
+fn the_scenarios_that_evict_connections_get_no_wrong_verdict() {
+    let arguments = "bench pipeline --scenario new-connections,flooded-neighbor --repeats 1";
+    let output = Command::new(env!("CARGO_BIN_EXE_epochwall")).args(arguments.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

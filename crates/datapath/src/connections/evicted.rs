@@ -1,28 +1,27 @@
 //! The flows that a full table has evicted. A packet of such a flow must not open it again with the other origin, which
 //! would let it outlive its rule. TCP and ICMP echoes show their origin, and are not recorded.
 //!
-//! Memory is bounded and a flood is not, so flows are kept as ranges of clients of one service. A range is a single flow
-//! while there are few. It can cover flows that never existed, and never omits one that has not expired.
+//! Memory is bounded and a flood is not. So a flow is added to a Bloom filter, and to the range of clients of its
+//! service, which still limits the false positives once the filter is saturated. Neither omits an unexpired flow.
 //!
 //! Each range has a copy in the entry array, and so in the table's file and in its exports. Such a slot has an
 //! [`Entry::expiry`] of zero, so all other code, and release 0.2, takes it for a free entry.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use az::{SaturatingAs, WrappingAs};
 use bytemuck::Zeroable;
 use epochwall_policy::{Direction, protocol};
 
+use super::bloom_filter::{FilterBlock, FilterSlots};
 use super::entry::Entry;
 use super::store::ConnectionStore;
 use crate::flow::{FlowKey, reverse_direction};
 
-/// In a [`RangeMap`] of this length, a flow extends the nearest range of its service, if there is one.
-const MAX_EXACT_RANGES: usize = 4096;
 /// In a [`RangeMap`] of this length, a new service shares a range with the others of its block of 256 ports.
-const MAX_SERVICE_RANGES: usize = 6144;
+const MAX_SERVICE_RANGES: usize = 2048;
 /// Holds four maps, each with one more range for every block of ports, protocol and address family.
-pub(super) const MAX_RANGE_SLOTS: usize = 32_768;
+pub(super) const MAX_RANGE_SLOTS: usize = 16_384;
 /// In milliseconds.
 const PURGE_INTERVAL: u64 = 1000;
 /// The [`Entry::action`] of a slot that holds a range.
@@ -33,6 +32,8 @@ const IPV6: u32 = 1 << 25;
 const EGRESS_ORIGIN: u32 = 1 << 26;
 /// The range stands for every flow of a table that was lost: for UDP's, or with protocol 0 for the others.
 const LOST_TABLE: u32 = 1 << 27;
+/// The whole service of the slot of [`super::revocations`]. Its address is the version, and it is exported after its expiry too.
+pub(super) const RULE_VERSION: u32 = 1 << 31;
 
 /// The remote address, and the source port of the first packet.
 pub(super) type Client = (u128, u16);
@@ -73,7 +74,7 @@ impl FlowRange {
         })
     }
 
-    fn to_slot(self) -> Entry {
+    pub fn to_slot(self) -> Entry {
         let transport = u64::from(self.service) | u64::from(self.first.1) << 32 | u64::from(self.last.1) << 48;
         let key =
             FlowKey { transport, ..FlowKey::new(Direction::Egress, true, 0, [self.first.0, self.last.0], [0; 2]) };
@@ -84,6 +85,10 @@ impl FlowRange {
             action: RANGE_ACTION,
             ..Entry::zeroed()
         }
+    }
+
+    pub fn get_protocol(&self) -> u8 {
+        (self.service >> 16).wrapping_as()
     }
 
     fn get_origin(&self) -> Direction {
@@ -101,50 +106,15 @@ impl FlowRange {
     }
 }
 
-/// Disjoint ranges by their service and first client, each with the index of its slot.
-#[derive(Default)]
-struct RangeMap(BTreeMap<(u32, Client), (FlowRange, u32)>);
-
-impl RangeMap {
-    /// Returns the last range of `service` that starts at or before `client`.
-    fn find_preceding(&self, service: u32, client: Client) -> Option<&FlowRange> {
-        self.0
-            .range(..=(service, client))
-            .next_back()
-            .map(|(_, (range, _))| range)
-            .filter(|range| range.service == service)
-    }
-
-    /// Returns the range of the same service with the nearest address.
-    fn find_nearest(&self, range: &FlowRange) -> Option<&FlowRange> {
-        let following = self.0.range((range.service, range.first)..).next().map(|(_, (other, _))| other);
-        let neighbors = following.filter(|other| other.service == range.service).into_iter();
-        let compute_gap = |other: &&FlowRange| {
-            other.first.0.saturating_sub(range.last.0).max(range.first.0.saturating_sub(other.last.0))
-        };
-        neighbors.chain(self.find_preceding(range.service, range.first)).min_by_key(compute_gap)
-    }
-
-    /// Returns `range`, widened as far as the length of the map requires.
-    fn widen_range(&self, range: FlowRange) -> FlowRange {
-        let is_overlapping =
-            self.find_preceding(range.service, range.last).is_some_and(|other| other.last >= range.first);
-        if is_overlapping || self.0.len() < MAX_EXACT_RANGES {
-            return range;
-        }
-        match self.find_nearest(&range) {
-            Some(nearest) => range.merge_range(nearest),
-            None if self.0.len() < MAX_SERVICE_RANGES || range.service & PORT_BLOCK != 0 => range,
-            None => self.widen_range(FlowRange { service: range.get_block_service(), ..range }),
-        }
-    }
-}
+/// The range of each service, with the index of its slot.
+type RangeMap = HashMap<u32, (FlowRange, u32), foldhash::fast::RandomState>;
 
 #[derive(Default)]
 pub(super) struct EvictedFlows {
     /// By origin. The two maps of an origin get new flows in alternate periods, each longer than a flow's lifetime, so
     /// that continual evictions do not keep a wide range alive.
     maps: [[RangeMap; 2]; 2],
+    pub filter_slots: FilterSlots,
     /// By origin.
     latest_expiries: [u64; 2],
     /// Of the ranges with [`LOST_TABLE`]. UDP's is second.
@@ -153,21 +123,13 @@ pub(super) struct EvictedFlows {
 }
 
 impl EvictedFlows {
-    /// Whether a flow with `key`, whose first packet had direction `origin`, may have been evicted and not have expired.
-    #[inline]
-    pub fn may_contain(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
-        now < self.latest_expiries[origin as usize] && !key.shows_origin() && self.search_maps(key, origin, now)
-    }
-
-    #[inline(never)]
-    fn search_maps(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
-        let flow = FlowRange::from_key(key, origin, now);
-        self.maps[origin as usize].iter().any(|map| {
-            let mut ranges = [flow.service, flow.get_block_service()]
-                .into_iter()
-                .filter_map(|service| map.find_preceding(service, flow.first));
-            ranges.any(|range| {
-                flow.first <= range.last
+    /// Whether an unexpired range covers `flow`, a range of one flow.
+    fn has_range(&self, flow: &FlowRange, now: u64) -> bool {
+        self.maps[flow.get_origin() as usize].iter().any(|map| {
+            let mut ranges =
+                [flow.service, flow.get_block_service()].into_iter().filter_map(|service| map.get(&service));
+            ranges.any(|(range, _)| {
+                (range.first..=range.last).contains(&flow.first)
                     && (range.ports[0]..=range.ports[1]).contains(&flow.first.1)
                     && now < range.expiry
             })
@@ -178,17 +140,24 @@ impl EvictedFlows {
         if now >= self.next_purge {
             self.next_purge = now + PURGE_INTERVAL;
             for map in self.maps.as_flattened_mut() {
-                free_slots.extend(map.0.extract_if(.., |_, (range, _)| range.expiry <= now).map(|(_, (_, slot))| slot));
+                free_slots.extend(map.extract_if(|_, (range, _)| range.expiry <= now).map(|(_, (_, slot))| slot));
             }
         }
     }
 }
 
 impl ConnectionStore {
-    /// See [`EvictedFlows::may_contain`].
+    /// Whether a flow with `key`, whose first packet had direction `origin`, may have been evicted and not have expired.
     #[inline]
     pub fn may_be_evicted(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
-        self.evicted_flows.may_contain(key, origin, now)
+        now < self.evicted_flows.latest_expiries[origin as usize]
+            && !key.shows_origin()
+            && self.has_evicted_flow(&FlowRange::from_key(key, origin, now), now)
+    }
+
+    #[inline(never)]
+    fn has_evicted_flow(&self, flow: &FlowRange, now: u64) -> bool {
+        self.evicted_flows.has_range(flow, now) && self.has_filter_bits(&FilterBlock::from_flow(flow), now)
     }
 
     /// Whether a flow with `key` may have been in a table that was lost, and not have expired.
@@ -206,7 +175,7 @@ impl ConnectionStore {
         }
     }
 
-    fn get_longest_lifetime(&self, protocol: u8) -> u64 {
+    pub(super) fn get_longest_lifetime(&self, protocol: u8) -> u64 {
         self.timeouts.get_longest_lifetime(&FlowKey::new(Direction::Egress, false, protocol, [0; 2], [0; 2]))
     }
 
@@ -214,42 +183,58 @@ impl ConnectionStore {
     #[inline]
     pub(super) fn record_eviction(&mut self, entry: &Entry, now: u64) {
         if !entry.key.shows_origin() {
-            self.add_range(FlowRange::from_key(&entry.key, entry.get_origin(), entry.expiry), now);
+            self.add_flow(FlowRange::from_key(&entry.key, entry.get_origin(), entry.expiry), now);
             if entry.is_origin_uncertain() {
                 let origin = reverse_direction(entry.get_origin());
-                self.add_range(FlowRange::from_key(&entry.key, origin, entry.expiry), now);
+                self.add_flow(FlowRange::from_key(&entry.key, origin, entry.expiry), now);
             }
         }
     }
 
+    #[inline(never)]
+    fn add_flow(&mut self, flow: FlowRange, now: u64) {
+        self.create_version_slot();
+        self.add_filter_block(FilterBlock::from_flow(&flow), now);
+        self.add_range(flow, now);
+    }
+
+    /// Returns `expiry`, limited to the lifetime of `protocol` and rounded up to a slot's whole seconds, and the index
+    /// of the current period.
+    pub(super) fn get_retention(&self, protocol: u8, expiry: u64, now: u64) -> (u64, usize) {
+        let lifetime = match protocol {
+            protocol::UDP => self.get_longest_lifetime(protocol),
+            _ => self.get_longest_lifetime(0).max(self.get_longest_lifetime(protocol::ICMP)),
+        };
+        (expiry.min(now + lifetime).next_multiple_of(1000), (now / (lifetime + 1000 + PURGE_INTERVAL) % 2) as usize)
+    }
+
     pub(super) fn add_range(&mut self, range: FlowRange, now: u64) {
-        if range.expiry <= now || range.first > range.last {
+        if range.expiry <= now || range.first > range.last || range.service == RULE_VERSION {
             return;
         }
-        let protocol = (range.service >> 16).wrapping_as();
-        let lifetime = self.get_longest_lifetime(protocol);
-        // A slot holds whole seconds.
-        let range = FlowRange { expiry: range.expiry.min(now + lifetime).next_multiple_of(1000), ..range };
-        let (origin, flows) = (range.get_origin() as usize, &mut self.evicted_flows);
-        let map_index = (now / (lifetime + 1000 + PURGE_INTERVAL) % 2) as usize;
+        let protocol = range.get_protocol();
+        let (expiry, period) = self.get_retention(protocol, range.expiry, now);
+        let (mut range, origin, flows) =
+            (FlowRange { expiry, ..range }, range.get_origin() as usize, &mut self.evicted_flows);
         flows.purge_expired_ranges(&mut self.free_slots, now);
         let latest_expiry = match range.service & LOST_TABLE {
             0 => &mut flows.latest_expiries[origin],
             _ => &mut flows.loss_expiries[usize::from(protocol == protocol::UDP)],
         };
         *latest_expiry = range.expiry.max(*latest_expiry);
-        let map = &mut flows.maps[origin][map_index];
-        let mut range = map.widen_range(range);
-        while let Some(&other) = map.find_preceding(range.service, range.last).filter(|other| other.last >= range.first)
-        {
-            range = range.merge_range(&other);
-            if range == other {
-                return;
-            }
-            self.free_slots.extend(map.0.remove(&(other.service, other.first)).map(|(_, slot)| slot));
+        let map = &flows.maps[origin][period];
+        if map.len() >= MAX_SERVICE_RANGES && !map.contains_key(&range.service) {
+            range.service = range.get_block_service();
         }
-        let Some(slot) = self.allocate_slot() else { return };
-        self.evicted_flows.maps[origin][map_index].0.insert((range.service, range.first), (range, slot));
+        let slot = match map.get(&range.service) {
+            Some((previous, slot)) => {
+                range = range.merge_range(previous);
+                (range != *previous).then_some(*slot)
+            }
+            None => self.allocate_slot(),
+        };
+        let Some(slot) = slot else { return };
+        self.evicted_flows.maps[origin][period].insert(range.service, (range, slot));
         self.write_slot(slot, range.to_slot());
     }
 }

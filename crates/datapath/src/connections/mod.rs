@@ -1,10 +1,12 @@
 //! The connection table of one VM.
 
 mod bitmap;
+mod bloom_filter;
 mod entry;
 mod entry_array;
 mod evicted;
 mod index;
+mod revocations;
 mod saved_rules;
 mod store;
 mod tcp;
@@ -18,11 +20,12 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use az::SaturatingAs;
+use bloom_filter::FilterBlock;
 use bytes::Bytes;
 pub(crate) use entry::Entry;
 use entry::{OriginCertainty, Timeouts};
 use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
-use evicted::FlowRange;
+use evicted::{FlowRange, RULE_VERSION};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use saved_rules::RuleFragment;
 pub(crate) use store::ConnectionStore;
@@ -269,17 +272,23 @@ impl ConnectionTable {
             let records: Vec<_> =
                 entries.clone().filter_map(|entry| transfer::Record::from_entry(&entry, now)).collect();
             let ranges: Vec<_> = entries.clone().filter_map(|entry| FlowRange::from_slot(&entry)).collect();
+            let blocks = entries.clone().filter_map(|entry| FilterBlock::from_slot(&entry)).collect();
             let fragments = entries.filter_map(|entry| RuleFragment::from_slot(&entry)).collect();
-            result = result.and(self.import_content(TableContent { records, ranges, fragments }));
+            result = result.and(self.import_content(TableContent { records, ranges, blocks, fragments }));
             bytes.clear();
         }
         result.map_err(io::Error::other)
     }
 
-    fn import_content(&self, TableContent { records, ranges, fragments }: TableContent) -> Result<(), ImportError> {
+    fn import_content(
+        &self,
+        TableContent { records, ranges, blocks, fragments }: TableContent,
+    ) -> Result<(), ImportError> {
         let mut state = self.lock();
         let VmState { connections, policies, .. } = &mut *state;
         let now = to_milliseconds(read_clock());
+        connections.import_version(ranges.iter().find(|range| range.service == RULE_VERSION), now);
+        blocks.into_iter().for_each(|block| connections.add_filter_block(block, now));
         ranges.into_iter().for_each(|range| connections.add_range(range, now));
         let versions = Vec::from_iter(fragments.into_iter().filter_map(|fragment| connections.add_fragment(fragment)));
         let result = connections.import_records(&records, now);
@@ -292,8 +301,9 @@ impl ConnectionTable {
     }
 
     /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
-    /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet.
-    pub fn has_connection(&self, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
+    /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet,
+    /// and `version` is that of the gate.
+    pub fn has_connection(&self, origin: Direction, header: &PacketHeader, is_revoked: bool, version: u64) -> bool {
         let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
         let addresses = [source, destination].map(to_bits);
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
@@ -303,7 +313,9 @@ impl ConnectionTable {
                 connections.find_on_all_nics(key).filter(|&index| connections.get(index).expiry > now).peekable();
             if entries.peek().is_none() {
                 let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(&key, origin, now);
-                return is_revoked && (connections.may_be_evicted(&key, origin, now) || may_be_late());
+                let may_be_evicted = connections.may_be_evicted(&key, origin, now)
+                    && connections.may_be_revoked(&key, origin, version, now);
+                return is_revoked && (may_be_evicted || may_be_late());
             }
             entries.any(|index| {
                 let entry = connections.get(index);

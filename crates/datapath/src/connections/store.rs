@@ -8,6 +8,7 @@ use az::{Az, WrappingAs};
 use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
+use super::bloom_filter::MAX_BLOCK_SLOTS;
 use super::entry::{
     EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, OriginCertainty, RESET,
     Timeouts,
@@ -15,6 +16,7 @@ use super::entry::{
 use super::entry_array::EntryArray;
 use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
 use super::index::HashIndex;
+use super::revocations::Revocations;
 use super::saved_rules::{MAX_FRAGMENT_SLOTS, SavedVersions};
 use crate::ConnectionConfig;
 use crate::flow::{Flow, FlowKey, reverse_direction};
@@ -35,7 +37,7 @@ const REVOCATION_STRIDE: u64 = 2_654_435_761;
 const EVICTABLE_RESERVE_DIVISOR: usize = 16;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
-const MAX_SLOTS: usize = MAX_RANGE_SLOTS + MAX_FRAGMENT_SLOTS;
+const MAX_SLOTS: usize = MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS + MAX_FRAGMENT_SLOTS;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
@@ -68,6 +70,7 @@ pub(crate) struct ConnectionStore {
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
     pub(super) evicted_flows: EvictedFlows,
+    pub(super) revocations: Revocations,
     pub(super) saved_versions: SavedVersions,
     /// The entries that serve as slots, including `free_slots`.
     slot_count: usize,
@@ -111,6 +114,7 @@ impl ConnectionStore {
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
             evicted_flows: EvictedFlows::default(),
+            revocations: Revocations::default(),
             saved_versions: SavedVersions::new(),
             slot_count: 0,
             free_slots: Vec::new(),
@@ -499,10 +503,11 @@ impl ConnectionStore {
     pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty, delay: u64, now: u64) {
         if std::mem::take(&mut self.has_uncertain_origins) {
             for index in 0..self.used_count {
-                let entry = &mut self.entries[index as usize];
+                let entry = self.get(index);
                 if entry.expiry != 0 && entry.get_origin_certainty() == OriginCertainty::Pending {
                     let may_be_forgotten = delay >= self.timeouts.get_timeout(&Entry::new(entry.key, 0))
-                        || self.evicted_flows.may_contain(&entry.key, reverse_direction(entry.get_origin()), now);
+                        || self.may_be_evicted(&entry.key, reverse_direction(entry.get_origin()), now);
+                    let entry = self.get_mut(index);
                     entry.set_origin_certainty(if may_be_forgotten { OriginCertainty::Inherited } else { certainty });
                     entry.generation = 0;
                     self.changed.set(index, true);

@@ -12,6 +12,7 @@
 //! A [`FlowRange`] is two such removals with [`RANGE_TRANSPORT`], one for its first client and one for its last. Each has the
 //! client's port as its local port, one of [`FlowRange::ports`] as its remote port, and the client's address as the remote
 //! one. Their sequence numbers are the service and the remaining milliseconds.
+//! A [`FilterBlock`] is one such removal, with the remaining milliseconds as the sequence number.
 //! A [`RuleFragment`] is one such removal, with its version's id as the sequence number.
 
 use std::task::{Context, Poll};
@@ -20,11 +21,12 @@ use az::{SaturatingAs, WrappingAs};
 use bytes::{Buf, BufMut};
 use epochwall_policy::{Direction, protocol};
 
+use super::bloom_filter::FilterBlock;
 use super::entry::{
     ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, MOVED, OriginCertainty, RESET,
     STATE_FLAGS,
 };
-use super::evicted::{Client, FlowRange};
+use super::evicted::{Client, FlowRange, RULE_VERSION};
 use super::saved_rules::RuleFragment;
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
@@ -198,6 +200,7 @@ pub fn decode_notice(chunk: &[u8]) -> Option<[u8; NOTICE_LENGTH]> {
 pub(super) struct TableContent {
     pub records: Vec<Record>,
     pub ranges: Vec<FlowRange>,
+    pub blocks: Vec<FilterBlock>,
     pub fragments: Vec<RuleFragment>,
 }
 
@@ -207,7 +210,7 @@ pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, Impor
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
-    let (mut ranges, mut fragments) = (Vec::new(), Vec::new());
+    let (mut ranges, mut blocks, mut fragments) = (Vec::new(), Vec::new(), Vec::new());
     let (mut nic_tag, mut context_flags, mut sequence_offset) = (0, 0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
@@ -217,6 +220,8 @@ pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, Impor
             (nic_tag, context_flags) = (record.next_sequence, record.flags);
         } else if let Some(fragment) = RuleFragment::new(record.key, record.next_sequence) {
             fragments.push(fragment);
+        } else if let Some(block) = FilterBlock::new(record.key, now + u64::from(record.next_sequence)) {
+            blocks.push(block);
         } else if record.key.transport >> 32 == RANGE_TRANSPORT >> 32 {
             let end = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
             let (service, expiry) = (record.next_sequence, now + u64::from(end.next_sequence));
@@ -237,7 +242,7 @@ pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, Impor
             });
         }
     }
-    Ok(TableContent { records, ranges, fragments })
+    Ok(TableContent { records, ranges, blocks, fragments })
 }
 
 impl ConnectionStore {
@@ -309,10 +314,15 @@ impl ConnectionStore {
             let Some(index) = self.take_next_change(cursor) else { break };
             let entry = &mut self.entries[index as usize];
             if entry.expiry == 0 {
-                if let Some(range) = FlowRange::from_slot(entry).filter(|range| now < range.expiry) {
+                if let Some(range) =
+                    FlowRange::from_slot(entry).filter(|range| now < range.expiry || range.service == RULE_VERSION)
+                {
                     Record::from_client(range.first, range.ports[0], range.service).encode(&mut chunk);
-                    Record::from_client(range.last, range.ports[1], (range.expiry - now).saturating_as())
+                    Record::from_client(range.last, range.ports[1], range.expiry.saturating_sub(now).saturating_as())
                         .encode(&mut chunk);
+                } else if let Some(block) = FilterBlock::from_slot(entry).filter(|block| now < block.expiry) {
+                    let next_sequence = (block.expiry - now).saturating_as();
+                    Record { flags: 0, next_sequence, ..Record::create_removal(block.key) }.encode(&mut chunk);
                 } else if let Some(RuleFragment { key, version_id }) = RuleFragment::from_slot(entry) {
                     Record { flags: 0, next_sequence: version_id, ..Record::create_removal(key) }.encode(&mut chunk);
                 }

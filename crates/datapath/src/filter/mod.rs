@@ -136,7 +136,7 @@ impl VmState {
             return;
         };
         let (nic_tag, addresses) = (compute_nic_tag(nic), &AddressCheck::new(identity));
-        let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections) else {
+        let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections, now) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
         let has_extension_rule = self.policies.has_extension_rule;

@@ -160,6 +160,8 @@ impl VmState {
             let Packet { flow, hash, frame_index } = &packets[index];
             let may_be_evicted = matches!(query.get_action(), Some(Action::Allow | Action::AllowStateless))
                 && self.connections.may_be_evicted(&flow.key, reverse_direction(direction), now);
+            let is_reverse_denied =
+                may_be_evicted && self.classify_reverse(context, &flow.key, direction) == Action::Deny;
             verdicts[usize::from(*frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
@@ -172,13 +174,21 @@ impl VmState {
                 Some(_) if is_incomplete && self.may_be_revoked_reply(context, flow) => {
                     Verdict::Drop(DropReason::ConnectionRevoked)
                 }
-                Some(_) if may_be_evicted && self.classify_reverse(context, &flow.key, direction) == Action::Deny => {
+                Some(_)
+                    if is_reverse_denied
+                        && self.connections.may_be_revoked(
+                            &flow.key,
+                            reverse_direction(direction),
+                            gate.version,
+                            now,
+                        ) =>
+                {
                     Verdict::Drop(DropReason::ConnectionRevoked)
                 }
                 Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
                     Some(entry_index) => {
                         self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
-                        if may_be_evicted {
+                        if may_be_evicted && !is_reverse_denied {
                             self.connections.mark_origin_unknown(entry_index);
                             PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
                         } else if self.connections.may_be_lost(&flow.key, now) {

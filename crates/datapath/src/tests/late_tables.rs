@@ -114,7 +114,7 @@ fn a_query_finds_the_drops_that_an_uncertain_origin_causes() {
     let has_connection = |vm: &TestVm, origin, is_revoked| {
         let addresses = IPV4.map(|address| crate::flow::to_bits(address.parse().unwrap()));
         let header = crate::flow::FlowKey::new(Egress, false, 17, addresses, [53, 9]).to_header(origin);
-        vm.gate.connections.has_connection(origin, &header, is_revoked)
+        vm.gate.connections.has_connection(origin, &header, is_revoked, vm.gate.version)
     };
     vm.assert_dropped(&port_53, ConnectionRevoked);
     assert!(has_connection(&vm, Ingress, true));
