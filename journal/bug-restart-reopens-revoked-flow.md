@@ -14,4 +14,4 @@
 
 **Cost.** Each edit of a policy of up to 1,024 rules is applied once more, to a copy beside its index. A staged or late VM encodes up to 32 KiB at each change, and keeps up to 2 MiB. While a table is late, a packet without an entry takes up to 32 more searches. None of this was timed.
 
-**Still open.** A saved version lacks large policies and sets, and only 32 are kept: `moved_late_table_knows_a_large_policy`, `late_table_knows_the_first_of_33_rule_versions`. A version that came and went while the target's agent was down is unknown too: `stopped_target_misses_rule_version`. All three need the versions from the store.
+**Later.** [A summary of the missing versions](bug-missing-rule-versions.md) replaced these limits and costs. `stopped_target_misses_rule_version` is still open.

@@ -10,4 +10,4 @@
 
 **Tests.** `connection_that_reverses_a_moved_entry_ends_with_its_own_rule`. It was not run on real processes.
 
-**Cost.** One branch for each SYN of the VM. By reading, a late table's record of the old connection restores the old origin.
+**Cost.** One branch for each SYN of the VM.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
-use epochwall_datapath::{RuleVersion, read_clock};
+use epochwall_datapath::{AllowedPorts, ConnectionTable, RuleVersion, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
@@ -72,14 +72,17 @@ impl AgentNode {
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
             AgentAction::AddEarlierRules { vm, gate } => {
-                core.tables[&vm].save_rules(convert_rules(&gate));
+                save_rules(&core.tables[&vm], &gate);
                 core.tables[&vm].add_earlier_rules(core.convert_gate(vm.clone(), gate));
             }
             AgentAction::SaveRules { vm, gate } => {
-                core.tables.get(&vm).into_iter().for_each(|table| table.save_rules(convert_rules(&gate)))
+                core.tables.get(&vm).into_iter().for_each(|table| save_rules(table, &gate))
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
+                // A handoff's label follows its gate, and no packet in between may count as one of a missing version.
+                let opened_vms = gates.iter().filter(|(vm, gate)| gate.is_some() && core.agent.has_complete_table(vm));
+                opened_vms.for_each(|(vm, _)| core.tables[vm].clear_saved_rules());
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
@@ -127,15 +130,13 @@ impl AgentNode {
     }
 }
 
-fn convert_rules(Gate { policies, tiers, sets, .. }: &Gate<Index>) -> RuleVersion {
+fn save_rules(table: &ConnectionTable, Gate { version, policies, tiers, sets, .. }: &Gate<Index>) {
     let tiers = epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count };
+    let ports = policies.iter().fold(AllowedPorts::default(), |ports, (_, index)| ports.merge_ports(index.2));
     let policies = policies.iter().enumerate();
-    RuleVersion {
-        policies: policies
-            .filter_map(|(position, (_, index))| Some((tiers.get_tier(position), index.1.clone()?)))
-            .collect(),
-        sets: sets.clone(),
-    }
+    let policies: Option<_> =
+        policies.map(|(position, (_, index))| Some((tiers.get_tier(position), index.1.clone()?))).collect();
+    table.save_rules(*version, ports, policies.map(|policies| RuleVersion { policies, sets: sets.clone() }));
 }
 
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
@@ -150,7 +151,8 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 impl AgentCore {
     pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
         // A table of another history is not inherited, although its guest may still run.
-        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(self.table_files.loss_time);
+        let drop_time = self.table_files.drop_times.remove(&vm);
+        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(drop_time).or(self.table_files.loss_time);
         let table = self.create_table(datapath, &vm);
         // The source of a staged VM has its connections.
         if let Some(time) = loss_time.filter(|_| self.agent.get_grant_state(&vm) != Some(GrantState::Staged)) {
@@ -162,6 +164,9 @@ impl AgentCore {
 
     pub(crate) fn remove_vm_state(&mut self, vm: &Id) {
         self.traffic.remove_history(vm);
+        if let Some(session) = self.agent.get_session_key() {
+            self.table_files.record_drop(vm, session.history);
+        }
         self.drop_table(vm);
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_datapath::MAX_SAVED_ITEM_COUNT;
+use epochwall_datapath::{AllowedPorts, MAX_SAVED_ITEM_COUNT};
 use epochwall_policy::{RuleDelta, RuleSet};
 use epochwall_protocol::agent::{BuildPriority, EditJob, RuleIndex};
 use tokio::sync::oneshot;
@@ -17,9 +17,9 @@ const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
 const REBUILD_NICE_INCREMENT: i32 = 10;
 
-/// The index, and its rules if they are few enough to be saved with a late table.
+/// The index, and what a late table saves of it: its rules if they are few enough, and a superset of the ports that they allow.
 #[derive(Clone)]
-pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>);
+pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>, pub(crate) AllowedPorts);
 
 impl Index {
     /// Patches the index of `base` unless most of the rules are new.
@@ -29,7 +29,11 @@ impl Index {
             (delta.added.len() <= rules.len() / 2).then(|| index.0.apply_large_delta(&delta))?
         });
         let saved_rules = (rules.len() <= MAX_SAVED_ITEM_COUNT).then(|| rules.clone());
-        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))), saved_rules)
+        Self(
+            Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))),
+            saved_rules,
+            AllowedPorts::default().add_rules(rules),
+        )
     }
 }
 
@@ -37,7 +41,11 @@ impl RuleIndex for Index {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
         let index = self.0.apply_delta(delta)?;
         let rules = self.1.as_ref().and_then(|rules| rules.apply_delta(delta).ok());
-        Some(Self(Arc::new(index), rules.filter(|rules| rules.len() <= MAX_SAVED_ITEM_COUNT)))
+        Some(Self(
+            Arc::new(index),
+            rules.filter(|rules| rules.len() <= MAX_SAVED_ITEM_COUNT),
+            self.2.add_rules(&delta.added),
+        ))
     }
 
     fn needs_rebuild(&self) -> bool {

@@ -32,9 +32,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-#[test]
-fn dropped_tables_leave_no_memory_for_their_vm_ids() {
-    let (directory, datapath) = (tempfile::tempdir().unwrap(), Datapath::start(&DatapathConfig::default()).unwrap());
+fn create_core(directory: &std::path::Path) -> AgentCore {
     let config = AgentConfig {
         host: "host".parse().unwrap(),
         failure_domain: String::new(),
@@ -43,8 +41,14 @@ fn dropped_tables_leave_no_memory_for_their_vm_ids() {
         seed_addresses: vec!["relay:1".into()],
         random_seed: [0; 32],
     };
-    let table_files = TableFiles::open(Some(directory.path()), directory.path(), "boot");
-    let mut core = AgentCore::new(Agent::new(config, Vec::new(), Time::ZERO), table_files);
+    let table_files = TableFiles::open(Some(directory), directory, "boot");
+    AgentCore::new(Agent::new(config, Vec::new(), Time::ZERO), table_files)
+}
+
+#[test]
+fn dropped_tables_leave_no_memory_for_their_vm_ids() {
+    let (directory, datapath) = (tempfile::tempdir().unwrap(), Datapath::start(&DatapathConfig::default()).unwrap());
+    let mut core = create_core(directory.path());
     let live_bytes = [0..100, 100..1100].map(|indexes| {
         for vm in indexes.map(|index| format!("vm-{index:032}").parse::<Id>().unwrap()) {
             core.start_vm_state(&datapath, vm.clone());
@@ -54,4 +58,18 @@ fn dropped_tables_leave_no_memory_for_their_vm_ids() {
         LIVE_BYTES.get()
     });
     assert!(live_bytes[1] - live_bytes[0] < 1000, "1,000 VMs changed the live bytes: {live_bytes:?}");
+}
+
+#[test]
+fn dropped_table_of_another_history_counts_as_lost_when_its_vm_returns() {
+    let (directory, datapath) = (tempfile::tempdir().unwrap(), Datapath::start(&DatapathConfig::default()).unwrap());
+    let (mut core, vm) = (create_core(directory.path()), "vm".parse::<Id>().unwrap());
+    core.start_vm_state(&datapath, vm.clone());
+    for (history, is_lost) in [(1, false), (2, true)] {
+        core.label_table(vm.clone(), TableLabel::new(1, 1));
+        core.table_files.record_drop(&vm, history);
+        core.remove_vm_state(&vm);
+        core.start_vm_state(&datapath, vm.clone());
+        assert_eq!(!core.tables[&vm].export_all().is_empty(), is_lost);
+    }
 }

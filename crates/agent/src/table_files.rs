@@ -18,6 +18,7 @@ use anyhow::{Result, ensure};
 use az::WrappingAs;
 use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION, read_clock};
 use epochwall_policy::Id;
+use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::TableLabel;
 
 use crate::{AgentCore, AgentNode, lock};
@@ -45,12 +46,16 @@ pub(crate) struct TableFiles {
     pub is_saved: bool,
     /// When this process found that a crash had lost the tables. It is taken once the VMs have new ones.
     pub loss_time: Option<Duration>,
+    /// When each table of another history was dropped. A reconciliation can still give this host its VM.
+    pub drop_times: BTreeMap<Id, Duration>,
 }
 
 impl TableFiles {
     /// The agent works without the runtime directory, so an error is only logged.
     pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str) -> Self {
-        let has_kept_directory = find_directory(runtime_directory, data_directory, |_| Ok(())).is_ok();
+        // Every table has at least a label. A process that has found a loss leaves an empty directory until its first view.
+        let has_kept_directory = find_directory(runtime_directory, data_directory, |_| Ok(()))
+            .is_ok_and(|directory| list_paths(&directory).next().is_some());
         let directory =
             find_directory(runtime_directory, data_directory, create_private_directory).inspect_err(|error| {
                 tracing::warn!(
@@ -78,6 +83,7 @@ impl TableFiles {
             labels: BTreeMap::new(),
             is_saved: false,
             loss_time,
+            drop_times: BTreeMap::new(),
         }
     }
 
@@ -90,6 +96,13 @@ impl TableFiles {
             if copy == current { fs::remove_file(copy_path) } else { fs::remove_dir_all(&self.saved_directory) };
         if let Err(error) = result {
             tracing::warn!(%error, "cannot remove files in {}", self.saved_directory.display());
+        }
+    }
+
+    /// Call this before the table of `vm` is dropped. `history` is that of the agent's session.
+    pub fn record_drop(&mut self, vm: &Id, history: HistoryId) {
+        if self.labels.get(vm).is_some_and(|label| ![0, history].contains(&label.history)) {
+            self.drop_times.insert(vm.clone(), read_clock());
         }
     }
 

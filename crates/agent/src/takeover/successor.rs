@@ -152,6 +152,7 @@ impl AgentNode {
                     core.agent.handle_index_built(build, index, now);
                 }
                 AgentAction::AddEarlierRules { .. }
+                | AgentAction::SaveRules { .. }
                 | AgentAction::SetGates { .. }
                 | AgentAction::ReplaceIndexes(_)
                 | AgentAction::ExtendLease(_) => self.perform_action(&mut core, action),

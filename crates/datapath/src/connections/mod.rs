@@ -33,7 +33,7 @@ use transfer::TableContent;
 pub use transfer::{ImportError, decode_notice, encode_notice};
 
 use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::{EarlierRules, RuleVersion, SavedFilterState, VmState};
+use crate::filter::{AllowedPorts, EarlierRules, RuleVersion, SavedFilterState, VmState};
 use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
@@ -207,18 +207,25 @@ impl ConnectionTable {
         self.earlier_rules.lock().add_version(gate);
     }
 
-    /// Keeps `version` with the entries until the table is complete. A table that imports them treats it as in
-    /// [`Self::add_earlier_rules`].
-    pub fn save_rules(&self, version: RuleVersion) {
-        let bytes = version.encode();
-        self.lock().connections.save_version(&bytes);
+    /// Keeps the `rules` of `version` with the entries until the table is complete. A table that imports them treats them as
+    /// in [`Self::add_earlier_rules`]. If they are `None` or do not fit, it assumes that they allowed every connection to `ports`,
+    /// unless it gets `version` here too.
+    pub fn save_rules(&self, version: u64, ports: AllowedPorts, rules: Option<RuleVersion>) {
+        self.lock().connections.save_version(version, ports, rules.as_ref());
+    }
+
+    /// Call this before a gate opens if every entry has arrived, and [`Self::set_delivery_deadline`] says so only later.
+    pub fn clear_saved_rules(&self) {
+        if self.delivery_deadline.load(Ordering::Relaxed) != 0 {
+            self.access_state(|state| state.connections.clear_saved_versions());
+        }
     }
 
     /// Frees what the table keeps for a late delivery, if it awaits none.
     pub fn free_delivery_state(&self) {
         if !self.is_incomplete(to_milliseconds(read_clock())) {
             let closed_keys = self.access_state(|state| {
-                state.connections.truncate_saved_versions(0);
+                state.connections.clear_saved_versions();
                 std::mem::take(&mut state.connections.closed_keys)
             });
             let rules = [&self.earlier_rules, &self.imported_rules].map(|rules| std::mem::take(&mut *rules.lock()));
@@ -227,10 +234,13 @@ impl ConnectionTable {
     }
 
     /// Whether the VM's previous host may have an unexpired entry with `key` and `origin` from an earlier rule version.
-    pub(crate) fn may_lack_entry(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
+    pub(crate) fn may_lack_entry(&self, store: &ConnectionStore, key: &FlowKey, origin: Direction, now: u64) -> bool {
         let idle_time = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
         idle_time < Timeouts::new(&self.config).get_longest_lifetime(key)
-            && [&self.earlier_rules, &self.imported_rules].iter().any(|rules| rules.lock().has_allowed(key, origin))
+            && (store.may_missing_version_allow(key, origin)
+                || [&self.earlier_rules, &self.imported_rules]
+                    .iter()
+                    .any(|rules| rules.lock().has_allowed(key, origin)))
     }
 
     #[inline]
@@ -312,7 +322,7 @@ impl ConnectionTable {
             let mut entries =
                 connections.find_on_all_nics(key).filter(|&index| connections.get(index).expiry > now).peekable();
             if entries.peek().is_none() {
-                let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(&key, origin, now);
+                let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(connections, &key, origin, now);
                 let may_be_evicted = connections.may_be_evicted(&key, origin, now)
                     && connections.may_be_revoked(&key, origin, version, now);
                 return is_revoked && (may_be_evicted || may_be_late());

@@ -2,20 +2,22 @@
 //! next process and its next host know them too.
 //!
 //! An encoded version is split into fragments. Like a range of evicted flows, each lies in a slot of the entry array.
+//! A version is saved whole or not at all. One more slot has a [`VersionSummary`], which stands in for the missing ones.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use az::Az;
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
+use epochwall_policy::Direction;
 
 use super::entry::Entry;
 use super::store::ConnectionStore;
-use crate::filter::{MAX_ENCODED_LENGTH, MAX_VERSION_COUNT};
+use crate::filter::{AllowedPorts, MAX_ENCODED_LENGTH, MAX_VERSION_COUNT, RuleVersion};
 use crate::flow::{FlowKey, compute_stable_hash};
 
 const FRAGMENT_LENGTH: usize = 32;
 const MAX_FRAGMENT_COUNT: usize = MAX_ENCODED_LENGTH / FRAGMENT_LENGTH;
-pub(super) const MAX_FRAGMENT_SLOTS: usize = MAX_VERSION_COUNT * MAX_FRAGMENT_COUNT;
+pub(super) const MAX_FRAGMENT_SLOTS: usize = MAX_VERSION_COUNT * MAX_FRAGMENT_COUNT + 1;
 /// An IPv6 echo of protocol 254.
 const FRAGMENT_TRANSPORT: u64 = FlowKey::ECHO | FlowKey::IPV6 | 0xfe << 32;
 /// The [`Entry::action`] of a slot that holds a fragment.
@@ -40,6 +42,15 @@ impl RuleFragment {
         Self::new(entry.key, entry.acknowledged).filter(|_| entry.expiry == 0 && entry.action == FRAGMENT_ACTION)
     }
 
+    fn from_payload(payload: [u8; FRAGMENT_LENGTH], [index, count]: [u64; 2], version_id: u32) -> Self {
+        let [local, remote] = bytemuck::cast::<_, [[u64; 2]; 2]>(payload).map(|words| words.map(u64::from_le));
+        Self { key: FlowKey { local, remote, transport: FRAGMENT_TRANSPORT | count << 16 | index }, version_id }
+    }
+
+    fn to_slot(self) -> Entry {
+        Entry { key: self.key, acknowledged: self.version_id, action: FRAGMENT_ACTION, ..Entry::zeroed() }
+    }
+
     fn get_index_and_count(&self) -> [usize; 2] {
         [self.key.transport & 0xffff, self.key.transport >> 16 & 0xffff].map(|field| field.az())
     }
@@ -48,25 +59,95 @@ impl RuleFragment {
 /// The id of each version, and the slot of each of its fragments by index. The oldest version is first.
 pub(super) type SavedVersions = VecDeque<(u32, BTreeMap<usize, u32>)>;
 
+/// The payload of a fragment whose number of fragments is zero.
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+struct VersionSummary {
+    /// The lowest version that the table has not saved. Zero if no process has its index either.
+    first_missing_version: u64,
+    /// Of every version, saved or not.
+    ports: AllowedPorts,
+}
+
+impl Default for VersionSummary {
+    fn default() -> Self {
+        Self { first_missing_version: u64::MAX, ports: AllowedPorts::default() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct VersionHistory {
+    summary: VersionSummary,
+    summary_slot: Option<u32>,
+    /// The first versions that this process has passed to [`ConnectionStore::save_version`]. It has their indexes.
+    indexed_versions: BTreeSet<u64>,
+}
+
 impl ConnectionStore {
-    /// Does nothing if the table already has a version with these `bytes`.
-    pub(super) fn save_version(&mut self, bytes: &[u8]) {
-        let version_id = compute_stable_hash(bytes);
-        let count = bytes.len().div_ceil(FRAGMENT_LENGTH) as u64;
+    /// See [`super::ConnectionTable::save_rules`].
+    pub(super) fn save_version(&mut self, version: u64, ports: AllowedPorts, rules: Option<&RuleVersion>) {
+        let VersionHistory { summary, indexed_versions, .. } = &mut self.version_history;
+        let first_missing_version = if indexed_versions.contains(&version) {
+            return;
+        } else if indexed_versions.len() == MAX_VERSION_COUNT {
+            0
+        } else {
+            indexed_versions.insert(version);
+            let is_saved = version < summary.first_missing_version
+                && rules.and_then(RuleVersion::encode).is_some_and(|bytes| self.save_encoded_version(&bytes));
+            if is_saved { u64::MAX } else { version }
+        };
+        self.merge_summary(VersionSummary { first_missing_version, ports });
+    }
+
+    /// Whether a version that is neither saved nor indexed in this process may have allowed `key` with `origin`.
+    pub(super) fn may_missing_version_allow(&self, key: &FlowKey, origin: Direction) -> bool {
+        let VersionHistory { summary, indexed_versions, .. } = &self.version_history;
+        summary.first_missing_version < indexed_versions.first().copied().unwrap_or(u64::MAX)
+            && summary.ports.may_allow(key, origin)
+    }
+
+    fn merge_summary(&mut self, other: VersionSummary) {
+        let VersionHistory { summary: previous, summary_slot, .. } = self.version_history;
+        let summary = VersionSummary {
+            first_missing_version: previous.first_missing_version.min(other.first_missing_version),
+            ports: previous.ports.merge_ports(other.ports),
+        };
+        self.version_history.summary = summary;
+        if summary != previous
+            && let Some(slot) = summary_slot.or_else(|| self.allocate_slot())
+        {
+            self.version_history.summary_slot = Some(slot);
+            self.write_slot(slot, RuleFragment::from_payload(bytemuck::cast(summary), [0, 0], 0).to_slot());
+        }
+    }
+
+    /// Returns false if the table has neither a version with these `bytes` nor room for it.
+    fn save_encoded_version(&mut self, bytes: &[u8]) -> bool {
+        let (version_id, count) = (compute_stable_hash(bytes), bytes.len().div_ceil(FRAGMENT_LENGTH));
+        let other_versions = self.saved_versions.iter().filter(|(id, _)| *id != version_id);
+        if other_versions.map(|(_, slots)| slots.len()).sum::<usize>() + count > MAX_FRAGMENT_COUNT {
+            return false;
+        }
         for (index, chunk) in (0..).zip(bytes.chunks(FRAGMENT_LENGTH)) {
             let mut payload = [0; FRAGMENT_LENGTH];
             payload[..chunk.len()].copy_from_slice(chunk);
-            let [local, remote] = bytemuck::cast::<_, [[u64; 2]; 2]>(payload).map(|words| words.map(u64::from_le));
-            let key = FlowKey { local, remote, transport: FRAGMENT_TRANSPORT | count << 16 | index };
-            self.add_fragment(RuleFragment { key, version_id });
+            self.add_fragment(RuleFragment::from_payload(payload, [index, count as u64], version_id));
         }
+        true
     }
 
     /// Returns the encoded version, padded with zeros, if `fragment` completes it.
     pub(super) fn add_fragment(&mut self, fragment: RuleFragment) -> Option<Vec<u8>> {
         let ([index, count], RuleFragment { key, version_id }) = (fragment.get_index_and_count(), fragment);
+        if count == 0 {
+            self.merge_summary(bytemuck::cast([key.local, key.remote].map(|words| words.map(u64::to_le))));
+        }
         (index < count && count <= MAX_FRAGMENT_COUNT).then_some(())?;
         let position = self.saved_versions.iter().rposition(|(id, _)| *id == version_id).unwrap_or_else(|| {
+            if self.saved_versions.len() == MAX_VERSION_COUNT {
+                self.merge_summary(VersionSummary { first_missing_version: 0, ..VersionSummary::default() });
+            }
             self.truncate_saved_versions(MAX_VERSION_COUNT - 1);
             self.saved_versions.push_back((version_id, BTreeMap::new()));
             self.saved_versions.len() - 1
@@ -75,15 +156,23 @@ impl ConnectionStore {
             return None;
         }
         let slot = self.allocate_slot()?;
-        self.write_slot(slot, Entry { key, acknowledged: version_id, action: FRAGMENT_ACTION, ..Entry::zeroed() });
+        self.write_slot(slot, fragment.to_slot());
         self.saved_versions[position].1.insert(index, slot);
         let slots = Some(&self.saved_versions[position].1).filter(|slots| slots.len() == count)?;
         let words = slots.values().flat_map(|&slot| [self.get(slot).key.local, self.get(slot).key.remote]).flatten();
         Some(words.flat_map(u64::to_le_bytes).collect())
     }
 
+    pub(super) fn clear_saved_versions(&mut self) {
+        self.truncate_saved_versions(0);
+        if let Some(slot) = std::mem::take(&mut self.version_history).summary_slot {
+            self.entries[slot as usize].action = 0;
+            self.free_slots.push(slot);
+        }
+    }
+
     /// Keeps only the latest `count` versions.
-    pub(super) fn truncate_saved_versions(&mut self, count: usize) {
+    fn truncate_saved_versions(&mut self, count: usize) {
         let excess_count = self.saved_versions.len().saturating_sub(count);
         for slot in self.saved_versions.drain(..excess_count).flat_map(|(_, slots)| slots.into_values()) {
             self.entries[slot as usize].action = 0;

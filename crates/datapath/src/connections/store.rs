@@ -17,7 +17,7 @@ use super::entry_array::EntryArray;
 use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
 use super::index::HashIndex;
 use super::revocations::Revocations;
-use super::saved_rules::{MAX_FRAGMENT_SLOTS, SavedVersions};
+use super::saved_rules::{MAX_FRAGMENT_SLOTS, SavedVersions, VersionHistory};
 use crate::ConnectionConfig;
 use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::memory::prefetch;
@@ -72,6 +72,7 @@ pub(crate) struct ConnectionStore {
     pub(super) evicted_flows: EvictedFlows,
     pub(super) revocations: Revocations,
     pub(super) saved_versions: SavedVersions,
+    pub(super) version_history: VersionHistory,
     /// The entries that serve as slots, including `free_slots`.
     slot_count: usize,
     pub(super) free_slots: Vec<u32>,
@@ -116,6 +117,7 @@ impl ConnectionStore {
             evicted_flows: EvictedFlows::default(),
             revocations: Revocations::default(),
             saved_versions: SavedVersions::new(),
+            version_history: VersionHistory::default(),
             slot_count: 0,
             free_slots: Vec::new(),
             has_uncertain_origins: false,
@@ -247,7 +249,9 @@ impl ConnectionStore {
             let expiry = now + self.timeouts.get_timeout(entry);
             if expiry > entry.expiry {
                 entry.expiry = expiry + self.timeouts.get_expiry_slack(entry);
-            } else if entry.next_sequence == previous_sequence || entry.key.get_protocol() != protocol::TCP {
+            } else if (entry.next_sequence, entry.acknowledged) == (previous_sequence, previous_acknowledged)
+                || entry.key.get_protocol() != protocol::TCP
+            {
                 return;
             }
             self.refreshed.set(index, true);
@@ -499,13 +503,14 @@ impl ConnectionStore {
     }
 
     /// Gives `certainty` to every entry that is [`OriginCertainty::Pending`], unless the other host may have forgotten
-    /// its flow: by an eviction, or by an expiry in the `delay` since that host last forwarded.
+    /// its flow: by an eviction, the loss of its table, or an expiry in the `delay` since that host last forwarded.
     pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty, delay: u64, now: u64) {
         if std::mem::take(&mut self.has_uncertain_origins) {
             for index in 0..self.used_count {
                 let entry = self.get(index);
                 if entry.expiry != 0 && entry.get_origin_certainty() == OriginCertainty::Pending {
                     let may_be_forgotten = delay >= self.timeouts.get_timeout(&Entry::new(entry.key, 0))
+                        || self.may_be_lost(&entry.key, now.saturating_sub(delay))
                         || self.may_be_evicted(&entry.key, reverse_direction(entry.get_origin()), now);
                     let entry = self.get_mut(index);
                     entry.set_origin_certainty(if may_be_forgotten { OriginCertainty::Inherited } else { certainty });

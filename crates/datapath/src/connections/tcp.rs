@@ -59,6 +59,7 @@ impl Entry {
             if origin != self.get_origin() && flags & ESTABLISHED != 0 && self.timeout_class & MOVED != 0 {
                 // The move has missed the end of the connection. The new one follows the rule for its own first packet.
                 flags ^= EGRESS_ORIGIN;
+                self.timeout_class &= !MOVED;
                 self.generation = 0;
             }
         }
@@ -148,14 +149,16 @@ impl Entry {
         if is_handshake { (self.acknowledged >> 16).wrapping_as() } else { 0 }
     }
 
-    /// Returns what a record needs besides `next_sequence`: how far `acknowledged` is behind it in an established entry
-    /// that is reset, and otherwise [`Self::get_early_data_length`].
+    /// Returns what a record needs besides `next_sequence`: how far `acknowledged` is behind it in an established entry,
+    /// and otherwise [`Self::get_early_data_length`].
     #[inline]
-    pub(super) fn get_sequence_offset(&self) -> u16 {
-        if self.flags & (ESTABLISHED | RESET) == ESTABLISHED | RESET && self.key.get_protocol() == protocol::TCP {
+    pub(super) fn get_sequence_offset(&self) -> u32 {
+        // Release 0.2 kept a hash in `acknowledged`.
+        let has_acknowledgement = self.flags & ESTABLISHED != 0 && self.flags & (HAS_NIC | RESET) != 0;
+        if has_acknowledgement && self.key.get_protocol() == protocol::TCP {
             self.next_sequence.wrapping_sub(self.acknowledged).cast_signed().saturating_as()
         } else {
-            self.get_early_data_length()
+            self.get_early_data_length().into()
         }
     }
 

@@ -73,7 +73,7 @@ pub(super) struct Record {
     next_sequence: u32,
     remaining_time: u32,
     origin_certainty: OriginCertainty,
-    sequence_offset: u16,
+    sequence_offset: u32,
     pub has_former_tenant: bool,
 }
 
@@ -133,7 +133,7 @@ impl Record {
 
     /// `context` is the tag, the flags and the sequence offset of the last context record in `chunk`, or zeros.
     #[inline]
-    fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u16)) {
+    fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u32)) {
         let flags = u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC
             + u8::from(self.has_former_tenant) * BEFORE_TENANT_CHANGE
             + match self.origin_certainty {
@@ -380,9 +380,9 @@ impl ConnectionStore {
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
         imported.acknowledged = if is_tcp { record.next_sequence } else { record.origin_certainty as u32 };
         if is_tcp && record.flags & ESTABLISHED == 0 {
-            imported.set_handshake_numbers(record.sequence_offset, record.next_sequence);
-        } else if is_tcp && record.flags & RESET != 0 {
-            imported.acknowledged = record.next_sequence.wrapping_sub(record.sequence_offset.into());
+            imported.set_handshake_numbers(record.sequence_offset.saturating_as(), record.next_sequence);
+        } else if is_tcp {
+            imported.acknowledged = record.next_sequence.wrapping_sub(record.sequence_offset);
         }
         self.has_uncertain_origins |= record.origin_certainty == OriginCertainty::Pending;
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
@@ -407,6 +407,11 @@ impl ConnectionStore {
         let timeout = self.timeouts.get_timeout(self.get(index));
         let entry = self.get_mut(index);
         imported.key = entry.key;
+        let is_own_connection = is_tcp && entry.timeout_class & MOVED == 0 && entry.expiry > now;
+        if is_own_connection && !is_removal && entry.get_origin() != imported.get_origin() {
+            // A SYN on this host has shown the origin, so the record is of an earlier connection.
+            return Some(());
+        }
         entry.timeout_class |= MOVED;
         let has_local_traffic = entry.generation != 0 && entry.expiry > now;
         if is_removal {

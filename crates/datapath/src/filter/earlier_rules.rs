@@ -14,10 +14,10 @@ use crate::{ConnectionTable, Gate, Tiers};
 
 /// Bounds the memory of the versions, and the searches for one packet. The oldest are dropped.
 pub(crate) const MAX_VERSION_COUNT: usize = 32;
-/// Bounds the memory of a [`RuleVersion`] in a table, and the time to save it and to index it again.
-pub(crate) const MAX_ENCODED_LENGTH: usize = 32 * 1024;
-/// A policy with more rules, or a set with more members, is left out of it.
-pub const MAX_SAVED_ITEM_COUNT: usize = 1024;
+/// Bounds the memory of all the [`RuleVersion`]s that a table saves, and the time to save them and to index them again.
+pub(crate) const MAX_ENCODED_LENGTH: usize = 8 * 1024;
+/// A version is not saved if one of its policies has more rules.
+pub const MAX_SAVED_ITEM_COUNT: usize = 256;
 
 /// The rules of a gate, in a form that another process can index. Table files and chunks have its encoding.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,23 +28,13 @@ pub struct RuleVersion {
 }
 
 impl RuleVersion {
-    /// Leaves out the largest policies and sets until the rest fits in [`MAX_ENCODED_LENGTH`].
-    pub(crate) fn encode(mut self) -> Vec<u8> {
-        let get_size = |set: &AddressSet| set.len() * size_of::<u128>();
-        let mut size_limit = MAX_ENCODED_LENGTH;
-        loop {
-            let is_kept = |count, size| count <= MAX_SAVED_ITEM_COUNT && size < size_limit;
-            self.policies.retain(|(_, rules)| is_kept(rules.len(), rules.get_encoded_size()));
-            self.sets.retain(|(_, set)| !set.is_empty() && is_kept(set.len(), get_size(set)));
-            let sizes = self.policies.iter().map(|(_, rules)| rules.get_encoded_size());
-            if sizes.chain(self.sets.iter().map(|(_, set)| get_size(set))).sum::<usize>() <= MAX_ENCODED_LENGTH {
-                let bytes = postcard::to_stdvec(&self).expect("a rule version has no unserializable field");
-                if bytes.len() <= MAX_ENCODED_LENGTH {
-                    return bytes;
-                }
-            }
-            size_limit /= 2;
-        }
+    /// Returns `None` if the encoding exceeds [`MAX_ENCODED_LENGTH`].
+    pub(crate) fn encode(&self) -> Option<Vec<u8>> {
+        let sizes = self.policies.iter().map(|(_, rules)| rules.get_encoded_size());
+        let size: usize = sizes.chain(self.sets.iter().map(|(_, set)| set.len() * size_of::<u128>())).sum();
+        (size <= MAX_ENCODED_LENGTH)
+            .then(|| postcard::to_stdvec(self).expect("a rule version has no unserializable field"))
+            .filter(|bytes| bytes.len() <= MAX_ENCODED_LENGTH)
     }
 
     /// Returns `None` if `bytes` are malformed. The gate must never be opened.

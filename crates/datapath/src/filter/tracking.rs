@@ -138,7 +138,7 @@ impl VmState {
         let &Context { gate, direction, now, .. } = context;
         flow.can_open != flow.key.shows_origin()
             && self.classify_reverse(context, &flow.key, direction) == Action::Deny
-            && gate.connections.may_lack_entry(&flow.key, reverse_direction(direction), now)
+            && gate.connections.may_lack_entry(&self.connections, &flow.key, reverse_direction(direction), now)
     }
 
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.

@@ -190,3 +190,68 @@ fn connection_that_reverses_a_moved_entry_ends_with_its_own_rule() {
         segments.iter().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
     }
 }
+
+#[test]
+fn a_late_table_confirms_no_origin_if_its_source_has_lost_a_table() {
+    let (rules, request) =
+        ([allow_port(Ingress, 53), allow_port(Egress, 0)], Packet::create_udp(IPV4, Ingress, [9, 53], 0));
+    let [source, mut target] = [(); 2].map(|()| TestVm::new(&rules));
+    source.gate.connections.record_loss(source.pipeline.now);
+    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    target.assert_forwarded(&request.to_reply());
+    target.import_chunks(&source.gate.connections.export_all());
+    target.gate.connections.set_delivery_deadline(None);
+    target.set_rules(&rules[1..]);
+    target.assert_dropped(&request, ConnectionRevoked);
+}
+
+#[test]
+fn a_late_record_does_not_undo_the_reversal_of_a_connection() {
+    for is_staged in [false, true] {
+        let rules = [allow_port(Egress, 0), allow_port(Ingress, 0)];
+        let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&rules));
+        source.connect(IPV4, Egress, [1, 443]);
+        if is_staged {
+            vm.import_chunks(&source.gate.connections.export_all());
+        }
+        let segments = vm.connect(IPV4, Ingress, [443, 1]);
+        (0..2).for_each(|_| vm.import_chunks(&source.gate.connections.export_all()));
+        vm.set_rules(&rules[..1]);
+        segments.iter().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
+    }
+}
+
+/// A known issue: a source that restarts exports no record of an entry that has expired since its fence.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn restarted_source_confirms_no_origin_of_an_expired_entry() {
+    let (rules, request) =
+        ([allow_port(Ingress, 53), allow_port(Egress, 0)], Packet::create_udp(IPV4, Ingress, [9, 53], 0));
+    let [mut source, restarted, mut target] = [(); 3].map(|()| TestVm::new(&rules));
+    source.pipeline.now -= Duration::from_secs(31);
+    source.assert_forwarded(&request);
+    let mut bytes = Vec::new();
+    source.gate.connections.write_file(&mut bytes).unwrap();
+    restarted.gate.connections.import_file(&bytes[..]).unwrap();
+    target.gate.connections.set_fence_time(target.pipeline.now - Duration::from_secs(2));
+    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+    target.assert_forwarded(&request.to_reply());
+    target.import_chunks(&restarted.gate.connections.export_all());
+    target.gate.connections.set_delivery_deadline(None);
+    target.set_rules(&rules[1..]);
+    target.assert_dropped(&request, ConnectionRevoked);
+}
+
+/// A known issue: a restart forgets that this host has seen the connection's SYN.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn reversed_connection_keeps_its_origin_through_a_restart_and_a_late_record() {
+    let rules = [allow_port(Egress, 0), allow_port(Ingress, 0)];
+    let [mut source, mut vm, mut restarted] = [(); 3].map(|()| TestVm::new(&rules));
+    source.connect(IPV4, Egress, [1, 443]);
+    let [segment, _] = vm.connect(IPV4, Ingress, [443, 1]);
+    restarted.import_chunks(&vm.gate.connections.export_all());
+    restarted.import_chunks(&source.gate.connections.export_all());
+    restarted.set_rules(&rules[..1]);
+    restarted.assert_dropped(&segment, ConnectionRevoked);
+}

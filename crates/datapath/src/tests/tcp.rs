@@ -241,3 +241,24 @@ fn a_reset_that_follows_an_export_of_the_first_one_reaches_the_target() {
     target.advance_seconds(3600);
     assert_ne!(target.send_packet(&create_segment(INBOUND[2])), Verdict::Forward);
 }
+
+#[test]
+fn a_reset_at_the_last_acknowledgement_closes_the_entry_after_a_move() {
+    let data = [1, 30_001, 60_001].map(|sequence| (Ingress, ACK, sequence, 1, 30_000));
+    for (acknowledged, sequence, is_kept) in [(1, 1, false), (501, 501, false), (501, 1, true)] {
+        let ending = [(Egress, ACK, 1, acknowledged, 0), (Ingress, RST, sequence, 0, 0)];
+        assert_established_with_any_move(&[&OUTBOUND[..], &data, &ending].concat(), is_kept);
+    }
+}
+
+#[test]
+fn an_acknowledgement_after_the_last_export_reaches_the_copy() {
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
+    for segment in OUTBOUND.into_iter().chain([(Ingress, ACK, 1, 1, 100), (Egress, ACK, 1, 51, 0)]) {
+        source.assert_forwarded(&create_segment(segment));
+        target.import_chunks(&source.gate.connections.export_changes());
+    }
+    target.assert_forwarded(&create_segment((Ingress, RST, 51, 0, 0)));
+    target.advance_seconds(3600);
+    assert_ne!(target.send_packet(&create_segment((Ingress, ACK, 101, 1, 0))), Verdict::Forward);
+}

@@ -27,6 +27,11 @@ impl<I: RuleIndex> HostedVm<I> {
 }
 
 impl<I: RuleIndex> Agent<I> {
+    /// Whether no other host has entries that the table of `vm` lacks.
+    pub fn has_complete_table(&self, vm: &Id) -> bool {
+        self.vms.get(vm).is_some_and(|vm| vm.grants.predecessors.get_delivery_deadline().is_none())
+    }
+
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = self.vms.list_outdated().next().map(|_| now);
         let closing_deadline = self.update_closing_deadline(now);
@@ -74,7 +79,12 @@ impl<I: RuleIndex> Agent<I> {
                 && is_saved
                 && let Some(gate) = vm.versions.take_unsaved_gate()
             {
-                self.deferred_actions.push(AgentAction::SaveRules { vm: id.clone(), gate });
+                // The table must know that this process has the version before a packet is judged under it.
+                let action = AgentAction::SaveRules { vm: id.clone(), gate };
+                match permitted_epoch {
+                    Some(_) => self.actions.push_back(action),
+                    None => self.deferred_actions.push(action),
+                }
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));

@@ -209,6 +209,8 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Starts or continues to keep the superseded versions, or forgets them.
     pub fn set_history_kept(&mut self, is_kept: bool) {
         self.history = is_kept.then(|| self.history.take().unwrap_or_default());
+        // A complete table has discarded its saved versions.
+        self.saved_version = self.saved_version.filter(|_| is_kept);
     }
 
     /// Returns the first version once, if it is complete and within the limit of the history.

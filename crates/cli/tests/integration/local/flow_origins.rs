@@ -75,3 +75,39 @@ fn late_entries_do_not_count_for_a_tenant_that_got_the_vm_before_a_restart() {
     wait_until("the late table has arrived", has_entry);
     assert_eq!(fixture.read_json("host-1", "vm drops vm")["connections"], 0);
 }
+
+#[test]
+fn table_stays_lost_after_a_second_crash_before_the_first_view() {
+    let fixture = Fixture::start();
+    fixture.set_udp_rules(true);
+    fixture.cluster.kill_node("store-0").unwrap();
+    fixture.cluster.kill_node("host-0").unwrap();
+    fixture.cluster.clear_runtime_directory("host-0").unwrap();
+    fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    wait_until("the agent answers", || !fixture.run_command("host-0", "local status").stdout.is_empty());
+    fixture.cluster.kill_node("host-0").unwrap();
+    fixture.cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    start_agent(&fixture, "host-0");
+    assert!(is_reply_forwarded(&fixture, "host-0", 5000));
+    fixture.set_udp_rules(false);
+    assert!(!is_reply_forwarded(&fixture, "host-0", 5000));
+}
+
+#[test]
+fn table_counts_as_lost_after_a_restore_of_the_store() {
+    let fixture = Fixture::start();
+    fixture.set_udp_rules(true);
+    fixture.read_text("host-0", "cluster backup backup");
+    let get_epoch = || fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(23)).epoch;
+    let (old_epoch, backup) = (get_epoch(), fixture.cluster.get_directory().join("backup"));
+    fixture.cluster.kill_node("store-0").unwrap();
+    let arguments = ["--from-backup".as_ref(), backup.as_os_str(), "--confirm-stopped".as_ref()];
+    fixture.cluster.restore_store("store-0", &arguments).unwrap();
+    fixture.cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    // A restored store waits out the longest lease, which is all of one `wait_until`.
+    std::thread::sleep(epochwall_protocol::lease::MAX_RAISED_LEASE);
+    wait_until("the gate is open at a new epoch", || get_epoch() > old_epoch);
+    assert!(is_reply_forwarded(&fixture, "host-0", 5000));
+    fixture.set_udp_rules(false);
+    assert!(!is_reply_forwarded(&fixture, "host-0", 5000));
+}

@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+"""A late table gives a reversed TCP connection the origin of the old one, so it outlives its own rule.
+
+Trigger: the guest has an outbound connection that the staging copies. The link between the hosts fails, and the VM is cut over.
+The peer opens a permitted connection with the same ports. The link returns after 12 s, and the ingress rule is removed with 200.
+Expected (B10): the peer's segments are dropped.
+Got: the old connection's record has restored the egress origin.
+--control: the link does not fail. --closed: the old connection ends on the source after the link's failure.
+"""
+
+import sys
+import time
+
+from fault_driver import CLIENT_PORT, get_address, wait_until
+from known_driver import Cluster, require
+from packet_driver import (
+    ACK,
+    EGRESS,
+    EGRESS_RULE,
+    INGRESS,
+    PEER_ADDRESS,
+    RST,
+    VM_ADDRESS,
+    build_handshake,
+    build_rule,
+    build_tcp_frame,
+    get_verdicts,
+)
+from packet_driver import Cluster as ProbeCluster
+from store_driver import run_case
+
+
+class Prober:
+    send_probe = ProbeCluster.send_probe
+
+    def get_probe_address(self, host):
+        return get_address(host), CLIENT_PORT
+
+
+def is_forwarded(host, packets):
+    return set(get_verdicts(Prober(), host, "vm", packets, window_size=1)) == {"forwarded"}
+
+
+def check_case(is_control):
+    with Cluster(has_witnesses=False, relay_count=0) as cluster:
+        cluster.create_vm("vm", "host-0", [build_rule("service", 5000, "allow"), EGRESS_RULE])
+        require(is_forwarded("host-0", build_handshake(VM_ADDRESS, PEER_ADDRESS, 5000, 6000, EGRESS)), "no handshake")
+        epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
+        cluster.block_both_directions([] if is_control else ["host-0"], ["host-1"])
+        if "--closed" in sys.argv:
+            is_forwarded("host-0", [(build_tcp_frame(VM_ADDRESS, PEER_ADDRESS, 5000, 6000, RST, 1001), EGRESS)])
+        cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
+        handshake = build_handshake(PEER_ADDRESS, VM_ADDRESS, 6000, 5000)
+        require(wait_until(lambda: is_forwarded("host-1", handshake), 10) is not None, "no reverse handshake")
+        time.sleep(0 if is_control else 12)
+        cluster.block_links([])
+        time.sleep(8)
+        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
+        segment = build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 6000, 5000, ACK, 1001, 5001)
+        is_violated = is_forwarded("host-1", [(segment, INGRESS)])
+        return is_violated, f"host-1 {'forwards' if is_violated else 'drops'} the revoked connection"
+
+
+run_case(check_case)

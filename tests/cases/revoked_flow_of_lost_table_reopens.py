@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""A guest's datagram reopens a UDP flow that was revoked before its table was lost.
+
+Trigger: a peer opens a flow, and its ingress rule is removed with 200. The agent crashes and loses its runtime directory. The
+guest sends on the flow.
+Expected (B10): the peer's datagrams are still dropped.
+Got: they are forwarded, as replies in an outbound flow.
+--control: the runtime directory is kept.
+"""
+
+import shutil
+
+from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
+from known_driver import require
+from packet_driver import EGRESS_RULE
+from store_driver import run_case
+
+VM_PORT = 5000
+RUNTIME_DIRECTORY = "/dev/shm/host-0"
+
+
+class RuntimeDirectoryCluster(Cluster):
+    def build_command(self, node):
+        return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
+
+
+def check_case(is_control):
+    with RuntimeDirectoryCluster(relay_count=0) as cluster:
+
+        def send_reply(vm_port):
+            return cluster.send_probe("host-0", "vm", vm_port, EGRESS)[0] == FORWARDED
+
+        cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE])
+        require(cluster.is_forwarded("host-0", "vm", VM_PORT), "no flow opened")
+        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
+        cluster.stop_nodes("host-0")
+        if not is_control:
+            shutil.rmtree(RUNTIME_DIRECTORY)
+        cluster.start_nodes("host-0")
+        require(wait_until(lambda: send_reply(VM_PORT + 1), 20) is not None, "the gate did not open")
+        is_reopened = send_reply(VM_PORT) and cluster.is_forwarded("host-0", "vm", VM_PORT)
+        return is_reopened, f"host-0 {'forwards' if is_reopened else 'drops'} the revoked flow"
+
+
+run_case(check_case)
