@@ -140,7 +140,8 @@ impl AdmissionTask {
             Decision::Recover(recovery) => {
                 let era = recovery.vote.leader_id.term / crate::TERMS_PER_ERA;
                 self.record_log_tail(era);
-                if node.get_instance().is_none() {
+                // An instance with another id belongs to an interrupted path 2.
+                if node.get_instance().is_none_or(|instance| instance.raft_id != recovery.raft_id) {
                     *node.vacated_addresses.lock() = VacatedAddresses {
                         era,
                         voters: self.previous_reports.iter().filter_map(find_vacated_address).collect(),

@@ -128,6 +128,24 @@ async fn a_voter_that_kept_running_learns_the_vacated_addresses() {
 }
 
 #[tokio::test]
+async fn a_voter_that_had_begun_to_join_records_the_vacated_addresses() {
+    let mut cluster = start_caught_up(3).await;
+    let member = cluster.get_status(0).members[1].clone();
+    cluster.power_off_stores([1]).await;
+    cluster.change_address(1).await;
+    // Store 1 can ask the leader, but receives no entry, so its new Raft id does not become a voter.
+    cluster.block_connections(&[0, 2], &[1]);
+    cluster.start_stores([1]).await;
+    wait_until("store 1 has a new Raft id", || cluster.get_raft_id(1).is_some()).await;
+    // Store 2 lacks the report of store 1, so it cannot recover first.
+    cluster.power_off_stores([2]).await;
+    cluster.start_stores([2]).await;
+    let get_vacated_addresses = || cluster.get_consensus(1).node.vacated_addresses.lock().voters.clone();
+    wait_until("store 1 has recorded a vacated address", || !get_vacated_addresses().is_empty()).await;
+    assert_eq!(get_vacated_addresses(), [(member.id, member.address)]);
+}
+
+#[tokio::test]
 async fn the_wait_for_every_voter_ends_although_a_matched_index_stands_still() {
     let mut cluster = Cluster::start_with_stable_leader().await;
     // Each reply of store 2 comes after the append stream's timeout, for as long as new entries arrive.
