@@ -7,3 +7,7 @@
 - **Test:** none in the repository, because it needs root and a second user. Both ownerships were checked by hand.
 - **Cases:** none.
 - **Cost:** an empty directory on machines without a store node.
+
+**A new history** (an independent tester of this fix, a model). Its step 2 moved the package's directory aside, so root owned the file again, and the store elected no leader while a dead voter was in `stores`.
+The step now moves the contents; the code is unchanged. Case: `moved_directory_leaves_first_start_file_of_root`, which the fix's author changed to follow that step; `--skip-step` is the tester's form, and still fails.
+A marker that the service writes in place of the deletion was rejected by reading: if it were removed before root's file, the proof would hold twice.

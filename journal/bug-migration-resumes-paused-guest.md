@@ -21,3 +21,7 @@ would break every ordinary repeat.
 
 **The libvirt recipe** resumed a domain that was paused before the migration. An independent tester, a model, found that by reading. The recipe now reads the state first. Its `virsh`
 steps were run with two daemons, before and after the change; no automated test runs libvirt. It still misses a pause during the copy.
+
+**The converse** (a regression of the record; found by an independent tester of these fixes, a model). A guest that its owner resumed after the driver was killed stays paused, and `--roll-back` printed
+"running on its source". It now prints "paused": `rollback_reports_whether_it_leaves_the_source_paused`. The run state stays wrong, because by reading QEMU shows none from before the copy's end. The record is kept,
+since without it every repeat runs a guest that its owner had stopped. Expected to fail: `repeated_migration_keeps_resumed_guest_paused`.

@@ -35,7 +35,10 @@ def check_promise(is_control):
         require(len(cluster.call_api("GET", "/v1/policies")["items"]) == len(changes), "a write was lost")
         status, _ = cluster.send_request("GET", f"/v1/changes/{changes[-1]['revision']}")
         exit_code = cluster.run_cli("audit", "list", "--after", cursor, "--fail-on-gap").returncode
-        return (status, exit_code) != (200, 0), f"the last enforced write gets {status}; audit list exits with {exit_code}"
+        return (status, exit_code) != (
+            200,
+            0,
+        ), f"the last enforced write gets {status}; audit list exits with {exit_code}"
 
 
 run_script(check_promise)

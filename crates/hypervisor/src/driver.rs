@@ -134,9 +134,10 @@ impl<F: Firewall> Driver<F> {
         self.finish_migration(epoch, Some(started_at.elapsed().as_micros().saturating_as::<u64>())).await
     }
 
-    /// Returns the VM to its source, unless the target may have run it.
-    pub async fn abort_migration(mut self) -> Result<()> {
-        self.roll_back_migration().await
+    /// Returns the VM to its source, unless the target may have run it. The result is whether its owner's pause keeps it stopped.
+    pub async fn abort_migration(mut self) -> Result<bool> {
+        self.roll_back_migration().await?;
+        Ok(self.source.is_paused_by_owner())
     }
 
     /// Refuses a QEMU that is tagged with another VM.

@@ -9,10 +9,10 @@ use epochwall_client::types::{CertificateFilter, Voters};
 use epochwall_policy::Id;
 use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::output::{format_list, format_table, format_time};
 use super::progress::{format_change, wait_until_enforced};
+use super::temporary_file::TemporaryFile;
 use super::{Context, status};
 
 #[derive(Subcommand)]
@@ -120,22 +120,12 @@ impl ClusterCommand {
 async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
     let path = &resolve_backup_path(path)?;
     let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    // The default action of these signals would leave the temporary file behind.
-    let [interrupt, terminate] = [SignalKind::interrupt(), SignalKind::terminate()].map(signal);
-    let (mut interrupt, mut terminate) = (interrupt?, terminate?);
-    let temporary = tempfile::NamedTempFile::new_in(directory)
+    let temporary = TemporaryFile::create_in(directory)
         .with_context(|| format!("cannot create a file in {}", directory.display()))?;
-    let mut file = tokio::fs::File::from_std(temporary.reopen()?);
-    let size_bytes = tokio::select! {
-        result = context.client.download_backup(&mut file) => result?,
-        _ = interrupt.recv() => anyhow::bail!("interrupted by SIGINT; {} is unchanged", path.display()),
-        _ = terminate.recv() => anyhow::bail!("interrupted by SIGTERM; {} is unchanged", path.display()),
-    };
+    let mut file = tokio::fs::File::from_std(temporary.clone_file()?);
+    let size_bytes = context.client.download_backup(&mut file).await?;
     file.sync_all().await?;
-    temporary
-        .persist(path)
-        .map_err(std::io::Error::from)
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    temporary.persist_as(path).with_context(|| format!("cannot write {}", path.display()))?;
     std::fs::File::open(directory)?.sync_all()?;
     Ok(size_bytes)
 }

@@ -47,12 +47,13 @@ impl QemuArgs {
             target_agent: AgentClient::new(self.target_agent),
         };
         let driver = Driver::new(firewall, vm.clone(), self.source_qmp, self.target_qmp);
+        let get_run_state = |is_paused| if is_paused { "paused" } else { "running" };
         if self.roll_back {
-            driver.abort_migration().await?;
-            return context.print(&context.client.get_vm(vm).await?, |_| format!("{vm}: running on its source"));
+            let run_state = get_run_state(driver.abort_migration().await?);
+            return context.print(&context.client.get_vm(vm).await?, |_| format!("{vm}: {run_state} on its source"));
         }
         let report = driver.migrate_vm(&self.migration_uri, catch_interruption()?).await?;
-        let run_state = if report.is_paused { "paused" } else { "running" };
+        let run_state = get_run_state(report.is_paused);
         context.print(&report, |report| format!("{vm}: {run_state} on {target} at epoch {}", report.epoch))
     }
 }

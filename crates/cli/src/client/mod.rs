@@ -23,6 +23,7 @@ mod reconcile;
 mod rollback_record;
 mod rules;
 mod status;
+mod temporary_file;
 mod traffic;
 mod vm;
 

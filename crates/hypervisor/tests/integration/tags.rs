@@ -302,6 +302,28 @@ fn link_whose_back_end_is_disconnected_on_the_source_is_raised() {
 }
 
 #[test]
+fn rollback_reports_whether_it_leaves_the_source_paused() {
+    for (run_state, expected_state) in [("paused", "postmigrate"), ("running", "running")] {
+        run_test(async {
+            let testbed = start_after_copy();
+            {
+                let mut world = testbed.world.lock();
+                world.copies[TARGET].starts_when_loaded = false;
+                for (copy, run_state) in world.copies.iter_mut().zip([run_state, "inmigrate"]) {
+                    (copy.run_state, copy.migration_status) = (run_state, "active");
+                }
+                world.faults.push((26, Fault::CrashDriver));
+            }
+            assert!(testbed.run_driver().await.is_none());
+            testbed.repair_faults();
+            testbed.world.lock().copies[SOURCE].run_state = "finish-migrate";
+            let is_paused = testbed.create_driver().abort_migration().await.unwrap();
+            assert_eq!((get_run_states(&testbed)[SOURCE], is_paused), (expected_state, run_state == "paused"));
+        });
+    }
+}
+
+#[test]
 fn repeat_after_the_copy_keeps_the_pause_that_the_first_run_saw() {
     // The second run crashes at each step in turn, also after the source has quit.
     for crash_offset in 0..70 {
