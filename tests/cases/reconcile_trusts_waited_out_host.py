@@ -5,6 +5,7 @@ Trigger: after the backup, host-0 is cut off. One of its VMs is quarantined and 
 once its lease has ended. The store is restored, and host-0 returns.
 Expected (J11; docs/operations.md, Reconcile): the command applies the quarantine and leaves the deleted VM absent, or it names
 the host or the VMs and exits with 1. --control: host-0 is not cut off. --only-host: the cluster has no other host.
+--second-restore: nobody reconciles before a backup of the restored store is restored.
 """
 
 import sys
@@ -20,20 +21,28 @@ def list_violations():
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
-        cluster.call_api("PUT", "/v1/vms/deleted", {"tenant": "acme", "policies": ["acme.web"]})
-        cluster.call_api("POST", "/v1/vms/deleted/place", {"host": "host-0"})
+        if "--second-restore" in sys.argv:
+            deleted_vms = []
+        else:
+            deleted_vms = ["deleted"]
+            cluster.call_api("PUT", "/v1/vms/deleted", {"tenant": "acme", "policies": ["acme.web"]})
+            cluster.call_api("POST", "/v1/vms/deleted/place", {"host": "host-0"})
         if not IS_CONTROL:
             cluster.isolate_nodes("host-0")
         print(cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]}))
-        print(cluster.call_api("DELETE", "/v1/vms/deleted"))
+        for vm in deleted_vms:
+            print(cluster.call_api("DELETE", f"/v1/vms/{vm}"))
         cluster.restore_backup(backup_file, "--confirm-stopped")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])
         cluster.wait_until_ready()
+        if "--second-restore" in sys.argv:
+            cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped")
+            cluster.wait_until_ready()
         result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
         print(result.stderr, result.stdout, f"exit code {result.returncode}")
-        forwarded_vms = [vm for vm in ("web", "deleted") if cluster.is_forwarded("host-0", vm, 1000)]
+        forwarded_vms = [vm for vm in ("web", *deleted_vms) if cluster.is_forwarded("host-0", vm, 1000)]
         return [f"exit code 0, and host-0 forwards for VM {vm}" for vm in forwarded_vms if result.returncode == 0]
 
 

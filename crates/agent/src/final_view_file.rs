@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_clock::read_lease_clock;
+use epochwall_clock::{read_lease_clock, read_namespace_offset};
 use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::{Agent, FinalView};
 use epochwall_transport::renewal::read_unix_time;
@@ -19,14 +19,17 @@ use crate::checked_file::{read_value, write_value};
 
 const FILE_NAME: &str = "final-views";
 /// Precedes the record. Another encoding needs another value.
-const FORMAT_TAG: [u8; 8] = *b"views/2\n";
+const FORMAT_TAG: [u8; 8] = *b"views/3\n";
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The host's current history, and the views before it.
 type Record = (HistoryId, Vec<Arc<FinalView>>);
+/// The boot id, and the offset of the time namespace.
+type LeaseClockId = (String, Option<i128>);
 
 pub struct FinalViewFile {
     path: PathBuf,
+    clock_id: LeaseClockId,
     /// What an earlier process wrote, until the agent knows its history.
     inherited: Mutex<Option<Record>>,
     /// The history of the last session of an earlier process, if that is known.
@@ -36,11 +39,16 @@ pub struct FinalViewFile {
 
 impl FinalViewFile {
     /// A missing or damaged file holds no views.
-    pub fn open(data_directory: &Path, session_history: Option<HistoryId>) -> Self {
+    pub fn open(data_directory: &Path, boot_id: &str, session_history: Option<HistoryId>) -> Self {
         let path = data_directory.join(FILE_NAME);
-        let inherited = read_value::<([u8; 8], Record)>(&path).filter(|(tag, _)| *tag == FORMAT_TAG);
+        let clock_id = (boot_id.to_owned(), read_namespace_offset().ok());
+        let mut inherited = read_value::<([u8; 8], LeaseClockId, Record)>(&path).filter(|(tag, ..)| *tag == FORMAT_TAG);
+        if let Some((.., (_, views))) = inherited.as_mut().filter(|(_, recorded_id, _)| *recorded_id != clock_id) {
+            views.iter_mut().for_each(|view| Arc::make_mut(view).discard_lease_deadline());
+        }
         Self {
-            inherited: Mutex::new(inherited.map(|(_, record)| record)),
+            inherited: Mutex::new(inherited.map(|(.., record)| record)),
+            clock_id,
             session_history,
             record: watch::Sender::new(None),
             path,
@@ -70,13 +78,15 @@ impl FinalViewFile {
 
     /// Returns the task that writes each new record, until `self` is dropped.
     pub fn write_records(&self) -> impl Future<Output = ()> + use<> {
-        let (path, mut records) = (self.path.clone(), self.record.subscribe());
+        let (path, clock_id, mut records) = (self.path.clone(), self.clock_id.clone(), self.record.subscribe());
         records.mark_changed();
         async move {
             while records.changed().await.is_ok() {
                 let record = records.borrow_and_update().clone();
-                let (path, Some(record)) = (path.clone(), record) else { continue };
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_record(&path, &record)).await {
+                let (path, clock_id, Some(record)) = (path.clone(), clock_id.clone(), record) else { continue };
+                if let Ok(Err(error)) =
+                    tokio::task::spawn_blocking(move || write_record(&path, &clock_id, &record)).await
+                {
                     tracing::warn!("cannot record what this host held before the restore: {error:#}");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                     records.mark_changed();
@@ -86,9 +96,9 @@ impl FinalViewFile {
     }
 }
 
-fn write_record(path: &Path, record: &Record) -> anyhow::Result<()> {
+fn write_record(path: &Path, clock_id: &LeaseClockId, record: &Record) -> anyhow::Result<()> {
     if record.1.is_empty() && !path.exists() {
         return Ok(());
     }
-    write_value(path, &(FORMAT_TAG, record))
+    write_value(path, &(FORMAT_TAG, clock_id, record))
 }

@@ -201,7 +201,7 @@ impl AgentNode {
             release_file,
             record_file,
             position_file,
-            final_view_file: final_view_file::FinalViewFile::open(&config.data_directory, session_history),
+            final_view_file: final_view_file::FinalViewFile::open(&config.data_directory, boot_id, session_history),
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
             endpoint,

@@ -53,13 +53,16 @@ impl AgentNode {
             HostQuery::Inventory { history, backup_revision } => {
                 let view = core.agent.list_final_views(0..history).pop();
                 Box::new(move || {
-                    encode(&view.map(|view| view.build_inventory(read_unix_time()).into_released(backup_revision)))
+                    encode(&view.map(|view| {
+                        view.build_inventory(read_lease_clock(), read_unix_time()).into_released(backup_revision)
+                    }))
                 })
             }
             HostQuery::Inventories { first, history } => {
                 let views = core.agent.list_final_views(first..history);
-                let build_inventories =
-                    move || views.iter().map(|view| view.build_inventory(read_unix_time())).collect();
+                let build_inventories = move || {
+                    views.iter().map(|view| view.build_inventory(read_lease_clock(), read_unix_time())).collect()
+                };
                 Box::new(move || encode(&Some::<Vec<_>>(build_inventories())))
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {

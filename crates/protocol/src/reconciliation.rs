@@ -9,7 +9,7 @@ use epochwall_policy::{Id, NicIdentity};
 use smallvec::SmallVec;
 
 use crate::messages::{HistoryInventory, InventoryVm};
-use crate::state::{DependencyId, NicAnswers, Restore, RestoreSource, Tables, Vm, VmSpec};
+use crate::state::{DependencyId, NicAnswers, Restore, RestoreSource, Tables, Vm, VmAnswers, VmSpec};
 use crate::{HistoryId, HostIndex, Revision};
 
 /// How a VM differed from the backup when the old history ended.
@@ -36,9 +36,11 @@ pub enum DifferenceKind {
 /// Why a difference must not be applied as it is.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
-    #[error("host {0} claims it too; find out where it runs, and confirm it in a plan with that host")]
+    #[error("host {0} claims it too; find out where it runs, and confirm it in a plan with `host` set to that")]
     RivalHost(Id),
-    #[error("it was migrating to or from this host; find out where it runs, and confirm it in a plan with that host")]
+    #[error(
+        "it was migrating to or from this host; find out where it runs, and confirm it in a plan with `host` set to that"
+    )]
     UnfinishedMigration,
     #[error("its policy {0} does not exist; apply that first")]
     MissingPolicy(Id),
@@ -105,9 +107,14 @@ impl<'a> Comparison<'a> {
         let mut differences = BTreeMap::new();
         for (index, (&history, reports)) in histories.iter().enumerate() {
             let is_repeated = index + 1 < histories.len() || reports[0].source.is_none();
-            for mut difference in self.compare_history(history, reports) {
+            let expired_hosts = list_expired_hosts(reports);
+            let later_claims = self.index_lost_claims(histories.iter().skip(index + 1));
+            for mut difference in self.compare_history(history, reports, &later_claims) {
                 if is_repeated {
                     difference.obstacle = difference.obstacle.or(Some(Obstacle::RepeatedRestore));
+                }
+                if difference.host.is_some_and(|host| expired_hosts.contains(&host)) {
+                    difference.obstacle.get_or_insert(Obstacle::OutdatedHost);
                 }
                 // A later history may lack a VM, or part of its record, only because its own backup did.
                 let earlier: Option<Difference> = differences.remove(&difference.vm);
@@ -115,24 +122,16 @@ impl<'a> Comparison<'a> {
                 differences.insert(difference.vm, merged);
             }
         }
-        let outdated_hosts = self.list_outdated_hosts();
-        let block_outdated = |mut difference: Difference| {
-            if difference.host.is_some_and(|host| outdated_hosts.contains(&host)) {
-                difference.obstacle.get_or_insert(Obstacle::OutdatedHost);
-            }
-            difference
-        };
-        differences.into_values().map(block_outdated).collect()
+        differences.into_values().collect()
     }
 
-    /// Lists the hosts that had no lease when a lost history ended. Changes were acknowledged without waiting for them.
+    /// Lists the hosts that had no lease when the last source, or a later history, ended. Changes were acknowledged without
+    /// waiting for them. Each earlier history ended before a restore that the last source has outlasted.
     pub fn list_outdated_hosts(&self) -> BTreeSet<HostIndex> {
         let (mut outdated_hosts, mut earlier_hosts) = (BTreeSet::new(), BTreeSet::new());
-        for reports in self.group_reports().into_values() {
-            let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
-            // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
-            let history_age = leases().map(|(_, ages)| ages.midpoint).min();
-            outdated_hosts.extend(leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host));
+        let first_history = self.find_last_served_source().map_or(0, |source| source.history);
+        for reports in self.group_reports().split_off(&first_history).into_values() {
+            outdated_hosts.extend(list_expired_hosts(&reports));
             let hosts = BTreeSet::from_iter(reports.iter().map(|report| report.host));
             // These had no session in this history.
             outdated_hosts.extend(earlier_hosts.difference(&hosts));
@@ -143,15 +142,19 @@ impl<'a> Comparison<'a> {
 
     /// Lists the hosts that have answered without an inventory of the last source in which a session can have opened.
     pub fn list_hosts_without_inventory(&self) -> Vec<HostIndex> {
-        let reported_histories = self.group_reports();
-        let had_sessions = |source: &&RestoreSource| {
-            !source.is_unverified_restore() || reported_histories.contains_key(&source.history)
-        };
-        let source = self.tables.restore_sources.iter().rfind(had_sessions);
+        let source = self.find_last_served_source();
         let is_of_source =
             |inventory: &HistoryInventory| source.is_none_or(|source| inventory.position.history == source.history);
         let hosts = self.inventories.iter().filter(|(_, inventories)| !inventories.iter().any(is_of_source));
         hosts.map(|(&host, _)| host).collect()
+    }
+
+    fn find_last_served_source(&self) -> Option<&'a RestoreSource> {
+        let reported_histories = self.group_reports();
+        let had_sessions = |source: &&RestoreSource| {
+            !source.is_unverified_restore() || reported_histories.contains_key(&source.history)
+        };
+        self.tables.restore_sources.iter().rfind(had_sessions)
     }
 
     /// Lists the policies and address sets that a host had in a version which is lost, and which nobody has replaced since.
@@ -226,7 +229,41 @@ impl<'a> Comparison<'a> {
         histories
     }
 
-    fn compare_history(&self, history: HistoryId, reports: &[HostReport]) -> Vec<Difference> {
+    /// Maps each VM to the end of the first of `histories` that has a lost claim of it.
+    fn index_lost_claims<'b>(
+        &self,
+        histories: impl Iterator<Item = (&'b HistoryId, &'b Vec<HostReport<'b>>)>,
+    ) -> HashMap<&'b Id, Revision> {
+        let mut history_ends = HashMap::new();
+        for (&history, reports) in histories {
+            let end = self.find_end(history);
+            for report in reports {
+                for claim in report.inventory.vms.iter().filter(|claim| is_lost_claim(report, claim)) {
+                    history_ends.entry(&claim.id).or_insert(end);
+                }
+            }
+        }
+        history_ends
+    }
+
+    /// Returns the answers that outrank a history's claims of `id`. They include the writes of reconciliation only if one
+    /// follows `later_end`, the end of a later history with a lost claim: that run has preferred the later claim.
+    fn select_answers(&self, id: &Id, later_end: Option<Revision>) -> VmAnswers {
+        let request_answers = self.tables.get_request_answers(id);
+        let Some(later_end) = later_end else { return request_answers };
+        let answers = self.tables.get_vm_answers(id);
+        let list_revisions = |answers: &VmAnswers| answers.fields.into_iter().chain([answers.placement]);
+        let is_superseded = (list_revisions(&answers).zip(list_revisions(&request_answers)))
+            .any(|(last_write, last_request)| last_write > last_request.max(later_end));
+        if is_superseded { answers } else { request_answers }
+    }
+
+    fn compare_history(
+        &self,
+        history: HistoryId,
+        reports: &[HostReport],
+        later_claims: &HashMap<&Id, Revision>,
+    ) -> Vec<Difference> {
         let end = self.find_end(history);
         let mut claims: HashMap<&Id, SmallVec<[Claim; 1]>> = HashMap::with_capacity(self.tables.vms.len());
         for report in reports {
@@ -238,12 +275,13 @@ impl<'a> Comparison<'a> {
         for (id, vm) in &self.tables.vms {
             let claims = claims.remove(id).unwrap_or_default();
             if !vm.is_deleted && !is_deleted(id) {
-                differences.extend(self.compare_vm(id, vm, &claims, reports, end));
+                let answers = self.select_answers(id, later_claims.get(id).copied());
+                differences.extend(self.compare_vm(id, vm, &answers, &claims, reports, end));
             }
         }
         for (id, mut claims) in claims.into_iter().filter(|(id, _)| !is_deleted(id)) {
             // A host that was cut off before the backup may still hold a VM that was deleted before it.
-            claims.retain(|(report, claim)| report.may_be_lost(claim.epoch) || has_lost_spec(report, claim));
+            claims.retain(|(report, claim)| is_lost_claim(report, claim));
             if let Some(((report, claim), obstacle)) = self.select_claim(&claims) {
                 let spec = claim.spec.as_deref().cloned();
                 let obstacle = obstacle.or(report.check_order(claim.epoch));
@@ -259,6 +297,7 @@ impl<'a> Comparison<'a> {
         &self,
         id: &Id,
         vm: &Vm,
+        answers: &VmAnswers,
         all_claims: &[Claim],
         reports: &[HostReport],
         end: Revision,
@@ -272,7 +311,7 @@ impl<'a> Comparison<'a> {
             .map(|index| &reports[index]);
         let is_current = |(report, claim): &&Claim| report.may_be_lost(claim.epoch) || names_host(vm, report.host);
         let claims: SmallVec<[Claim; 1]> = all_claims.iter().filter(is_current).copied().collect();
-        let change = self.compare_spec(id, vm, all_claims, end);
+        let change = self.compare_spec(id, vm, answers, all_claims, end);
         let Some(((report, claim), obstacle)) = self.select_claim(&claims) else {
             // Without a source, an older backup explains why another host held the VM.
             let has_left = restored_report
@@ -293,14 +332,16 @@ impl<'a> Comparison<'a> {
         let spec_obstacle = change.as_ref().and_then(|change| {
             change.obstacle.clone().or((change.host != Some(report.host)).then_some(Obstacle::UnknownOrder))
         });
-        let is_placed_by_reconciliation =
-            self.tables.get_vm_answers(id).placement > end && self.tables.get_request_answers(id).placement <= end;
+        let is_placed_by_reconciliation = self.tables.get_vm_answers(id).placement > end && answers.placement <= end;
         if is_placed_by_reconciliation && claim.is_running && restored_host != Some(report.host) {
             let (spec, obstacle) = (change.and_then(|it| it.spec), Some(Obstacle::EarlierReconciliation));
             return Some(self.propose(id, DifferenceKind::Moved, report.host, spec, obstacle));
         }
-        // The store refuses a plan that overrides an earlier one, so no obstacle may advise that.
-        let obstacle = spec_obstacle.clone().filter(|it| *it == Obstacle::EarlierReconciliation).or(obstacle);
+        // The store refuses a plan that overrides an answer or an earlier plan, so no obstacle may advise that.
+        let spec = change.as_ref().and_then(|change| change.spec.as_ref());
+        let is_refused = spec.is_some_and(|spec| self.tables.overrides_answered_field(id, vm, spec));
+        let obstacle =
+            spec_obstacle.clone().filter(|it| is_refused || *it == Obstacle::EarlierReconciliation).or(obstacle);
         if is_movable && is_moved {
             let obstacle =
                 obstacle.or(spec_obstacle).or(report.check_order(claim.epoch).filter(|_| source().is_none()));
@@ -310,13 +351,19 @@ impl<'a> Comparison<'a> {
         change.map(|change| Difference { obstacle: obstacle.or(spec_obstacle), ..change })
     }
 
-    /// Compares the newest lost specification with the fields that no request has written since revision `end`.
-    fn compare_spec(&self, id: &Id, vm: &Vm, claims: &[Claim], end: Revision) -> Option<Difference> {
+    /// Compares the newest lost specification with the fields that `answers` has no write of since revision `end`.
+    fn compare_spec(
+        &self,
+        id: &Id,
+        vm: &Vm,
+        answers: &VmAnswers,
+        claims: &[Claim],
+        end: Revision,
+    ) -> Option<Difference> {
         let lost_claims = claims.iter().filter(|(report, claim)| has_lost_spec(report, claim));
         let (report, claim) =
             lost_claims.max_by_key(|(_, claim)| (claim.spec_version, claim.is_running, claim.epoch))?;
-        let answers = self.tables.get_request_answers(id);
-        let answered_fields = self.tables.list_answered_fields(&answers, vm, end);
+        let answered_fields = self.tables.list_answered_fields(answers, vm, end);
         let lost_spec = claim.spec.as_deref()?;
         let mut spec = lost_spec.clone().copy_fields(&vm.spec, answered_fields);
         if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
@@ -417,6 +464,18 @@ fn merge_nics(
         Some((id.clone(), nic))
     };
     current.iter().chain(lost.iter().filter(|(id, _)| find_nic(current, id).is_none())).filter_map(merge_nic).collect()
+}
+
+/// Lists the hosts whose lease ended before the history of `reports` did.
+fn list_expired_hosts(reports: &[HostReport]) -> BTreeSet<HostIndex> {
+    let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
+    // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
+    let history_age = leases().map(|(_, ages)| ages.midpoint).min();
+    leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
+}
+
+fn is_lost_claim(report: &HostReport, claim: &InventoryVm) -> bool {
+    report.may_be_lost(claim.epoch) || has_lost_spec(report, claim)
 }
 
 fn has_lost_spec(report: &HostReport, claim: &InventoryVm) -> bool {

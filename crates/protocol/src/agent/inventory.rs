@@ -17,6 +17,8 @@ use crate::{HistoryId, Revision, Time};
 
 /// The current history, whose sessions can also end, and those before it.
 const HISTORY_LIMIT: usize = SOURCE_LIMIT + 1;
+/// The lease clock drifts from true time by less than an interval divided by this.
+const DRIFT_DIVISOR: u32 = 5000;
 
 /// The agent's view at the end of a session.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,7 +28,8 @@ pub struct FinalView {
     vms: Vec<(Id, VmView, bool)>,
     versions: Vec<(DependencyId, Revision)>,
     fleet_version: Revision,
-    lease_deadline: Time,
+    /// `None` once the lease clock has restarted.
+    lease_deadline: Option<Time>,
     lease_duration: Duration,
     /// `lease_deadline` as a Unix time, which outlasts a reboot, and does not drift until the operator reconciles.
     unix_deadline: Option<Duration>,
@@ -60,7 +63,7 @@ impl<I: RuleIndex> Agent<I> {
             vms: vms.collect(),
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
-            lease_deadline: session.lease_deadline,
+            lease_deadline: Some(session.lease_deadline),
             lease_duration: renewer.get_lease_duration(),
             unix_deadline: None,
         };
@@ -74,7 +77,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Gives each new final view the Unix time of its lease's deadline, which `convert_time` computes.
     pub fn set_unix_deadlines(&mut self, convert_time: impl Fn(Time) -> Duration) {
         for view in self.final_views.views.values_mut().filter(|view| view.unix_deadline.is_none()) {
-            Arc::make_mut(view).unix_deadline = Some(convert_time(view.lease_deadline));
+            Arc::make_mut(view).unix_deadline = view.lease_deadline.map(&convert_time);
         }
     }
 
@@ -107,7 +110,23 @@ impl<I: RuleIndex> Agent<I> {
 }
 
 impl FinalView {
-    pub fn build_inventory(&self, unix_time: Duration) -> HistoryInventory {
+    /// Call this for a view that was recorded on another lease clock, as before a reboot.
+    pub fn discard_lease_deadline(&mut self) {
+        self.lease_deadline = None;
+    }
+
+    /// The wall clock can step and the lease clock drifts, so `unix_time` counts only if drift explains their difference.
+    fn compute_lease_ages(&self, now: Time, unix_time: Duration) -> Option<LeaseAges> {
+        let compute_ages = |time: Duration, deadline| LeaseAges {
+            end: time.saturating_sub(deadline),
+            midpoint: (time + self.lease_duration / 2).saturating_sub(deadline),
+        };
+        let unix_ages = compute_ages(unix_time, self.unix_deadline?);
+        let has_stepped = |ages: &LeaseAges| ages.midpoint.abs_diff(unix_ages.midpoint) > ages.midpoint / DRIFT_DIVISOR;
+        Some(self.lease_deadline.map(|deadline| compute_ages(now, deadline)).filter(has_stepped).unwrap_or(unix_ages))
+    }
+
+    pub fn build_inventory(&self, now: Time, unix_time: Duration) -> HistoryInventory {
         let describe_vm = |(id, view, is_permitted): &(Id, VmView, bool)| {
             let grant = view.get_newest_own_grant().filter(|grant| grant.state != GrantState::Revoked)?;
             Some(InventoryVm {
@@ -124,10 +143,7 @@ impl FinalView {
             vms: self.vms.iter().filter_map(describe_vm).collect(),
             versions: self.versions.clone(),
             fleet_version: self.fleet_version,
-            lease_ages: self.unix_deadline.map(|deadline| LeaseAges {
-                end: unix_time.saturating_sub(deadline),
-                midpoint: (unix_time + self.lease_duration / 2).saturating_sub(deadline),
-            }),
+            lease_ages: self.compute_lease_ages(now, unix_time),
         }
     }
 }
@@ -139,5 +155,49 @@ fn build_spec(view: &VmView) -> VmSpec {
         operator_policies: operator_policies.to_vec(),
         policies: policies.to_vec(),
         identity: view.identity.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE_SECONDS: u64 = 1000;
+    const UNIX_DEADLINE_SECONDS: u64 = 5000;
+
+    fn build_view() -> FinalView {
+        FinalView {
+            position: Position::default(),
+            vms: Vec::new(),
+            versions: Vec::new(),
+            fleet_version: 0,
+            lease_deadline: Some(Duration::from_secs(DEADLINE_SECONDS)),
+            lease_duration: Duration::from_secs(6),
+            unix_deadline: Some(Duration::from_secs(UNIX_DEADLINE_SECONDS)),
+        }
+    }
+
+    /// Each argument is the number of seconds by which a clock has passed the deadline.
+    fn compute_end_age(view: &FinalView, lease_seconds: u64, unix_seconds: u64) -> u64 {
+        let times = [DEADLINE_SECONDS + lease_seconds, UNIX_DEADLINE_SECONDS + unix_seconds].map(Duration::from_secs);
+        view.build_inventory(times[0], times[1]).lease_ages.unwrap().end.as_secs()
+    }
+
+    #[test]
+    fn lease_age_ignores_a_wall_clock_step_and_lease_clock_drift() {
+        let mut view = build_view();
+        assert_eq!([40, 97, 103].map(|unix_seconds| compute_end_age(&view, 100, unix_seconds)), [100; 3]);
+        assert_eq!(compute_end_age(&view, 100_010, 100_000), 100_000);
+        view.discard_lease_deadline();
+        assert_eq!(compute_end_age(&view, 0, 100), 100);
+    }
+
+    /// A known issue: only the wall clock relates two boots.
+    #[test]
+    #[should_panic(expected = "the step changed the age")]
+    fn lease_age_ignores_a_wall_clock_step_across_a_reboot() {
+        let mut view = build_view();
+        view.discard_lease_deadline();
+        assert_eq!(compute_end_age(&view, 100, 40), 100, "the step changed the age");
     }
 }

@@ -7,7 +7,7 @@ use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use super::vm_edits::SPEC_FIELD_COUNT;
-use super::{State, Tables, Vm, VmAnswers, VmEdit};
+use super::{State, Tables, Vm, VmAnswers, VmEdit, VmSpec};
 use crate::command::{FEATURE_LEVEL, LEVEL_3, LostWrite, Outcome, Refusal};
 use crate::lineage::{Continuity, Lineage, Position};
 use crate::{HistoryId, Revision};
@@ -86,6 +86,12 @@ impl Tables {
         answers.fields.map(|last| last > revision || is_rewritten)
     }
 
+    /// Returns whether `spec` changes a field of `vm` that was written since the last restore.
+    pub fn overrides_answered_field(&self, id: &Id, vm: &Vm, spec: &VmSpec) -> bool {
+        let answered_fields = self.list_answered_fields(&self.get_vm_answers(id), vm, self.history);
+        spec.clone().copy_fields(&vm.spec, answered_fields) != *spec
+    }
+
     /// Returns whether no request has placed or migrated `vm` since the restore.
     pub fn has_restored_placement(&self, vm: &Vm) -> bool {
         // The epoch does not show this for a migration: the leader gives the source of a restored one a new epoch by
@@ -139,9 +145,7 @@ impl State {
         if self.restore_sources.is_empty() {
             return !self.has_restored_spec(vm);
         }
-        let spec = edit.clone().apply_to(vm.spec.clone());
-        let answered_fields = self.list_answered_fields(&self.get_vm_answers(id), vm, self.history);
-        spec.clone().copy_fields(&vm.spec, answered_fields) != spec
+        self.overrides_answered_field(id, vm, &edit.clone().apply_to(vm.spec.clone()))
     }
 
     /// "Not found" also tells the caller that the VM is gone. Release 0.2 did not record that.

@@ -372,3 +372,96 @@ fn source_that_never_served_needs_no_inventory() {
     first.accept(Command::VerifyHistory { era: 0 });
     assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY)).list_hosts_without_inventory(), [0, 1, 2]);
 }
+
+/// Applies each difference as a confirmed plan does.
+fn apply_differences(fleet: &Fleet, fixture: &mut Fixture) {
+    for difference in fleet.compare(fixture).list_differences() {
+        if let Some(spec) = difference.spec {
+            let edit = VmEdit { operator_policies: Some(spec.operator_policies), ..VmEdit::default() };
+            fixture.accept(reconcile_vm("vm", LostWrite::Edit(Box::new(edit))));
+        }
+        fixture.accept(reconcile_vm("vm", build_placement(difference.host.unwrap() as usize)));
+    }
+    fixture.state = reload_snapshot(&fixture.state);
+}
+
+#[test]
+fn reconciled_value_outranks_the_claims_of_earlier_histories() {
+    for uses_first_backup in [false, true] {
+        let (mut fleet, mut fixture) = (Fleet::default(), Fixture::new());
+        let changes: [(usize, &[&str]); 3] = [(1, &["first"]), (2, &["second"]), (1, &["third"])];
+        for (_, policies) in changes {
+            fixture.accept(put_policy(policies[0], [1]));
+        }
+        let first_backup = reload_snapshot(&fixture.state);
+        for (restore_count, (host, policies)) in (1..).zip(changes) {
+            let backup = reload_snapshot(if uses_first_backup { &first_backup } else { &fixture.state });
+            fixture.accept(place_vm("vm", host, fixture.state.vms["vm"].latest_epoch));
+            fixture.accept(edit_vm(build_quarantine(policies), None));
+            fleet = fleet.record_history(&fixture.state);
+            fixture = restore_state(&backup, restore_count * HISTORY);
+            let obstacle = (uses_first_backup && restore_count > 1).then_some(Obstacle::RepeatedRestore);
+            assert_eq!(fleet.list_differences(&fixture), [(Moved, obstacle)]);
+            apply_differences(&fleet, &mut fixture);
+            assert_eq!(fixture.state.vms["vm"].spec.operator_policies, build_spec(policies).policies);
+            assert_eq!(fleet.list_differences(&fixture), [], "after {restore_count} restores");
+        }
+    }
+}
+
+#[test]
+fn later_restore_hides_no_late_claim_of_an_earlier_history() {
+    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, 7)]);
+    apply_differences(&fleet, &mut fixture);
+    let lost_epoch = fleet.0[&1][0].vms[0].epoch;
+    let (late_fleet, _) = lose_commands([place_vm("vm", 1, 7), place_vm("vm", 2, lost_epoch)]);
+    fleet.0.insert(2, late_fleet.0[&2].clone());
+    for restore_count in [2, 3] {
+        let backup = reload_snapshot(&fixture.state);
+        fixture.accept(put_vm("unplaced", &[]));
+        fleet = fleet.record_history(&fixture.state);
+        fixture = restore_state(&backup, restore_count * HISTORY);
+        assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::EarlierReconciliation))]);
+    }
+}
+
+#[test]
+fn expired_lease_blocks_only_the_differences_of_its_history() {
+    for expired_restore in 1..=3 {
+        let (mut fleet, mut fixture) = (Fleet::default(), Fixture::new());
+        for (restore_count, host) in (1..).zip([1, 2, 1]) {
+            let backup = reload_snapshot(&fixture.state);
+            fixture.accept(place_vm("vm", host, fixture.state.vms["vm"].latest_epoch));
+            fleet = fleet.record_history(&fixture.state);
+            let is_expired = restore_count == expired_restore;
+            for (&index, inventories) in &mut fleet.0 {
+                let end_age = if is_expired && index > 0 { 910 } else { 900 };
+                let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
+                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint });
+            }
+            fixture = restore_state(&backup, restore_count * HISTORY);
+            assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);
+            assert_eq!(fleet.compare(&fixture).list_outdated_hosts().len(), if is_expired { 2 } else { 0 });
+            // A second restore of the same backup lacks the same changes.
+            let repeated_fleet = Fleet(fleet.0.clone()).record_history(&fixture.state);
+            let repeated = restore_state(&backup, restore_count * HISTORY + HISTORY / 2);
+            assert_eq!(repeated_fleet.compare(&repeated).list_outdated_hosts().len(), if is_expired { 2 } else { 0 });
+            apply_differences(&fleet, &mut fixture);
+        }
+    }
+}
+
+#[test]
+fn rival_claim_advises_no_plan_that_the_store_refuses() {
+    let add_nic = |id| edit_nics(&[], Some(id), VmEdit::default());
+    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, 7), add_nic("a")]);
+    fleet.0.insert(0, lose_commands([]).0.0[&0].clone());
+    let rival = [(Moved, Some(Obstacle::RivalHost(parse_id(HOSTS[0]))))];
+    fixture.accept(edit_vm(build_quarantine(&["acme.db"]), None));
+    assert_eq!(fleet.list_differences(&fixture), rival);
+    fixture.accept(add_nic("b"));
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::ChangedSinceRestore))]);
+    fixture.accept(add_nic("a"));
+    assert_eq!(fleet.list_differences(&fixture), rival);
+    fixture.accept(reconcile_vm("vm", build_placement(1)));
+}

@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""One host's wall clock steps back by 3 s between two restores, and the second `cluster reconcile` blocks every other host.
+
+Needs Debian's libfaketime. No host loses its lease before the others in either outage.
+Expected (J11; docs/promises.md: "wall clocks may step"): the second restore's lost quarantine on host-1 is applied, with exit code 0.
+--control: the clock does not step.
+"""
+
+import glob
+import sys
+import time
+import traceback
+
+from fault_driver import build_rule, enter_namespaces
+from known_driver import IS_CONTROL, require
+from operator_driver import OperatorCluster
+
+
+class ClockCluster(OperatorCluster):
+    def set_clock_offset(self, offset_seconds):
+        (self.directory / "offset.new").write_text(f"{offset_seconds:+}\n")
+        (self.directory / "offset.new").rename(self.directory / "offset")
+
+    def build_command(self, node):
+        [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+        variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={self.directory / 'offset'}"]
+        variables += ["FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
+        return ["env", *variables] * (node == "host-0") + super().build_command(node)
+
+
+def restore_and_reconcile(cluster, backup_file):
+    cluster.restore_backup(backup_file, "--confirm-stopped")
+    cluster.wait_until_ready()
+    result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+    print(result.stderr, result.stdout, f"exit code {result.returncode}")
+    return result.returncode
+
+
+def list_violations():
+    cluster = ClockCluster(relay_count=1, host_count=3)
+    cluster.set_clock_offset(3)
+    with cluster:
+        cluster.create_vm("web", "host-1", [build_rule("service", 1000)])
+        cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
+        require(restore_and_reconcile(cluster, cluster.take_backup("first-backup")) == 0, "the first run failed")
+        cluster.set_clock_offset(3 if IS_CONTROL else 0)
+        time.sleep(3)
+        backup_file = cluster.take_backup("second-backup")
+        cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
+        exit_code = restore_and_reconcile(cluster, backup_file)
+        violations = [f"the exit code is {exit_code}"] * (exit_code != 0)
+        return violations + ["host-1 forwards for the quarantined VM"] * cluster.is_forwarded("host-1", "web", 1000)
+
+
+try:
+    enter_namespaces()
+    violations = list_violations()
+except Exception:
+    traceback.print_exc()
+    sys.exit(2)
+print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
+sys.exit(int(bool(violations)))
