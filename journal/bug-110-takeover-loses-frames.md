@@ -5,11 +5,10 @@
 **Cause.** No process served the rings from the predecessor's suspension until the successor had imported the last changes and restored every port.
 That pause grows with the ports and the busy connections. A ring of 4,096 descriptors covers 2 ms at that rate.
 
-**Fix.** During the pause, the predecessor's workers move arriving frames to backlogs in a memfd, unfiltered. They go on past the commit point, until the successor's worker sets a flag in that
-memfd and finds the port between two turns, or finds that the predecessor has exited. So the two processes never use a ring together, and no message or wake-up lies between their turns.
+**Fix.** During the pause, the predecessor's workers move arriving frames to backlogs in a memfd, unfiltered. The predecessor then suspends its workers and sends the backlogs' positions, and the successor commits.
 The successor filters each backlog first, keeps emptying the ring behind it, and waits for a vhost-user receiver's buffers. After a failure before the commit point, the predecessor does the same.
 
-**Measured** for the first version, which stopped the predecessor's workers before a last message, with `takeover_loses_frames_on_busy_port`: 1M frames/s through a ring of 1,024, which covers 1 ms. Three alternating runs of 40 takeovers, release builds without LTO, on an idle
+**Measured** with `takeover_loses_frames_on_busy_port`: 1M frames/s through a ring of 1,024, which covers 1 ms. Three alternating runs of 40 takeovers, release builds without LTO, on an idle
 virtual machine with 32 AMD EPYC cores.
 
 | Ports on the host | c273afd | 6142dff |
@@ -17,8 +16,9 @@ virtual machine with 32 AMD EPYC cores.
 | 1 | 6 of 120 lost frames, 3 to 345 | 2 of 120, 8 and 1,392 |
 | 20 | 120 of 120, 15,419 to 57,699 | 29 of 120, 34 to 1,369 |
 
-**Still open.** A trace of that version found the ring full at the successor's first turn in 7 of 40 takeovers. In the other overflows the worker was off its CPU for 1 to 4 ms, mostly within 30 ms of the takeover.
-`perf` showed it preempted by the agents' other threads, the store and the test. The flag removes only the first cause, and did not measurably lower the losses of the case. Takeovers of 40 that lost frames, in each run, with development
+**Still open.** A trace found the ring full at the successor's first turn in 7 of 40 takeovers. In the other overflows the worker was off its CPU for 1 to 4 ms, mostly within 30 ms of the takeover.
+`perf` showed it preempted by the agents' other threads, the store and the test. Commit 2c2d3b0 let the predecessor buffer past the commit point, until the successor's worker set a flag in the memfd.
+That removed only the first cause, did not measurably lower the losses of the case, and was [undone](bug-port-lock-regressions.md). Takeovers of 40 that lost frames, in each run, with development
 builds on five reserved CPUs of a busy machine:
 
 | Worker | Ports | Without the flag | With it |
@@ -29,11 +29,11 @@ builds on five reserved CPUs of a busy machine:
 
 Both forms of the case remain expected failures. A predecessor of release 0.1 or 0.2 keeps no backlog.
 
-**Tried and failed.** A time slice of 100 µs for the workers: 1 to 10 of 40 in five runs. Reading the rings first, and unmapping each empty backlog, in the worker: with 100 ports every takeover lost frames, in either order of the ports.
+**Tried and failed.** The flag. A time slice of 100 µs for the workers: 1 to 10 of 40 in five runs. Reading the rings first, and unmapping each empty backlog, in the worker: with 100 ports every takeover lost frames, in either order of the ports.
 
 **Tests.** `vhost_user::backlogs` in the datapath's tests, which need the new calls and so cannot run without the fix.
 
-**Cases.** `slow_takeover_overflows_ring` stretches the pause to 1.2 s: it lost 1,216 of 2,300 frames before the backlogs, and none after. Its `--delay-messages` lost 496 of 4,720 without the flag, and none with it.
+**Cases.** `slow_takeover_overflows_ring` stretches the pause to 1.2 s: it lost 1,216 of 2,300 frames before the backlogs, and none after. Its `--delay-messages` stalls the successor while no process serves the ports, and is an expected failure.
 `takeover_loses_frames_on_busy_port` shows the remainder, and depends on timing.
 
-**Cost.** Up to 32 MiB for each port and direction, until every backlog is empty. A predecessor that is stopped within a turn after the commit point keeps that port until it continues or dies. It exits up to 0.5 s later if the successor claims no port.
+**Cost.** Up to 32 MiB for each port and direction, until every backlog is empty.

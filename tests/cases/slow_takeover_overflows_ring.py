@@ -3,9 +3,11 @@
 
 Trigger: a mock guest sends 2,000 permitted frames per second through a ring of 1,024 descriptors, and discards a frame when the
 ring is full. strace delays each `dup3` of the successor, which makes its restoration of the port last 1.2 s.
+The guest sends until the predecessor has exited and the successor has resumed the port.
 Expected (P6): the switch receives every frame.
 Got: no process serves the rings during the pause, and the ring overflows.
---delay-messages: the rate is 8,000, and the successor pauses for 200 ms after each message, also after the commit point.
+--delay-messages: the rate is 8,000, and the successor pauses for 200 ms after each message, also around the commit point, where
+the predecessor has suspended its workers.
 --control: without the delay.
 """
 
@@ -26,9 +28,13 @@ def run_case(testbed, arguments):
     injection = [] if arguments.control else ["-e", f"inject={delay}={DELAY_MS}ms"]
     trace_file = testbed.directory / "successor.trace"
     tracer = ["strace", "-f", "--seccomp-bpf", "-o", trace_file, "-e", "trace=dup3,sendto", *injection]
-    testbed.start_process([*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"])
+    log_file = testbed.directory / "successor.log"
+    with log_file.open("w") as log:
+        testbed.start_process(
+            [*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"], stdout=log, stderr=log
+        )
     due_count, lost_count, deadline = 0, 0, time.monotonic() + 30
-    while not driver.has_exited(predecessor_id):
+    while not (driver.has_exited(predecessor_id) and "took over" in log_file.read_text()):
         driver.require_condition(time.monotonic() < deadline, "the successor did not take over")
         switch.offer_descriptors(switch.QUEUE_SIZE)
         due_count += batch_size

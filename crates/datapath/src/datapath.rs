@@ -18,21 +18,18 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::gate::Gates;
 use crate::pipeline::Pipeline;
-use crate::ports::backlog::{create_backlog_file, map_backlog_file};
-use crate::ports::port_lock::PortClaim;
 use crate::ports::replay::ReplayPort;
 use crate::ports::vm_port::{VmPort, count_backlog_bytes};
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
 use crate::{
-    ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortBacklogs, PortDevices,
-    PortId, PortStatus, read_clock,
+    Backlog, ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortBacklogs,
+    PortDevices, PortId, PortStatus, read_clock,
 };
 
 /// How long a suspension waits for the turns of frames that ports have already received.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(10);
-const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The descriptors of a suspended datapath. Frames queue in the kernel while someone keeps them open.
 #[derive(Debug, Default)]
@@ -41,23 +38,6 @@ pub struct Descriptors {
     pub ports: Vec<(PortId, PortDevices)>,
     /// The frames that ports have received and not filtered.
     pub backlogs: BTreeMap<PortId, PortBacklogs>,
-    /// For the ports that a predecessor is buffering.
-    pub claims: BTreeMap<PortId, PortClaim>,
-}
-
-impl Descriptors {
-    /// Prepares to take `ports`, which are in the order of [`Datapath::visit_ports`], from a buffering predecessor. `file`
-    /// is from its [`Datapath::start_buffering`], and it keeps the other end of the stream `channel` open until its suspension.
-    ///
-    /// The predecessor is unaffected until [`Datapath::resume`].
-    pub fn map_backlogs(&mut self, file: &File, channel: OwnedFd) -> io::Result<()> {
-        let channel = Arc::new(channel);
-        for ((id, _), (backlogs, lock)) in self.ports.iter().zip(map_backlog_file(file, self.ports.len())?) {
-            self.backlogs.insert(id.clone(), backlogs.map(Some));
-            self.claims.insert(id.clone(), PortClaim::new(lock, channel.clone()));
-        }
-        Ok(())
-    }
 }
 
 #[derive(Default)]
@@ -170,21 +150,15 @@ impl Datapath {
 
     /// Connects `devices` through the gate of the port's VM, which need not be open yet.
     pub fn attach_port(&self, id: PortId, devices: PortDevices) -> io::Result<()> {
-        self.resume_port(id, devices, PortBacklogs::default(), None)
+        self.resume_port(id, devices, PortBacklogs::default())
     }
 
-    fn resume_port(
-        &self,
-        id: PortId,
-        devices: PortDevices,
-        backlogs: PortBacklogs,
-        claim: Option<PortClaim>,
-    ) -> io::Result<()> {
+    fn resume_port(&self, id: PortId, devices: PortDevices, backlogs: PortBacklogs) -> io::Result<()> {
         let mut ports = self.ports.lock();
         if ports.real.contains_key(&id) {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {id} already has a port")));
         }
-        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices, backlogs, claim)));
+        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices, backlogs)));
         let mut locked_port = port.lock();
         let registration = self.select_worker().add_port(port.clone());
         let mut devices = locked_port.devices.iter_mut().flat_map(PortDevices::iter_mut);
@@ -212,29 +186,14 @@ impl Datapath {
         Some(port.lock().read_status())
     }
 
-    /// Returns false if a predecessor is still in a turn of a port, as a stopped process can be.
-    pub fn acquire_ports(&self) -> bool {
-        self.ports.lock().real.values().all(|(port, _)| port.lock().acquire_devices(read_clock()).is_ok())
-    }
-
-    /// Returns once a successor has claimed every buffering port, or after `timeout`.
-    pub fn wait_for_claims(&self, timeout: Duration) {
-        let deadline = read_clock() + timeout;
-        for (port, _) in self.ports.lock().real.values() {
-            while !port.lock().is_requested_by_successor() && read_clock() < deadline {
-                std::thread::sleep(CLAIM_POLL_INTERVAL);
-            }
-        }
-    }
-
-    /// Stops filtering, and returns the probe socket and the file of the backlogs. Until [`Self::suspend`] or a
-    /// successor's claim, each port only moves frames from its devices to its backlogs, so that no queue overflows. If
-    /// this fails, nothing has changed. [`Self::acquire_ports`] must have succeeded.
+    /// Stops filtering, and returns the probe socket and the file of the backlogs. Until [`Self::suspend`], each port only
+    /// moves frames from its devices to its backlogs, so that no queue overflows. If this fails, nothing has changed.
     pub fn start_buffering(&self) -> io::Result<(Option<OwnedFd>, File)> {
         let mut ports = self.ports.lock();
-        let file = create_backlog_file(ports.real.len())?;
-        for ((port, _), (backlogs, lock)) in ports.real.values().zip(map_backlog_file(&file, ports.real.len())?) {
-            port.lock().start_buffering(backlogs, lock);
+        let (file, backlogs) = Backlog::create_file(2 * ports.real.len())?;
+        let mut backlogs = backlogs.into_iter();
+        for (port, _) in ports.real.values() {
+            port.lock().start_buffering([(); 2].map(|()| backlogs.next().expect("each port has two backlogs")));
         }
         Ok((ports.take_probe_socket(), file))
     }
@@ -274,15 +233,12 @@ impl Datapath {
     ///
     /// A port that fails is closed, and the others still resume. The error is that of the first failure.
     pub fn resume(&self, mut descriptors: Descriptors) -> io::Result<()> {
-        let get_backlog_bytes = |id: &PortId| match descriptors.claims.get(id) {
-            Some(claim) => Some(claim.lock.get_backlog_ends().iter().sum()),
-            None => descriptors.backlogs.get(id).map(count_backlog_bytes),
-        };
+        let get_backlog_bytes = |id: &PortId| descriptors.backlogs.get(id).map(count_backlog_bytes);
         descriptors.ports.sort_by_cached_key(|(id, _)| Reverse(get_backlog_bytes(id)));
         let mut result = Ok(());
         for (id, devices) in descriptors.ports {
-            let backlogs = descriptors.backlogs.remove(&id).unwrap_or_default();
-            let port_result = self.resume_port(id.clone(), devices, backlogs, descriptors.claims.remove(&id));
+            let port_result =
+                self.resume_port(id.clone(), devices, descriptors.backlogs.remove(&id).unwrap_or_default());
             result =
                 result.and(port_result.map_err(|error| io::Error::new(error.kind(), format!("port {id}: {error}"))));
         }

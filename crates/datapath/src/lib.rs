@@ -38,7 +38,7 @@ pub use filter::{
 };
 pub use flow::compute_stable_hash;
 pub use gate::{Gate, GateIndex, IndexReplacement, Tiers};
-pub use ports::backlog::{Backlog, PortBacklogs};
+pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};
 pub use ports::kernel_device::{DeviceKind, KernelDevice};
 pub use ports::port_id::PortId;

@@ -107,10 +107,8 @@ pub(crate) struct Watcher {
 
 impl Watcher {
     /// Gives the port a turn whenever `descriptor` becomes readable.
-    ///
-    /// `EXCLUSIVE` would let a predecessor's worker, which watches the same descriptor until it exits, take the event.
     pub fn watch(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
-        let flags = EventFlags::IN | EventFlags::ET;
+        let flags = EventFlags::IN | EventFlags::ET | EventFlags::EXCLUSIVE;
         Ok(epoll::add(&self.mailbox.epoll, descriptor, EventData::new_u64(self.port_id), flags)?)
     }
 

@@ -31,10 +31,6 @@ impl Channel {
         self.deadline = Instant::now() + timeout;
     }
 
-    pub fn clone_descriptor(&self) -> io::Result<OwnedFd> {
-        self.stream.try_clone().map(OwnedFd::from)
-    }
-
     pub fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
         let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(io::Error::other)?;
         let length = frame.len() as u64 - 8;

@@ -8,12 +8,13 @@
 //! | | patches the indexes, imports the tables, and sends `()` |
 //! | stops filtering, and sends the tables' changes and the ports; its workers move frames to backlogs | |
 //! | | imports the changes, restores the ports, and sends `()` |
-//! | | its workers claim the ports, each between two turns of the predecessor |
+//! | suspends its workers, and sends the backlogs' positions | |
+//! | | sends `()`, and resumes the workers |
 //! | exits | |
 //!
 //! The last `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
-//! only once it can no longer be written. The formats of earlier releases have no backlogs, so the workers are suspended
-//! from the tables' changes on, and frames wait in the devices' queues.
+//! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended. The
+//! formats of earlier releases have no backlogs, so the workers are suspended from the tables' changes on.
 
 mod channel;
 mod predecessor;
@@ -27,7 +28,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use epochwall_datapath::{PortId, SavedDevice, SavedFilterState};
+use epochwall_datapath::{BacklogPosition, PortId, SavedDevice, SavedFilterState};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{SavedAdditions, SavedAgent};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ const RELEASED_FORMAT_VERSION: u32 = 1;
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
 /// Follows the descriptors of [`Remainder`] in [`FORMAT_VERSION`], and precedes that of the backlogs' file.
 type FilterStates = BTreeMap<Id, SavedFilterState>;
+/// Follows the descriptor of the backlogs' file, and the successor's `()`.
+type BacklogPositions = Vec<(PortId, [Option<BacklogPosition>; 2])>;
 
 /// The first message and its answer. Their encodings are only ever extended.
 #[derive(Serialize, Deserialize)]

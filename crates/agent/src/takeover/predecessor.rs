@@ -7,10 +7,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use az::Az;
 use bytes::Bytes;
-use epochwall_datapath::{ConnectionTable, Descriptors, PortDevices, PortId, SavedDevice, unpin_all_threads};
+use epochwall_datapath::{
+    ConnectionTable, Descriptors, PortBacklogs, PortDevices, PortId, SavedDevice, unpin_all_threads,
+};
 use epochwall_protocol::agent::SavedAgent;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
@@ -19,8 +21,8 @@ use tokio::process::Command;
 use super::channel::Channel;
 use super::preload::{Preload, SentRules, count_rules};
 use super::{
-    Answer, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE,
-    TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot,
+    TAKE_OVER_VARIABLE, TableChunks,
 };
 use crate::{AgentCore, AgentNode};
 
@@ -35,8 +37,6 @@ const FINAL_ROUND_RULE_LIMIT: usize = 2_048;
 /// After this time the next round is the last, whatever its size, so that no tenant's writes can prevent a restart.
 const PRELOAD_PERIOD: Duration = Duration::from_secs(3);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long the ports buffer frames after the commit point for a successor that does not claim them.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct SuccessorLauncher {
@@ -159,7 +159,6 @@ impl AgentNode {
         channel: &mut Channel,
         format_version: u32,
     ) -> Result<()> {
-        ensure!(self.datapath.acquire_ports(), "the previous process is still using a port; continue or kill it");
         channel.send_message(&Snapshot {
             additions: agent.additions.take(),
             agent,
@@ -175,6 +174,7 @@ impl AgentNode {
             PREVIOUS_FORMAT_VERSION => self.send_suspended_ports(core, channel),
             _ => self.send_buffering_ports(core, channel).context("cannot create the ports' backlogs")?,
         };
+        let result = result.and_then(|()| channel.receive_commit());
         if result.is_err() {
             self.datapath.resume(descriptors).context("cannot resume the ports")?;
         }
@@ -185,7 +185,7 @@ impl AgentNode {
         let (descriptors, mut ports) = (self.datapath.suspend(), SavedPorts::default());
         let result = descriptors.ports.iter().try_for_each(|(id, devices)| ports.add_port(id, devices));
         let result = result.and_then(|()| ports.send_remainder(core, descriptors.probe_socket.as_ref(), channel));
-        (descriptors, result.and_then(|()| channel.receive_commit()))
+        (descriptors, result)
     }
 
     /// The datapath is suspended afterwards, unless the outer result is an error.
@@ -200,12 +200,14 @@ impl AgentNode {
             let states = core.tables.iter().filter_map(|(vm, table)| Some((vm.clone(), table.export_filter_state()?)));
             channel.send_message(&FilterStates::from_iter(states))?;
             channel.send_descriptor(&backlog_file)?;
-            channel.receive_commit()
+            channel.receive_message::<()>()
         });
-        if result.is_ok() {
-            self.datapath.wait_for_claims(CLAIM_TIMEOUT);
-        }
-        Ok((Descriptors { probe_socket, ..self.datapath.suspend() }, result))
+        let descriptors = Descriptors { probe_socket, ..self.datapath.suspend() };
+        let get_positions =
+            |backlogs: &PortBacklogs| backlogs.each_ref().map(|backlog| backlog.as_ref()?.get_position());
+        let positions = descriptors.backlogs.iter().map(|(id, backlogs)| (id.clone(), get_positions(backlogs)));
+        let result = result.and_then(|()| channel.send_message(&BacklogPositions::from_iter(positions)));
+        Ok((descriptors, result))
     }
 }
 

@@ -1,6 +1,8 @@
 //! The new process's side of a takeover.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
@@ -10,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::SocketPath;
 use epochwall_clock::{convert_boot_time_to_lease_time, read_boot_clock, read_lease_clock};
-use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices};
+use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
 use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent};
 use epochwall_protocol::{Time, released};
 use epochwall_transport::Endpoint;
@@ -19,8 +21,8 @@ use super::channel::Channel;
 use super::preflight::check_cluster;
 use super::preload::PreloadedPolicies;
 use super::{
-    Answer, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request,
-    SOCKET_NAME, Snapshot, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION,
+    Remainder, Request, SOCKET_NAME, Snapshot, TableChunks,
 };
 use crate::lock::DirectoryLock;
 use crate::table_files::apply_label;
@@ -116,7 +118,7 @@ impl AgentNode {
         let mut descriptors = node.receive_remainder(channel)?;
         if has_backlogs {
             node.import_filter_states(channel.receive_message()?);
-            descriptors.map_backlogs(&channel.receive_descriptor()?.into(), channel.clone_descriptor()?)?;
+            descriptors.backlogs = receive_backlogs(channel)?;
         }
         channel.send_message(&())?;
         // This is the host's only agent now, so no error may end it.
@@ -179,7 +181,7 @@ impl AgentNode {
         let ports = ports.into_iter().map(|(id, [guest, uplink])| {
             Ok((id, PortDevices { guest: receive_device(guest)?, uplink: receive_device(uplink)? }))
         });
-        Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()?, ..Descriptors::default() })
+        Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()?, backlogs: BTreeMap::new() })
     }
 
     fn import_filter_states(&self, mut states: FilterStates) {
@@ -207,6 +209,15 @@ impl AgentNode {
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })
     }
+}
+
+/// No process serves the ports from the `()` of this function until they resume.
+fn receive_backlogs(channel: &mut Channel) -> io::Result<BTreeMap<PortId, PortBacklogs>> {
+    let file = File::from(channel.receive_descriptor()?);
+    channel.send_message(&())?;
+    let map_backlog = |position: Option<_>| position.map(|position| Backlog::map_file(&file, position)).transpose();
+    let positions = channel.receive_message::<BacklogPositions>()?.into_iter();
+    positions.map(|(id, [first, second])| Ok((id, [map_backlog(first)?, map_backlog(second)?]))).collect()
 }
 
 fn is_disconnection(error: &io::Error) -> bool {

@@ -69,14 +69,6 @@ impl PortDevice {
         if let Self::VhostUser(device) = self { Some(device) } else { None }
     }
 
-    /// Adopts what another process has changed since [`Self::save`]. That process must have stopped using the device.
-    pub(super) fn restore_state(&self) {
-        match self {
-            Self::Kernel(device) => device.restore_headers(),
-            Self::VhostUser(device) => device.restore_position(),
-        }
-    }
-
     /// Makes the device's frames and requests wake the worker of `watcher`.
     pub(crate) fn start_watching(&mut self, watcher: &Watcher) -> io::Result<()> {
         match self {
@@ -137,8 +129,12 @@ impl PortDevice {
         }
     }
 
-    pub(super) fn read_mtu(&self) -> Option<usize> {
-        if let Self::Kernel(device) = self { device.read_mtu() } else { None }
+    /// Returns the lower MTU of this device and `output`, as far as known. The queries use this device's packet socket,
+    /// which is the only source of datagrams to fragment.
+    pub(super) fn read_path_mtu(&self, output: &Self) -> Option<usize> {
+        let Self::Kernel(input) = self else { return None };
+        let output = if let Self::Kernel(device) = output { Some(device) } else { None };
+        output.into_iter().chain([input]).filter_map(|device| device.read_mtu(&input.descriptor)).min()
     }
 
     /// Returns how many buffers the receiver has for transmitted frames, if the device knows it.

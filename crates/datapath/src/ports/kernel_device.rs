@@ -13,7 +13,7 @@ use libc::c_int;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, sockopt};
 
-use super::tap_receiver::{is_bound_to_tap, receive_tap_messages, set_virtio_headers};
+use super::tap_receiver::{is_bound_to_tap, receive_tap_messages};
 use super::{FRAME_CAPACITY, FrameBuffers};
 use crate::filter::BATCH_SIZE;
 use crate::frame::virtio;
@@ -96,8 +96,8 @@ impl KernelDevice {
         (needs_carrier && flags & libc::IFF_RUNNING == 0).then_some("has no carrier")
     }
 
-    /// Returns the present MTU of the device's interface, or `None` if it cannot be queried.
-    pub(super) fn read_mtu(&self) -> Option<usize> {
+    /// Returns the present MTU of the device's interface, or `None` if `socket` cannot query it.
+    pub(super) fn read_mtu(&self, socket: &OwnedFd) -> Option<usize> {
         let mut request = match self.kind {
             DeviceKind::PacketSocket => create_interface_request(&self.descriptor)?,
             // SAFETY: all zeros is a valid `ifreq`, and it outlives the call, which sets its name and flags.
@@ -107,7 +107,6 @@ impl KernelDevice {
                 request
             },
         };
-        let socket = std::os::unix::net::UnixDatagram::unbound().ok()?;
         // SAFETY: `request` outlives the call, which sets `ifru_mtu`.
         unsafe {
             check_result(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU, &raw mut request)).ok()?;
@@ -164,13 +163,6 @@ impl KernelDevice {
             return None;
         }
         Some(buffers.chunks_exact(FRAME_CAPACITY).zip(lengths).map(|(buffer, length)| &buffer[..length]).collect())
-    }
-
-    /// A process that was killed while it read from a TAP can have left the virtio headers off.
-    pub(super) fn restore_headers(&self) {
-        if self.is_socket_on_tap {
-            set_virtio_headers(&self.descriptor, true);
-        }
     }
 
     /// Returns the number of frames that found a packet socket's queue full since the last call. A TAP counts them in

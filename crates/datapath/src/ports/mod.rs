@@ -7,7 +7,6 @@ mod held;
 pub(crate) mod kernel_device;
 mod offloads;
 pub(crate) mod port_id;
-pub(crate) mod port_lock;
 #[cfg(feature = "test-tools")]
 pub(crate) mod probe;
 pub(crate) mod replay;

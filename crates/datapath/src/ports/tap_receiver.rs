@@ -59,7 +59,7 @@ fn is_next_frame_refused(socket: &OwnedFd) -> Result<bool, Errno> {
     }
 }
 
-/// No other thread or process uses `socket` meanwhile. A successor waits for the end of the turn, and an agent
+/// No other thread or process uses `socket` meanwhile. A successor waits until the workers are suspended, and an agent
 /// that starts after a crash opens new sockets.
 fn receive_refused_frame(
     socket: &OwnedFd,
@@ -74,7 +74,7 @@ fn receive_refused_frame(
     result
 }
 
-pub(super) fn set_virtio_headers(socket: &OwnedFd, is_on: bool) {
+fn set_virtio_headers(socket: &OwnedFd, is_on: bool) {
     set_packet_option(socket, libc::PACKET_VNET_HDR, &c_int::from(is_on))
         .expect("a packet socket without a ring accepts PACKET_VNET_HDR");
 }

@@ -11,7 +11,6 @@ use super::deferred::DeferredFrames;
 use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
-use super::port_lock::{PortClaim, PortLock};
 use super::{FrameBuffers, NextPoll, Port};
 use crate::clock::read_clock;
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
@@ -77,20 +76,15 @@ pub(crate) struct VmPort {
     pub backlogs: PortBacklogs,
     pacing_deadline: Duration,
     is_receiving: bool,
-    /// Present while frames only go to `backlogs`, and a front end's requests wait.
-    buffering_lock: Option<PortLock>,
-    /// Present while a predecessor may still use `devices` and `backlogs`.
-    claim: Option<PortClaim>,
-    /// Whether [`Self::discard_frames`] was called before the claim succeeded.
-    needs_discard: bool,
+    /// Whether frames only go to `backlogs`, and a front end's requests wait.
+    is_buffering: bool,
     /// From the last batch.
     frame_limit: usize,
     has_event: bool,
 }
 
 impl VmPort {
-    pub fn new(id: PortId, mut devices: PortDevices, backlogs: PortBacklogs, claim: Option<PortClaim>) -> Self {
-        // This only reads the rings. Their page faults would otherwise delay the worker's other ports.
+    pub fn new(id: PortId, mut devices: PortDevices, backlogs: PortBacklogs) -> Self {
         devices.iter_mut().filter_map(PortDevice::get_vhost_user).for_each(|device| device.restore_position());
         Self {
             id,
@@ -101,9 +95,7 @@ impl VmPort {
             backlogs,
             pacing_deadline: read_clock() + PACING_PERIOD,
             is_receiving: true,
-            buffering_lock: None,
-            claim,
-            needs_discard: false,
+            is_buffering: false,
             frame_limit: BATCH_SIZE,
             has_event: false,
         }
@@ -118,27 +110,9 @@ impl VmPort {
         PortStatus { counters: self.counters, disconnections }
     }
 
-    /// Ends a predecessor's use of the port. The error says when to call again.
-    #[inline]
-    pub fn acquire_devices(&mut self, now: Duration) -> Result<(), NextPoll> {
-        let Some(claim) = &mut self.claim else { return Ok(()) };
-        let ends = claim.acquire_port(now)?;
-        self.claim = None;
-        self.backlogs.iter_mut().flatten().zip(ends).for_each(|(backlog, end)| backlog.adopt_frames(end));
-        self.devices.iter_mut().flat_map(PortDevices::iter_mut).for_each(|device| device.restore_state());
-        self.pacing_deadline = now + PACING_PERIOD;
-        if self.needs_discard {
-            self.discard_frames();
-        }
-        Ok(())
-    }
-
-    pub fn is_requested_by_successor(&self) -> bool {
-        self.buffering_lock.as_ref().is_some_and(PortLock::is_requested)
-    }
-
     /// Stops filtering. The held and the unfiltered frames, and all later ones, go to `backlogs`.
-    pub fn start_buffering(&mut self, backlogs: [Backlog; 2], lock: PortLock) {
+    pub fn start_buffering(&mut self, backlogs: [Backlog; 2]) {
+        self.is_buffering = true;
         let held = std::mem::replace(&mut self.held, HeldFrames::new());
         for (index, mut next) in backlogs.into_iter().enumerate() {
             let (current, deferred) = (&mut self.backlogs[index], &mut self.deferred[index]);
@@ -149,12 +123,6 @@ impl VmPort {
             current.iter_mut().for_each(|current| current.drain_frames(&mut push_frame));
             *current = Some(next);
         }
-        lock.finish_turn(self.get_backlog_ends());
-        self.buffering_lock = Some(lock);
-    }
-
-    fn get_backlog_ends(&self) -> [usize; 2] {
-        self.backlogs.each_ref().map(|backlog| backlog.as_ref().map_or(0, Backlog::get_end))
     }
 
     /// Leaves further frames in the devices' queues, unless the port is buffering. Returns whether received frames still
@@ -162,21 +130,10 @@ impl VmPort {
     pub fn stop_receiving(&mut self) -> bool {
         self.is_receiving = false;
         let has_deferred_frames = self.deferred.iter().any(|deferred| deferred.get_frame_count() > 0);
-        self.buffering_lock.is_none() && (has_deferred_frames || count_backlog_bytes(&self.backlogs) > 0)
+        !self.is_buffering && (has_deferred_frames || count_backlog_bytes(&self.backlogs) > 0)
     }
 
     #[cold]
-    fn run_buffering_turn(&mut self, lock: &PortLock, now: Duration, buffers: &mut FrameBuffers) -> NextPoll {
-        if !lock.start_turn() {
-            // The successor's worker may wait for this CPU, which other ports would keep busy.
-            std::thread::yield_now();
-            return NextPoll::Never;
-        }
-        let next_poll = self.buffer_frames(now, buffers);
-        lock.finish_turn(self.get_backlog_ends());
-        next_poll
-    }
-
     fn buffer_frames(&mut self, now: Duration, buffers: &mut FrameBuffers) -> NextPoll {
         let Self { devices: Some(devices), backlogs, counters, .. } = self else { return NextPoll::Never };
         let mut may_have_frames = false;
@@ -194,10 +151,6 @@ impl VmPort {
 
     /// Discards every frame that has arrived and not been transmitted.
     pub fn discard_frames(&mut self) {
-        if self.claim.is_some() {
-            self.needs_discard = true;
-            return;
-        }
         self.counters.discarded += std::mem::replace(&mut self.held, HeldFrames::new()).get_frame_count() as u64;
         for deferred in &mut self.deferred {
             self.counters.discarded += std::mem::replace(deferred, DeferredFrames::new()).get_frame_count() as u64;
@@ -217,11 +170,8 @@ pub(crate) fn count_backlog_bytes(backlogs: &PortBacklogs) -> usize {
 
 impl Port for VmPort {
     fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
-        if let Err(next_poll) = self.acquire_devices(pipeline.now) {
-            return next_poll;
-        }
-        if let Some(lock) = self.buffering_lock.clone() {
-            return self.run_buffering_turn(&lock, pipeline.now, buffers);
+        if self.is_buffering {
+            return self.buffer_frames(pipeline.now, buffers);
         }
         let Self { id, devices: Some(devices), counters, held, deferred, backlogs, frame_limit, has_event, .. } = self
         else {
@@ -254,8 +204,7 @@ impl Port for VmPort {
                 backlog.receive_frames(input, buffers, pipeline.now, &mut counters.receive_errors);
             }
             let frames = if deferred.get_frame_count() > 0 {
-                *deferred_frames =
-                    deferred.take_turn(*frame_limit, || input.read_mtu().into_iter().chain(output.read_mtu()).min());
+                *deferred_frames = deferred.take_turn(*frame_limit, || input.read_path_mtu(output));
                 deferred_frames.iter().map(Vec::as_slice).collect()
             } else if let Some(backlog) = backlog {
                 let buffer_count = output.count_receive_buffers().filter(|_| pipeline.now < self.pacing_deadline);
@@ -317,8 +266,7 @@ mod tests {
             [&peer, &device].into_iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
             (peer, KernelDevice::new(DeviceKind::PacketSocket, device.into()).into())
         });
-        let mut port =
-            VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default(), None);
+        let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default());
         let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());
         // Each stands for 400 datagrams of one byte.
         let messages = [0, 1, 2, 3, 4, 5, 6].map(|source_port| {

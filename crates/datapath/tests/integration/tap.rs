@@ -7,6 +7,7 @@ use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{Datapath, DatapathConfig, Gate, KernelDevice, PortDevices};
 use epochwall_policy::Direction::Egress;
 use epochwall_policy::{Action, Rule, RuleSet};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::fixture::{VALID_LEASE, build_frame, create_gate, create_id, read_port_counters, wait_until};
 
@@ -32,7 +33,7 @@ fn enter_namespace(test_name: &str) -> bool {
 }
 
 /// Attaches a port whose TAP has queued a datagram for each of `payload_lengths`. Those above 1,400 bytes have
-/// fragmentation offload.
+/// fragmentation offload. The process can open no descriptor afterwards, so a port that opens a socket to read an MTU fails.
 fn attach_with_queued_datagrams(uplink_mtu: usize, payload_lengths: &[usize]) -> Datapath {
     let hypervisor = KernelDevice::open_tap("tap0").unwrap();
     assert!(run_script(&format!(
@@ -52,6 +53,7 @@ fn attach_with_queued_datagrams(uplink_mtu: usize, payload_lengths: &[usize]) ->
     let rules = RuleSet::from_rules(vec![Rule::new(create_id("rule"), 0, Egress, Action::Allow)]).unwrap();
     let policies = vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))];
     datapath.publish(VALID_LEASE, vec![Gate { policies, ..create_gate(&datapath, "a", 1, 53) }]);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) }).unwrap();
     datapath.attach_port(create_id("a").into(), PortDevices { guest, uplink }).unwrap();
     datapath
 }
