@@ -9,4 +9,4 @@
 - **Rejected.** Ending or barring the session in the revocation's entry. The record can lag a rotation by 10 minutes, so the documented "rotate, then revoke" would stop healthy hosts.
 - **Tests.** The simulation's `revoked_hosts`, mutation 25-revoked-hosts.toml, and the case `revoked_host_forwards_in_relay_outage`.
 - **Cost.** A host that has rotated and not yet reported its certificate stops if it misses a change in a relay outage after the old serial is revoked.
-- **Remainder.** The leader cannot map a serial that no host has reported to a host. See verdicts-jobs.md.
+- **Remainder.** The leader cannot map a serial that no host has reported to a host. See verdicts-jobs.md, and [the later repair](bug-stale-host-certificate-record.md).

@@ -14,6 +14,6 @@ leader with a wrong name serves no forwarded request (`rejected_certificate_caus
 
 **Tests.** `voter_with_a_wrong_name_outranks_one_that_is_cut_off`. Case: `wrong_name_handover_blocks_changes`.
 
-**Still open.** A leader that lacks only the witnesses cannot wait out a dead host. Expected to fail: the case with `--witnesses-only`.
+**Superseded** by [one order for every handover](bug-handover-to-voter-without-relays.md), which also repairs `--witnesses-only`.
 
 **Cost.** While such a successor leads, clients must reach it directly, under a name that its certificate has.

@@ -1,16 +1,21 @@
 #!/usr/bin/env python3
 """A host whose revoked serial the store has not recorded keeps forwarding while the relays lack the capacity for the fleet.
 
-Trigger: the fleet exceeds the store nodes' `--max-hosts`, and the relays are down. A host gets a new certificate, which it cannot report,
-and the operator revokes that one.
+Trigger: the fleet exceeds the store nodes' `--max-hosts`, and the relays are down. A host gets a new certificate, which it cannot report
+because it reaches no store node, and the operator revokes that one.
 Expected (I12): the host stops within ten leases. --control: the operator also revokes the serial that the store has recorded.
+--replaced: the operator revokes only the old serial. Expected (B7): the host keeps forwarding. With --control, nothing is revoked.
+--connected: the host reaches the store nodes, and so reports its new serial in time.
 """
 
+import sys
 import time
 
 from fault_driver import build_rule, wait_until
 from known_driver import IS_CONTROL, require, run_check
 from operator_driver import OperatorCluster
+
+IS_REPLACED, IS_CONNECTED = "--replaced" in sys.argv, "--connected" in sys.argv
 
 
 def list_violations():
@@ -20,14 +25,22 @@ def list_violations():
         is_recorded = wait_until(lambda: old_serial in cluster.run_client("cluster", "certificates").stdout, 30, 0.5)
         require(is_recorded is not None, "host-0 did not report its certificate")
         cluster.stop_nodes(*cluster.relays)
+        store_links = [("host-0", store) for store in cluster.stores]
+        if not IS_CONNECTED:
+            cluster.block_links(store_links)
         flags = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
         cluster.run_command("certificate", "rotate", *flags, "host-0")
         time.sleep(2 * cluster.lease)
         require(cluster.is_forwarded("host-0", "web", 1000), "host-0 did not forward before the revocation")
-        for serial in [cluster.get_serial("host-0")] + [old_serial] * IS_CONTROL:
+        if IS_CONNECTED:
+            cluster.block_links(store_links)
+        new_serial = cluster.get_serial("host-0")
+        for serial in [old_serial] * (not IS_CONTROL) if IS_REPLACED else [new_serial] + [old_serial] * IS_CONTROL:
             cluster.run_client("cluster", "revoke-certificate", serial)
         timeout = 10 * cluster.lease
         is_forwarding = cluster.measure_forwarding("host-0", "web", 1000, timeout) >= timeout
+        if IS_REPLACED:
+            return ["the host stopped although its certificate is valid"] * (not is_forwarding)
         return [f"the revoked host still forwards after {timeout} s"] * is_forwarding
 
 

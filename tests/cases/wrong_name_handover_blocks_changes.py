@@ -6,6 +6,7 @@ of its default `api-advertise`. store-2 is then cut off from the relays and the 
 Expected (B14): a voter that reaches them leads, and acknowledges the changes that clients send to it.
 Got: store-2 leads and never hands over, and every change gets 504.
 --witnesses-only: store-2 keeps its relays, and the VM's host is killed, so each change must wait out its lease.
+--relays-only: store-2 keeps its witnesses, and the fleet exceeds `--max-hosts`.
 --control: the certificate of store-2 lacks its IP address too.
 """
 
@@ -21,10 +22,13 @@ from operator_driver import OperatorCluster
 DNS_NAME = "store.example.net"
 RECOVERY_TIMEOUT_SECONDS = 25
 HAS_RELAYS = "--witnesses-only" in sys.argv
+HAS_WITNESSES = "--relays-only" in sys.argv
 # `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
 enter_namespaces()
 if HAS_RELAYS:
     sys.argv.remove("--witnesses-only")
+if HAS_WITNESSES:
+    sys.argv.remove("--relays-only")
 
 
 def install_certificate(cluster, store, names):
@@ -43,7 +47,7 @@ def use_dns_name(cluster):
 
 
 def check_changes(is_control):
-    with OperatorCluster(relay_count=2, host_count=1) as cluster:
+    with OperatorCluster(relay_count=2, host_count=1, store_flags=["--max-hosts", "0"] * HAS_WITNESSES) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.run_client("cluster", "transfer-leadership", "store-2")
         for store in cluster.stores:
@@ -63,7 +67,8 @@ def check_changes(is_control):
 
         if not is_change_acknowledged():
             raise RuntimeError(f"no change was acknowledged before the partition: {statuses}")
-        links = [("store-2", node) for node in [*cluster.witnesses, *([] if HAS_RELAYS else cluster.relays)]]
+        peers = [*([] if HAS_WITNESSES else cluster.witnesses), *([] if HAS_RELAYS else cluster.relays)]
+        links = [("store-2", node) for node in peers]
         cluster.block_links(links + [link[::-1] for link in links])
         if HAS_RELAYS:
             cluster.stop_nodes("host-0")

@@ -66,6 +66,16 @@ impl IndexWork {
         let rule_counts = vm.grants.iter().map(|grant| count_new_rules(grant.host)).chain([(None, reference_cost)]);
         Self { rule_counts: rule_counts.filter(|&(_, rule_count)| rule_count > EXEMPT_RULE_COUNT).collect() }
     }
+
+    /// Returns the amount by which each account of `self` exceeds that of `charged`.
+    fn subtract_work(mut self, charged: &Self) -> Self {
+        for (account, rule_count) in &mut self.rule_counts {
+            let charged_count = charged.rule_counts.iter().find(|(other, _)| other == account);
+            *rule_count = rule_count.saturating_sub(charged_count.map_or(0, |(_, count)| *count));
+        }
+        self.rule_counts.retain(|&(_, rule_count)| rule_count > 0);
+        self
+    }
 }
 
 #[derive(Default)]
@@ -105,7 +115,13 @@ impl TenantPermit {
 /// Computes the work of a write from the state at the time of its proposal.
 pub type WorkFunction<'a> = &'a (dyn Fn(&State) -> IndexWork + Sync);
 
-/// Held from the charge of a write until it is applied, even if its request is dropped before.
+/// The work that a write has been charged for, before its bodies are staged.
+pub struct WorkCharge<'a> {
+    compute_work: WorkFunction<'a>,
+    work: IndexWork,
+}
+
+/// Held from the last charge of a write until it is applied, even if its request is dropped before.
 pub struct WorkPermit(Option<(OwnedSemaphorePermit, Store)>);
 
 impl WorkPermit {
@@ -129,19 +145,25 @@ impl Drop for WorkPermit {
 }
 
 impl Call {
-    /// Charges a tenant's write that is about to be proposed. The state lacks the entries that are queued ahead of it, which
-    /// can make its `If-Match` expensive to check. The permits bound the number of writes that are charged too little.
-    pub async fn admit_work(&self, compute_work: Option<WorkFunction<'_>>) -> Result<WorkPermit> {
-        let Some((admission, compute_work)) = self.admission.as_ref().zip(compute_work) else {
-            return Ok(WorkPermit(None));
-        };
-        let mut permit = None;
-        if self.parameters.expected_version.is_some() {
-            let slot = timeout_at(self.deadline, admission.tenant.conditional_edit_slots.clone().acquire_owned()).await;
-            let detail = "the tenant's earlier VM edits with If-Match delayed this one past timeout_ms";
-            permit = slot.map_err(|_| ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail))?.ok();
-        }
-        admission.charge_index_work(&self.read_local_state(|state| Ok(compute_work(state)))?)?;
+    /// Charges a tenant's write before any host indexes for it.
+    pub fn charge_work<'a>(&self, compute_work: Option<WorkFunction<'a>>) -> Result<Option<WorkCharge<'a>>> {
+        let Some((admission, compute_work)) = self.admission.as_ref().zip(compute_work) else { return Ok(None) };
+        let work = self.read_local_state(|state| Ok(compute_work(state)))?;
+        admission.charge_index_work(&work)?;
+        Ok(Some(WorkCharge { compute_work, work }))
+    }
+
+    /// Charges a conditional write that is about to be proposed for its work beyond `charge`. The state lacks the entries that are
+    /// queued ahead of it, which can make its `If-Match` expensive to check. The permits bound the number of writes that are
+    /// charged too little.
+    pub async fn admit_work(&self, charge: Option<WorkCharge<'_>>) -> Result<WorkPermit> {
+        let charge = charge.filter(|_| self.parameters.expected_version.is_some());
+        let Some((admission, charge)) = self.admission.as_ref().zip(charge) else { return Ok(WorkPermit(None)) };
+        let slot = timeout_at(self.deadline, admission.tenant.conditional_edit_slots.clone().acquire_owned()).await;
+        let detail = "the tenant's earlier VM edits with If-Match delayed this one past timeout_ms";
+        let permit = slot.map_err(|_| ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail))?.ok();
+        let work = self.read_local_state(|state| Ok((charge.compute_work)(state)))?;
+        admission.charge_index_work(&work.subtract_work(&charge.work))?;
         Ok(WorkPermit(permit.map(|permit| (permit, self.api.store.clone()))))
     }
 }
@@ -191,6 +213,12 @@ mod tests {
         }
         let get_charges = |id| IndexWork::of_attachment(&state, &state.vms[id], [].iter()).rule_counts;
         assert_eq!([get_charges("large"), get_charges("small")], [vec![(None, 2_000)], Vec::new()]);
+    }
+
+    #[test]
+    fn second_charge_covers_only_the_increase() {
+        let work = IndexWork { rule_counts: vec![(Some(0), 30), (Some(1), 10), (None, 5)] };
+        assert_eq!(work.subtract_work(&build_work(&[0, 1], 20)).rule_counts, [(Some(0), 10), (None, 5)]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::extract::Request;
+use epochwall_protocol::store::Reach;
 use http_body_util::Full;
 use tokio::time::{sleep, timeout};
 
@@ -15,8 +16,8 @@ use crate::dispatch::{FORWARDED_TERM_HEADER, get_leader_url};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// In a request for `/healthz`, asks whether the node is cut off. The response has it if so.
-pub const CUT_OFF_HEADER: &str = "epochwall-cut-off";
+/// In a request for `/healthz`, asks for the node's [`Reach`]. The response has the result of [`format_reach`] in it.
+pub const REACH_HEADER: &str = "epochwall-reach";
 
 pub async fn check_leaders(api: Arc<Api>) {
     let mut statuses = api.store.get_consensus().watch_status();
@@ -64,10 +65,15 @@ async fn check_leader(api: &Api, term: u64, url: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether the store node at `url` reports that it is cut off, or does not answer.
-pub async fn is_cut_off(api: Arc<Api>, url: String) -> bool {
-    let request = Request::get(format!("{}/healthz", url.trim_end_matches('/'))).header(CUT_OFF_HEADER, "true");
-    let Ok(request) = request.body(Full::default()) else { return true };
-    let response = timeout(CHECK_TIMEOUT, api.peers.get_client().request(request)).await;
-    !matches!(response, Ok(Ok(response)) if !response.headers().contains_key(CUT_OFF_HEADER))
+pub fn format_reach(reach: Reach) -> String {
+    format!("{},{}", reach.relay_count, reach.has_witnesses)
+}
+
+/// Returns `None` if the store node at `url` does not answer, or is of release 0.2.
+pub async fn fetch_reach(api: Arc<Api>, url: String) -> Option<Reach> {
+    let request = Request::get(format!("{}/healthz", url.trim_end_matches('/'))).header(REACH_HEADER, "true");
+    let request = request.body(Full::default()).ok()?;
+    let response = timeout(CHECK_TIMEOUT, api.peers.get_client().request(request)).await.ok()?.ok()?;
+    let (relay_count, has_witnesses) = response.headers().get(REACH_HEADER)?.to_str().ok()?.split_once(',')?;
+    Some(Reach { relay_count: relay_count.parse().ok()?, has_witnesses: has_witnesses.parse().ok()? })
 }

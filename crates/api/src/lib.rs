@@ -97,7 +97,7 @@ pub async fn serve(
     });
     tokio::spawn(leader_check::check_leaders(api.clone()));
     let checker = api.clone();
-    tokio::spawn(api.store.clone().check_own_api(move |url| leader_check::is_cut_off(checker.clone(), url)));
+    tokio::spawn(api.store.clone().check_own_api(move |url| leader_check::fetch_reach(checker.clone(), url)));
     let connection_gauge = api.metrics.connections.clone();
     server::accept_connections(
         listener,

@@ -110,11 +110,18 @@ impl Attempt<'_> {
     }
 
     pub async fn submit(&self, command: Command) -> LogResult {
+        self.stage_attachments(&command).await?;
+        self.propose_command(command).await
+    }
+
+    async fn stage_attachments(&self, command: &Command) -> std::result::Result<(), StoreError> {
         let store = &self.call.api.store;
-        if let Some(preparation) = store.plan_attachment_staging(&command) {
-            store.stage_bodies(preparation).await?;
-        }
-        store.submit(self.build_request(command), || self.mark_queued()).await
+        let Some(preparation) = store.plan_attachment_staging(command) else { return Ok(()) };
+        store.stage_bodies(preparation).await
+    }
+
+    async fn propose_command(&self, command: Command) -> LogResult {
+        self.call.api.store.submit(self.build_request(command), || self.mark_queued()).await
     }
 
     pub fn mark_queued(&self) {
@@ -199,7 +206,16 @@ impl Call {
             let result = match attempt.find_repeated_result()? {
                 Some(result) => result,
                 None => {
-                    let work_permit = self.admit_work(compute_work.take()).await?;
+                    let charge = self.charge_work(compute_work.take())?;
+                    // These waits depend on hosts, so they precede the permit that the tenant's other edits need.
+                    if let Err(error) = attempt.run_until_deadline(attempt.stage_attachments(&command)).await? {
+                        return attempt.finish(Err(error));
+                    }
+                    attempt.run_until_deadline(self.api.store.wait_for_holds(&command)).await?;
+                    let work_permit = match self.admit_work(charge).await {
+                        Ok(permit) => permit,
+                        Err(error) => return attempt.finish(attempt.find_repeated_result()?.ok_or(error)?),
+                    };
                     // A restarted node without a leader honours each revocation in its log, even a refused one.
                     let guard = match command {
                         Command::RevokeToken { .. } => {
@@ -216,7 +232,7 @@ impl Call {
                     {
                         return Err(Refusal::LastOperatorToken(id.clone()).into());
                     }
-                    let proposal = attempt.run_until_deadline(attempt.submit(command.clone()));
+                    let proposal = attempt.run_until_deadline(attempt.propose_command(command.clone()));
                     let result = match guard {
                         Some(guard) => guard.track_proposal(proposal).await?,
                         None => proposal.await?,

@@ -1,7 +1,10 @@
 //! Moves the leadership away from a node whose certificate API clients reject, or whose API no follower reaches.
 //!
 //! A node that cannot connect to its own URL may still be reachable from elsewhere, so only the followers' checks show that.
-//! A cut-off voter ranks below a wrong name or a blocked port, here and in a handover for reach, so the two never alternate.
+//!
+//! Every handover obeys one order, so no two alternate: first a valid certificate, without which a leader serves no client at all,
+//! then the ability to get changes acknowledged ([`Reach::is_at_least`]), then the API's name and reachability, and last
+//! the relays that the fleet does not need.
 
 use std::time::Duration;
 
@@ -9,6 +12,7 @@ use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{Consensus, Member};
 use epochwall_policy::Id;
 use epochwall_protocol::command::LEVEL_3;
+use epochwall_protocol::store::Reach;
 use epochwall_transport::{CertificateVerdict, Endpoint};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -63,20 +67,25 @@ async fn probe_member(endpoint: &Endpoint, member: Option<&Member>, limit: Durat
         .unwrap_or(CertificateVerdict::Unknown)
 }
 
-/// Returns whether a transfer to `voter` would replace an API that clients can use with one that they cannot.
+/// Returns whether `voter`, which has the better [`Reach`], ranks below this leader all the same.
+/// `access` is `None` unless this leader's own reach is sufficient.
 pub(crate) async fn is_worse_successor(
     consensus: &Consensus<Machine>,
     endpoint: &Endpoint,
-    access: ApiAccess,
+    access: Option<ApiAccess>,
     voter: &Id,
 ) -> bool {
     let members = consensus.watch_status().borrow().members.clone();
-    let find_member = |id: &Id| members.iter().find(|member| member.id == *id);
-    let verdict = probe_member(endpoint, find_member(voter), SUCCESSOR_PROBE_TIMEOUT).await;
-    (verdict.is_rejected() || verdict == CertificateVerdict::Unknown && access == ApiAccess::Reached)
-        && !probe_member(endpoint, find_member(&endpoint.get_identity().id), SUCCESSOR_PROBE_TIMEOUT)
-            .await
-            .is_rejected()
+    let probe_voter =
+        |id: &Id| probe_member(endpoint, members.iter().find(|member| member.id == *id), SUCCESSOR_PROBE_TIMEOUT);
+    let own_id = &endpoint.get_identity().id;
+    match (probe_voter(voter).await, access) {
+        (CertificateVerdict::Invalid, _) => probe_voter(own_id).await != CertificateVerdict::Invalid,
+        (CertificateVerdict::WrongName, Some(_)) | (CertificateVerdict::Unknown, Some(ApiAccess::Reached)) => {
+            !probe_voter(own_id).await.is_rejected()
+        }
+        _ => false,
+    }
 }
 
 impl Machine {
@@ -94,13 +103,18 @@ impl Store {
         *self.0.machine.api_reached_at.lock() = read_authority_clock();
     }
 
-    /// See [`epochwall_protocol::store::StoreNode::is_cut_off`].
-    pub fn is_cut_off(&self) -> bool {
-        self.0.machine.core.lock().node.is_cut_off()
+    pub fn get_reach(&self) -> Reach {
+        self.0.machine.core.lock().node.get_reach()
     }
 
-    /// Never returns. `is_cut_off` asks the store node at a URL for its [`Self::is_cut_off`].
-    pub async fn check_own_api<F: Future<Output = bool>>(self, is_cut_off: impl Fn(String) -> F) {
+    /// Returns whether a successor with `reach` is no less able than this leader to get changes acknowledged.
+    fn is_reach_acceptable(&self, reach: Reach) -> bool {
+        let node = &self.0.machine.core.lock().node;
+        reach.is_at_least(node.get_reach(), node.has_embedded_capacity())
+    }
+
+    /// Never returns. `fetch_reach` asks the store node at a URL for its [`Self::get_reach`].
+    pub async fn check_own_api<F: Future<Output = Option<Reach>>>(self, fetch_reach: impl Fn(String) -> F) {
         let (statuses, endpoint) = (self.0.consensus.watch_status(), &self.0.endpoint);
         let (mut attempt_delay, mut next_attempt_at) = (CHECK_INTERVAL, Instant::now());
         loop {
@@ -125,24 +139,23 @@ impl Store {
                 attempt_delay = CHECK_INTERVAL;
                 continue;
             }
-            let (mut others, mut cut_off_ids) = (Vec::new(), Vec::new());
+            let (mut others, mut lower_reach_ids) = (Vec::new(), Vec::new());
             for member in voters {
                 let verdict = probe_member(endpoint, Some(member), PROBE_TIMEOUT).await;
                 if verdict == CertificateVerdict::Trusted
-                    && !self.is_cut_off()
-                    && is_cut_off(member.api_url.clone()).await
+                    && !fetch_reach(member.api_url.clone()).await.is_some_and(|reach| self.is_reach_acceptable(reach))
                 {
-                    cut_off_ids.push(member.id.clone());
+                    lower_reach_ids.push(member.id.clone());
                 }
                 others.push((member.id.clone(), verdict));
             }
             others.shuffle(&mut rand::rng());
             let mut handover = plan_handover(own, access, &others);
             if let Some(Handover::Transfer(successors)) = &mut handover {
-                successors.retain(|id| !cut_off_ids.contains(id));
+                successors.retain(|id| !lower_reach_ids.contains(id));
             }
             let problem = if own.is_rejected() { "clients reject the certificate at" } else { "no follower reaches" };
-            tracing::warn!(verdict = ?own, ?others, ?cut_off_ids, ?handover, "{problem} this leader's api-advertise");
+            tracing::warn!(verdict = ?own, ?others, ?lower_reach_ids, ?handover, "{problem} this leader's api-advertise");
             if let Some(handover) = handover {
                 self.run_handover(handover).await;
             }

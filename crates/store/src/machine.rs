@@ -179,7 +179,8 @@ impl Machine {
             StoreAction::CancelWatches => core.watchers.clear(),
             StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {
-                    let access = (!core.node.is_cut_off()).then(|| self.get_api_access());
+                    let is_sufficient = core.node.get_reach().is_sufficient(core.node.has_embedded_capacity());
+                    let access = is_sufficient.then(|| self.get_api_access());
                     self.runtime.spawn(transfer_leadership(consensus.clone(), self.endpoint.clone(), access, voters));
                 }
             }
@@ -195,7 +196,6 @@ async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
     });
 }
 
-/// `access` is `None` if this leader is cut off. Any of `voters` is then better, whatever clients make of its API.
 async fn transfer_leadership(
     consensus: Consensus<Machine>,
     endpoint: Endpoint,
@@ -203,10 +203,7 @@ async fn transfer_leadership(
     voters: Vec<Id>,
 ) {
     for voter in voters {
-        // It would hand the leadership back.
-        if let Some(access) = access
-            && is_worse_successor(&consensus, &endpoint, access, &voter).await
-        {
+        if is_worse_successor(&consensus, &endpoint, access, &voter).await {
             continue;
         }
         tracing::warn!(%voter, "another voter reaches more relays or witnesses; transferring the leadership to it");

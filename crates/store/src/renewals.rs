@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::state::NodeCertificate;
 use epochwall_transport::renewal::{MESSAGE_TIMEOUT, RenewalReply, RenewalRequest, redirect_renewal};
-use epochwall_transport::{Endpoint, Identity, Link};
+use epochwall_transport::{Endpoint, Identity, Link, Role};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -71,7 +71,7 @@ impl Store {
             self.0.renewals.endpoint.examine_renewal(peer, request)?
         };
         let convert_time = |time: Duration| time.as_millis().min(MAX_UNIX_TIME_MS) as u64;
-        let certificate = NodeCertificate {
+        let mut certificate = NodeCertificate {
             issued_unix_time_ms: convert_time(status.issuance),
             expires_unix_time_ms: convert_time(status.expiry),
             overdue_unix_time_ms: convert_time(status.get_overdue_time()),
@@ -80,21 +80,24 @@ impl Store {
         };
         // A deposed leader, or one that may have lost entries, could miss a revocation.
         self.0.consensus.wait_for_read_barrier().await?;
-        let is_recorded = self.read_leader(|leader, state, _| {
+        let recorded = self.read_leader(|leader, state, _| {
             ensure!(leader.get_suspension().is_none(), "the store is suspended");
             ensure!(!state.revoked_serials.contains(&peer.serial), "certificate {} is revoked", peer.serial);
-            let recorded = state.certificates.get(node);
-            if let Some(recorded) = recorded.filter(|recorded| recorded.supersedes(&certificate)) {
-                anyhow::bail!(
-                    "{peer} has used the later certificate {}, which replaces {}",
-                    recorded.serial,
-                    peer.serial
-                );
-            }
-            Ok(recorded == Some(&certificate))
+            Ok(state.certificates.get(node).cloned())
         })??;
+        if let Some(recorded) = recorded.as_ref().filter(|recorded| recorded.supersedes(&certificate)) {
+            // A host is fenced by its recorded serial, so that follows its reports. The latest issuance stays, and bars the renewal.
+            certificate.issued_unix_time_ms = recorded.issued_unix_time_ms;
+            let refusal = format!("{peer} has used a later certificate, which replaces {}", peer.serial);
+            ensure!(peer.role == Role::Agent, refusal);
+            if *recorded != certificate {
+                self.submit(Command::RecordCertificate { node: node.to_owned(), certificate }.into(), || ()).await?;
+            }
+            ensure!(renewal.is_none(), refusal);
+            return Ok(RenewalReply::Recorded);
+        }
         // The report that follows a renewal makes this record redundant. A failed renewal must still show.
-        if !is_recorded && !matches!(renewal, Some(Ok(_))) {
+        if recorded.as_ref() != Some(&certificate) && !matches!(renewal, Some(Ok(_))) {
             self.submit(Command::RecordCertificate { node: node.to_owned(), certificate }.into(), || ()).await?;
         }
         Ok(renewal.transpose()?.map_or(RenewalReply::Recorded, RenewalReply::Renewed))

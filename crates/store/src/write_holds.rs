@@ -44,7 +44,7 @@ impl Store {
         WriteHold { _sender: sender }
     }
 
-    pub(crate) async fn wait_for_holds(&self, command: &Command) {
+    pub async fn wait_for_holds(&self, command: &Command) {
         let mut holds = self.0.write_holds.list_active_holds();
         if !holds.is_empty() {
             self.read_state(|state| holds.retain(|hold| state.may_change_vm_version(&hold.vm, command)));

@@ -13,7 +13,7 @@ use epochwall_client::types::Problem;
 use crate::Api;
 use crate::dispatch::check_addressee;
 use crate::error::{ApiError, Result};
-use crate::leader_check::CUT_OFF_HEADER;
+use crate::leader_check::{REACH_HEADER, format_reach};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
@@ -25,9 +25,9 @@ pub async fn get_health(State(api): State<Arc<Api>>, headers: HeaderMap) -> Resu
         None => {}
     }
     // A client's check must not wait for the state's lock.
-    let is_cut_off = headers.contains_key(CUT_OFF_HEADER) && api.store.is_cut_off();
+    let reach = headers.contains_key(REACH_HEADER).then(|| [(REACH_HEADER, format_reach(api.store.get_reach()))]);
     let is_isolated = api.store.get_consensus().is_isolated_leader();
-    Ok((is_isolated.then_some([(ISOLATED_HEADER, "true")]), is_cut_off.then_some([(CUT_OFF_HEADER, "true")]), "ok\n"))
+    Ok((is_isolated.then_some([(ISOLATED_HEADER, "true")]), reach, "ok\n"))
 }
 
 /// Succeeds while this node is an admitted voter, has replayed its log, and reaches a leader.

@@ -394,6 +394,11 @@ impl Leader {
         self.actions.extend(self.redirections.plan_notices(&self.reports, &self.routes, &self.directory));
     }
 
+    /// Returns whether the relays in the store nodes can serve the whole fleet.
+    pub fn has_embedded_capacity(&self) -> bool {
+        self.directory.has_embedded_capacity
+    }
+
     fn plan_handover(&mut self, state: &State, relays: &RelayLinks, reach: Reach, now: Time) {
         let candidates = relays.list_better_stores(state, reach, now);
         self.handover_at = candidates.first().map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + *delay));

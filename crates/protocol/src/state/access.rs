@@ -15,6 +15,7 @@ use crate::command::{Outcome, Refusal};
 pub struct NodeCertificate {
     /// A renewal keeps this field and the next.
     pub serial: String,
+    /// In a host's record, the latest issuance of any certificate that the host has reported.
     pub issued_unix_time_ms: u64,
     pub expires_unix_time_ms: u64,
     /// From this time on, the node should have renewed the certificate.

@@ -16,7 +16,7 @@ use epochwall_policy::Id;
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub(crate) use self::host_states::HostStateBuilder;
-pub(crate) use self::reach::Reach;
+pub use self::reach::Reach;
 pub use self::relay_links::RelayLinks;
 pub(crate) use self::views::may_state_exceed;
 use crate::command::{Command, Outcome, Refusal, Request};
@@ -174,10 +174,13 @@ impl StoreNode {
         self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action(now))
     }
 
-    /// Returns whether this node reaches no dedicated relay and lacks the witnesses. As the leader, it could neither deliver a
-    /// change through a relay nor wait out a host.
-    pub fn is_cut_off(&self) -> bool {
-        self.reach.relay_count == 0 && !self.reach.has_witnesses
+    /// See [`Leader::has_embedded_capacity`]. False on a follower, which does not know the relays' capacities.
+    pub fn has_embedded_capacity(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_embedded_capacity)
+    }
+
+    pub fn get_reach(&self) -> Reach {
+        self.reach
     }
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.

@@ -22,8 +22,10 @@ const AGENT_REPORT_INTERVAL: Duration = Duration::from_secs(86_400);
 const SERVER_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// Spaces the agents' reports to a new history as [`MAX_SPREAD`] does, and takes less time in a smaller fleet.
 const REPORT_DELAY_PER_HOST: Duration = Duration::from_millis(20);
+/// Spaces the agents' reports of a changed serial. The rotation of a whole fleet takes half of the leader's 500 requests per second.
+const ROTATION_DELAY_PER_HOST: Duration = Duration::from_millis(4);
 /// Bounds the time until a replaced file or a step of the wall clock is noticed.
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies until an agent's first session. The leader can attribute a revoked serial to a host only after its report.
 const SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The number of addresses that one attempt tries.
@@ -43,6 +45,7 @@ pub async fn run_agent_renewals(
     let mut leader_address = None;
     let mut known_history = None;
     let mut is_reported = false;
+    let (mut known_serial, mut known_host_index) = (None, None);
     loop {
         let status = endpoint.get_certificate_status();
         let renewal_time = rand::random_range(status.get_renewal_window());
@@ -50,19 +53,26 @@ pub async fn run_agent_renewals(
         tracing::info!(serial = status.serial, not_after = format_expiry(), "using a certificate");
         let is_agent = endpoint.get_identity().role == Role::Agent;
         let report_interval = if is_agent { AGENT_REPORT_INTERVAL } else { SERVER_REPORT_INTERVAL };
+        let is_rotated = known_serial.replace(status.serial.clone()).is_some_and(|serial| serial != status.serial);
+        // The leader fences a host by its recorded serial, so a stale record must be replaced promptly.
+        let rotation_delay = known_host_index.filter(|_| is_rotated).map(|index| ROTATION_DELAY_PER_HOST * index);
         let get_first_spread = || {
             let spread = compute_spread(&status, read_unix_time());
+            let spread = rotation_delay.map_or(spread, |delay: Duration| spread.min(delay + SERVER_SPREAD));
             if is_agent { spread } else { spread.min(SERVER_SPREAD) }
         };
         let mut backoff = create_backoff(get_first_spread(), report_interval);
-        let mut attempt_time = Instant::now() + get_first_spread().mul_f64(rand::random());
-        let mut report_time = Instant::now() + if is_reported { report_interval } else { Duration::ZERO };
+        let mut attempt_time =
+            Instant::now() + rotation_delay.unwrap_or_else(|| get_first_spread().mul_f64(rand::random()));
+        let mut report_time =
+            Instant::now() + if is_reported && !is_rotated { report_interval } else { Duration::ZERO };
         is_reported = false;
         while endpoint.get_certificate_status() == status {
             let (now, unix_time) = (Instant::now(), read_unix_time());
             if let Some((history, host_index)) = get_session()
                 && known_history.replace(history) != Some(history)
             {
+                known_host_index = Some(host_index);
                 report_time = report_time.min(now + REPORT_DELAY_PER_HOST * host_index);
                 attempt_time = attempt_time.min(now + REPORT_DELAY_PER_HOST * host_index);
             }

@@ -108,11 +108,35 @@ fn certificate_that_a_rotation_has_replaced_is_not_renewed() {
         link.receiver.receive::<RenewalReply>().await
     };
     // The leader closes a node's link that directly follows its last one.
-    wait_until("the leader answers", || {
-        let Ok(reply) = RUNTIME.block_on(send_request()) else { return false };
-        assert!(matches!(&reply, RenewalReply::Refused(reason) if reason.contains("which replaces")), "{reply:?}");
-        true
-    });
+    // The first request replaces the recorded serial, which must not permit the second.
+    for _ in 0..2 {
+        wait_until("the leader answers", || {
+            let Ok(reply) = RUNTIME.block_on(send_request()) else { return false };
+            assert!(matches!(&reply, RenewalReply::Refused(reason) if reason.contains("which replaces")), "{reply:?}");
+            true
+        });
+    }
+}
+
+#[test]
+fn record_follows_a_host_to_a_later_certificate_and_back() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let (operator, directory) = (cluster.get_operator(), cluster.get_directory().join("certificates"));
+    let wait_for_record = || {
+        let certificate = operator.run("certificate show certificates/host-0.pem").expect_json();
+        wait_until("host-0 has reported its certificate", || {
+            list_fields(&operator.get("/v1/certificates")["items"], "serial")
+                .contains(&certificate["serial"].as_str().unwrap())
+        });
+    };
+    wait_for_record();
+    let original_files = ["host-0.pem", "host-0.key"].map(|name| (name, fs::read(directory.join(name)).unwrap()));
+    // An issuance has a resolution of one second.
+    std::thread::sleep(Duration::from_millis(1100));
+    operator.run("certificate rotate --authority-directory certificates host-0").expect(0, "host-0");
+    wait_for_record();
+    original_files.iter().for_each(|(name, content)| fs::write(directory.join(name), content).unwrap());
+    wait_for_record();
 }
 
 #[test]

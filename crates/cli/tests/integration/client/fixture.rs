@@ -44,7 +44,10 @@ impl TestCluster {
     }
 
     pub fn start_with_binary(binary: &Path, config: &ClusterConfig) -> Self {
-        let cluster = LocalCluster::start(binary, config).unwrap();
+        Self::wrap_cluster(LocalCluster::start(binary, config).unwrap())
+    }
+
+    pub fn wrap_cluster(cluster: LocalCluster) -> Self {
         Self { http: create_http_client(load_tls_config(&cluster.get_manifest().ca_file).unwrap()), cluster }
     }
 

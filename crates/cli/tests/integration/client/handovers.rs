@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Node};
 use epochwall_harness::workload::PartitionDirection;
 use serde_json::Value::Null;
 use serde_json::json;
@@ -26,19 +26,42 @@ fn read_log(cluster: &LocalCluster, store: &str) -> String {
     fs::read_to_string(&cluster.get_manifest().find_node(store).unwrap().log_file).unwrap()
 }
 
-#[test]
-fn voter_with_a_wrong_name_outranks_one_that_is_cut_off() {
-    let cluster = TestCluster::start(&ClusterConfig::new(3, 1, 1).with_proxies());
+/// Cuts the only voter with a correct name off from `peers`, in a fleet that needs its dedicated relay.
+fn check_that_reach_outranks_name(peers: &[&str]) {
+    let (directory, config) = (tempfile::tempdir().unwrap(), ClusterConfig::new(3, 1, 1).with_proxies());
+    let remove_embedded_capacity = |node: &mut Node| {
+        if node.id.as_str().starts_with("store-") {
+            node.command.extend(["--max-hosts", "0"].map(String::from));
+        }
+    };
+    let binary = env!("CARGO_BIN_EXE_epochwall");
+    let cluster =
+        LocalCluster::start_with_node_edits(binary, directory.path(), &config, remove_embedded_capacity).unwrap();
+    let cluster = TestCluster::wrap_cluster(cluster);
     let misnamed_stores = ["store-1", "store-2"];
     misnamed_stores.iter().for_each(|store| install_certificate(&cluster, store, Some("store.invalid"), "1h"));
     let is_leader = || fetch_monitoring(&cluster, "store-0", "/metrics").contains("\nepochwall_raft_is_leader 1");
     wait_until("store-0 leads", is_leader);
-    let peers = ["relay-0", "witness-0", "witness-1", "witness-2"];
-    let _partition = cluster.partition_links(&["store-0"], &peers, PartitionDirection::Both).unwrap();
+    let _partition = cluster.partition_links(&["store-0"], peers, PartitionDirection::Both).unwrap();
     wait_until("store-0 has handed over", || !is_leader());
     wait_until("its successor declines to hand back", || {
         misnamed_stores.iter().any(|store| read_log(&cluster, store).contains("Transfer([])"))
     });
+}
+
+#[test]
+fn voter_with_a_wrong_name_outranks_one_that_is_cut_off() {
+    check_that_reach_outranks_name(&["relay-0", "witness-0", "witness-1", "witness-2"]);
+}
+
+#[test]
+fn voter_with_a_wrong_name_outranks_one_without_relays() {
+    check_that_reach_outranks_name(&["relay-0"]);
+}
+
+#[test]
+fn voter_with_a_wrong_name_outranks_one_without_witnesses() {
+    check_that_reach_outranks_name(&["witness-0", "witness-1", "witness-2"]);
 }
 
 #[test]

@@ -200,3 +200,41 @@ fn conditional_edits_that_arrive_before_an_attachment_are_charged_for_its_refere
     assert!(statuses.iter().all(|&status| status == 412 || status == 424 || status == 429), "{statuses:?}");
     assert!(statuses.iter().filter(|&&status| status == 412).count() <= 9, "{statuses:?}");
 }
+
+/// Each staging and each edit takes one revision, so the first edit's revision counts the stagings before it.
+#[test]
+fn conditional_edits_hold_no_permit_while_they_stage_for_a_paused_host() {
+    const EDIT_COUNT: u64 = 16;
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(60_000));
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    for index in 0..EDIT_COUNT {
+        put_rules(&operator, &format!("acme.p{index}"), 1..2049).expect(200);
+    }
+    let mut round = 0;
+    // On a busy machine, the edits of one round can arrive too far apart.
+    wait_until("every edit stages before the first is proposed", || {
+        round += 1;
+        let create_vm = |index| {
+            let vm = json!({"id": format!("vm-{round}-{index}"), "tenant": "acme", "policies": [], "host": "host-0"});
+            operator.send("POST /v1/bulk", json!({"vms": [vm]})).expect(200)["revision"].as_u64().unwrap()
+        };
+        let base_revision = (0..EDIT_COUNT).map(create_vm).max().unwrap();
+        let get_path = |index| format!("/v1/vms/vm-{round}-{index}");
+        let versions = Vec::from_iter((0..EDIT_COUNT).map(|index| operator.get(&get_path(index))["version"].clone()));
+        let send_edit = |index, version: &Value| {
+            let user = tenant.with_header("if-match", format!("\"{version}\""));
+            let body = json!({"policies": [format!("acme.p{index}")]});
+            user.send(&format!("PATCH {}?wait=false", get_path(index)), body).expect(202)["revision"].as_u64().unwrap()
+        };
+        cluster.pause_node("host-0").unwrap();
+        let first_revision = std::thread::scope(|scope| {
+            let threads = (0..).zip(&versions).map(|(index, version)| scope.spawn(move || send_edit(index, version)));
+            Vec::from_iter(threads).into_iter().map(|thread| thread.join().unwrap()).min().unwrap()
+        });
+        cluster.resume_node("host-0").unwrap();
+        for index in 0..EDIT_COUNT {
+            operator.send(&format!("PATCH {}", get_path(index)), json!({"policies": []})).expect(200);
+        }
+        first_revision > base_revision + EDIT_COUNT
+    });
+}
