@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use crate::filter::BATCH_SIZE;
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::flow::to_address;
+use crate::frame::control::get_dhcp_ports;
 use crate::ports::synthetic::{DEFAULT_MAC, SyntheticFlow, Trace};
 
 pub(super) const VM_COUNT: usize = 20;
@@ -258,7 +259,11 @@ impl Workload {
             let expected = find_policy_match(policies().map(|policy| (&policy.id, &policy.rules)), direction, header);
             assert_eq!(action, expected.map(|found| found.rule.action), "the index is wrong for {header:?}");
         }
-        action == Some(Action::Allow)
+        let [dhcp_client_port, _] = get_dhcp_ports(header.source.is_ipv6());
+        let is_server_message = direction == Direction::Egress
+            && header.protocol == protocol::UDP
+            && header.destination_port == dhcp_client_port;
+        action == Some(Action::Allow) && !is_server_message
     }
 
     /// Aims at a random `allow` rule of a random policy of `vm`.
