@@ -59,7 +59,7 @@ def list_scripts():
 
 def compare_with_readme(cases):
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"`(\w+)`", section)) & set(list_scripts())
+    listed = set(re.findall(r"`(\w+)[^`]*`", section)) & set(list_scripts())
     expected = {case.split()[0] for case in cases}
     return [
         f"{name} is not in both known_issues.toml and the README's known issues" for name in sorted(listed ^ expected)

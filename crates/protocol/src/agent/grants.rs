@@ -200,10 +200,9 @@ impl<I: RuleIndex> Agent<I> {
             return Ok(false);
         }
         let Some(vm) = self.vms.get(id) else {
-            // No view tells this host what has become of a release by an earlier session.
-            let is_session_later = self.get_session_key().is_none_or(|session| session.id > epoch);
-            let is_unreleased = self.unreleased_orphans.iter().any(|(orphan, _)| orphan == id);
-            return Err(match is_session_later && !is_unreleased {
+            // No view tells this host what has become of a release from before it discarded its VMs.
+            let has_discarded_vms = self.is_stopping || self.get_session_key().is_none_or(|session| session.id > epoch);
+            return Err(match has_discarded_vms && !self.has_unreleased_orphan(id) {
                 true => ReleaseError::OutcomeUnknown { vm: id.clone(), epoch },
                 false => ReleaseError::NotActive(id.clone()),
             });

@@ -342,6 +342,13 @@ impl<I: RuleIndex> Agent<I> {
         self.update_unreleased_orphans();
     }
 
+    /// Unlike the list for the leader, this needs no session.
+    pub(super) fn has_unreleased_orphan(&self, id: &Id) -> bool {
+        self.table_records.get(id).is_some_and(|record| {
+            record.is_unreleased_orphan(self.get_current_history().unwrap_or(record.state.label.history))
+        })
+    }
+
     pub(super) fn update_unreleased_orphans(&mut self) {
         let history = self.get_session_key().map(|key| key.history);
         let is_listed = |(id, record): &(&Id, &ConnectionTableRecord)| {

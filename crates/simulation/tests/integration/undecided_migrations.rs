@@ -263,3 +263,31 @@ fn repeated_release_has_an_unknown_outcome_if_the_source_restarted_before_the_de
         });
     }
 }
+
+#[test]
+fn source_without_its_vms_refuses_a_release_only_if_its_table_shows_none() {
+    for (is_released, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, vm) = (scenario.source, parse_id("vm"));
+            let epoch = scenario.stage(scenario.target);
+            scenario.block_senders(scenario.list_relays(), source);
+            scenario.block_receivers(source, scenario.list_relays());
+            if is_released {
+                scenario.release(source, epoch);
+            }
+            if is_restarted {
+                scenario.restart_node(source, Exit::Crash);
+            }
+            let mut agent = scenario.find_agent(source).unwrap().clone();
+            if !is_restarted {
+                agent.shut_down(scenario.read_clock(source));
+            }
+            assert_eq!(agent.has_session(), !is_restarted);
+            let expected = match is_released {
+                true => ReleaseError::OutcomeUnknown { vm: vm.clone(), epoch },
+                false => ReleaseError::NotActive(vm.clone()),
+            };
+            assert_eq!(agent.check_release(&vm, epoch), Err(expected), "restarted: {is_restarted}");
+        });
+    }
+}
