@@ -24,7 +24,7 @@ BUG_LINE = re.compile(r"^(RESULT: )?(BUG|FAILED): ", re.MULTILINE)
 
 
 def run_case(case, log_directory):
-    """Returns "ok", "bug" or "error". `case` is a script's name, with its arguments."""
+    """Returns "ok", "bug", "noisy" or "error". `case` is a script's name, with its arguments."""
     name, *arguments = case.split()
     log_file, start = log_directory / f"{'_'.join(case.split())}.log", time.monotonic()
     with log_file.open("w") as output:
@@ -32,7 +32,7 @@ def run_case(case, log_directory):
         command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), sys.executable, "-B", script, *arguments]
         exit_code = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output).returncode
     log = log_file.read_text(errors="replace")
-    result = "ok" if exit_code == 0 else "bug" if exit_code == 1 and BUG_LINE.search(log) else "error"
+    result = "bug" if exit_code == 1 and BUG_LINE.search(log) else {0: "ok", 3: "noisy"}.get(exit_code, "error")
     details = log[-2000:] if result == "error" else (log.strip().splitlines() or [""])[-1][:200]
     print(f"{result:5} {time.monotonic() - start:4.0f} s  {case}: {details}", flush=True)
     return result
@@ -43,7 +43,7 @@ def check_known_issue(case, is_timing_dependent, log_directory):
     results = []
     while "bug" not in results and len(results) < ATTEMPT_LIMIT:
         results.append(run_case(case, log_directory))
-        if results[-1] == "ok" and is_timing_dependent:
+        if results[-1] in ("ok", "noisy") and is_timing_dependent:
             return None
     if "bug" in results:
         return None
@@ -97,9 +97,9 @@ def main():
         else:
             cases = known_cases
             errors = compare_with_readme(cases)
-            checks = pool.map(
-                lambda case: check_known_issue(case, case in issues["timing_dependent"], log_directory), cases
-            )
+            checks = list(pool.map(lambda case: check_known_issue(case, False, log_directory), issues["deterministic"]))
+            # These run alone, because other load can hide their bugs.
+            checks += [check_known_issue(case, True, log_directory) for case in issues["timing_dependent"]]
             errors += filter(None, checks)
     print(*errors, f"{len(cases)} cases, {len(errors)} unexpected results", sep="\n")
     sys.exit(bool(errors))

@@ -28,10 +28,14 @@ def check_promise(is_control):
         # The target cannot answer, so the control's source is not recovered before the release.
         cluster.stop_nodes("host-1", "host-0", *([] if is_control else cluster.stores))
         cluster.start_nodes("host-0")
-        require(wait_until(lambda: cluster.call_agent("host-0", "GET", "/v1/status") == 200, 10) is not None, "no agent")
+        require(
+            wait_until(lambda: cluster.call_agent("host-0", "GET", "/v1/status") == 200, 10) is not None, "no agent"
+        )
         time.sleep(1)
         directory = cluster.get_data_directory("host-0")
-        result = cluster.run_command("local", "release", "web", "--epoch", epoch, "--data-directory", directory, check=False)
+        result = cluster.run_command(
+            "local", "release", "web", "--epoch", epoch, "--data-directory", directory, check=False
+        )
         return result.returncode != REFUSED_EXIT_CODE, f"exit code {result.returncode}: {result.stderr.strip()}"
 
 

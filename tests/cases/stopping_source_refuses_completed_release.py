@@ -19,7 +19,15 @@ def check_promise(is_control):
     with OperatorCluster(store_count=1, relay_count=0, host_count=2, lease_ms=5000) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
-        release = ["local", "release", "web", "--epoch", epoch, "--data-directory", cluster.get_data_directory("host-0")]
+        release = [
+            "local",
+            "release",
+            "web",
+            "--epoch",
+            epoch,
+            "--data-directory",
+            cluster.get_data_directory("host-0"),
+        ]
         cluster.stop_nodes(*cluster.stores)
         cluster.run_command(*release)
         require(wait_until(lambda: cluster.is_forwarded("host-1", "web", 1000), 5) is not None, "host-1 drops")

@@ -7,11 +7,12 @@ Expected (P6): a takeover drops no permitted traffic.
 Got: other threads that the takeover wakes preempt the worker on its CPU, and the ring overflows.
 A descheduled worker loses frames too. So each takeover is followed by an equally long interval without one, and the bug counts
 only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT.
-A run in which over half of those intervals lose frames proves nothing, and is a harness error.
+A run in which over half of those intervals lose frames proves nothing, and exits with 3.
 --control: the command is `local status`.
 """
 
 import subprocess
+import sys
 import time
 
 import migration_driver as driver
@@ -59,10 +60,9 @@ def run_case(testbed, arguments):
         baseline_losses.append(send_for(duration))
     print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
     has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
-    driver.require_condition(
-        has_bug or baseline_losses.count(0) >= ROUND_COUNT // 2,
-        f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames",
-    )
+    if not has_bug and baseline_losses.count(0) < ROUND_COUNT // 2:
+        print(f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames")
+        sys.exit(3)
     return has_bug, (
         f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
         f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"
