@@ -51,6 +51,10 @@ def get_guest_directory():
     return Path(os.environ["EPOCHWALL_REPOSITORY"]).resolve() / "target/guest"
 
 
+class BusyMachineError(Exception):
+    """The machine's other load has the same effect as the bug."""
+
+
 def run_script(run_case, description, needs_qemu=True, host_count=2, cluster_arguments=(), add_arguments=None):
     """Calls `run_case(testbed, arguments)`, which returns (whether the bug showed, the result line), and exits."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -77,6 +81,9 @@ def run_script(run_case, description, needs_qemu=True, host_count=2, cluster_arg
         with packet_driver.start_configured_cluster(*cluster_arguments, host_count=host_count) as cluster:
             with contextlib.ExitStack() as cleanup:
                 has_bug, result = run_case(Testbed(cluster, cleanup), arguments)
+    except BusyMachineError as error:
+        print(f"inconclusive: {error}")
+        sys.exit(3)
     except (Exception, SystemExit):
         traceback.print_exc()
         print("harness error")

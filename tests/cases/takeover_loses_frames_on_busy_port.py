@@ -12,7 +12,6 @@ A run in which over half of those intervals lose frames proves nothing, and exit
 """
 
 import subprocess
-import sys
 import time
 
 import migration_driver as driver
@@ -61,8 +60,9 @@ def run_case(testbed, arguments):
     print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
     has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
     if not has_bug and baseline_losses.count(0) < ROUND_COUNT // 2:
-        print(f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames")
-        sys.exit(3)
+        raise driver.BusyMachineError(
+            f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames"
+        )
     return has_bug, (
         f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
         f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"
