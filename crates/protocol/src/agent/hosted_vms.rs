@@ -10,6 +10,7 @@ use super::cache::{DependencyCache, Index};
 use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
+use super::turn_scheduler::TurnScheduler;
 use crate::messages::{RuleChanges, VmView};
 use crate::state::{DependencyId, GrantState};
 use crate::{Epoch, Revision};
@@ -17,9 +18,6 @@ use crate::{Epoch, Revision};
 /// A VM with more dependencies gets one rule version for all effects of an update. So the cost of a backlog does not grow
 /// with the product of its length and the VM's dependencies.
 const EAGER_DEPENDENCY_LIMIT: usize = 64;
-/// One event updates [deferrable](HostedVm::is_deferrable) VMs until they have this many dependencies in all. The others
-/// wait for later events, so that the product of the VMs and their sets delays neither a renewal nor a report.
-const EVENT_DEPENDENCY_LIMIT: usize = 8_192;
 
 #[derive(Clone, Debug)]
 pub(super) struct HostedVm<I> {
@@ -70,15 +68,19 @@ pub(super) struct HostedVms<I> {
     /// The unsettled VMs that lack a rule version for the view, or whose gate waits for its turn to be rebuilt. Each has the
     /// last revision that its newest version covers.
     outdated_revisions: BTreeMap<Id, Revision>,
-    /// The deferrable VM that was updated last. They take turns in the order of their ids.
-    last_updated_id: Option<Id>,
+    /// For the deferrable VMs that migrate to this host, with a queue for each tenant. A source refuses the release of a
+    /// VM whose version here is older than its own.
+    incoming_scheduler: TurnScheduler<Id>,
+    /// For the other deferrable VMs, with a single queue, because the host's report waits for the last of them.
+    resident_scheduler: TurnScheduler<()>,
     pub graph: DependencyGraph,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        let (vms, unsettled_ids, outdated_revisions, last_updated_id, graph) = Default::default();
-        Self { vms, unsettled_ids, outdated_revisions, last_updated_id, graph }
+        let (vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph) =
+            Default::default();
+        Self { vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph }
     }
 }
 
@@ -202,23 +204,23 @@ impl<I> HostedVms<I> {
 }
 
 impl<I: RuleIndex> HostedVms<I> {
-    /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as [`EVENT_DEPENDENCY_LIMIT`] allows.
+    /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as one turn of each scheduler allows.
     pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
         if self.outdated_revisions.is_empty() {
             return;
         }
-        let deferrable_ids = self.outdated_revisions.keys().filter(|id| self.vms[*id].is_deferrable(&self.graph));
-        let (earlier_ids, later_ids): (Vec<_>, Vec<_>) =
-            deferrable_ids.partition(|id| Some(*id) <= self.last_updated_id.as_ref());
-        let (mut selected_ids, mut dependency_count) = (BTreeSet::new(), 0);
-        for id in later_ids.into_iter().chain(earlier_ids) {
-            if dependency_count >= EVENT_DEPENDENCY_LIMIT {
-                break;
+        let (mut incoming_queues, mut resident_queues) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        let outdated_vms = self.outdated_revisions.keys().map(|id| (id, &self.vms[id]));
+        for (id, vm) in outdated_vms.filter(|(_, vm)| vm.is_deferrable(&self.graph)) {
+            match vm.view.awaits_handoff() {
+                true => incoming_queues.entry(vm.view.tenant.clone()).or_default().push(id),
+                false => resident_queues.entry(()).or_default().push(id),
             }
-            dependency_count += self.vms[id].count_dependencies(&self.graph);
-            selected_ids.insert(id.clone());
-            self.last_updated_id = Some(id.clone());
         }
+        let count_dependencies = |id: &Id| self.vms[id].count_dependencies(&self.graph);
+        let incoming_ids = self.incoming_scheduler.select_vms(&incoming_queues, count_dependencies);
+        let resident_ids = self.resident_scheduler.select_vms(&resident_queues, count_dependencies);
+        let selected_ids = BTreeSet::from_iter(incoming_ids.into_iter().chain(resident_ids).cloned());
         self.add_selected_versions(cache, |id, vm, graph| !vm.is_deferrable(graph) || selected_ids.contains(id));
     }
 

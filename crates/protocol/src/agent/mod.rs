@@ -20,6 +20,7 @@ mod restart;
 mod rule_versions;
 mod session;
 mod tables;
+mod turn_scheduler;
 mod updates;
 mod uplinks;
 

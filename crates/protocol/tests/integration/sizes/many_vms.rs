@@ -308,3 +308,45 @@ fn late_table_knows_a_version_that_a_deferred_target_skipped() {
     assert!(!versions.is_empty());
     assert!(versions.contains(&version), "the earlier versions lack {version}: {versions:?}");
 }
+
+/// Stages one VM of `tenant` on this host, and returns the most events for which it lacks an edit of the shared policy.
+fn count_events_until_staged_version(mut fixture: AgentFixture, tenant: &str) -> usize {
+    let id = parse_id("vm-040-incoming");
+    let mut view = fixture.describe_vm(id.as_str(), &[POLICY]).vms.remove(0).1;
+    view.tenant = parse_id(tenant);
+    view.grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
+    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT - 2);
+    let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
+    changes.vms.push((id.clone(), view));
+    fixture.send_effect(effect);
+    let mut versions = Vec::new();
+    for priority in 3..33 {
+        remove_reference(&mut fixture, priority);
+        assert_report_is_true(&fixture);
+        versions.push(fixture.agent.get_staged_version(&id, STAGED_EPOCH).unwrap());
+    }
+    assert!(fixture.get_report().get_enforced_revision() + 25 > fixture.revision, "another VM is starved");
+    versions.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn incoming_vm_does_not_wait_for_running_vms() {
+    assert_eq!(count_events_until_staged_version(load_vms(80), "acme"), 1);
+}
+
+#[test]
+fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_another_tenant() {
+    for tenant in ["aaa", "globex"] {
+        let event_count = count_events_until_staged_version(load_staged_vms(80, false), tenant);
+        assert!(event_count <= 2, "{tenant} waited for {event_count} events");
+    }
+}
+
+/// A known issue: a release that waits does not give its VM priority on the target.
+#[test]
+#[should_panic(expected = "waited for")]
+fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_its_own_tenant() {
+    let event_count = count_events_until_staged_version(load_staged_vms(80, false), "acme");
+    assert!(event_count <= 2, "the VM waited for {event_count} events");
+}
