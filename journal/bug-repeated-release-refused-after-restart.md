@@ -9,3 +9,4 @@
 
 An independent tester of this fix, a model, found two gaps. An agent that was stopping still refused a release that had taken effect (`stopping_source_refuses_completed_release`). One without a session answered
 "unknown" although its table showed no release, which was a regression (`first_release_is_unknown_without_session`). Both now read the table's label. Test: `source_without_its_vms_refuses_a_release_only_if_its_table_shows_none`.
+A VM that never had a connection has no saved table, so its answer stays unknown. The tester's case had such a VM, and the fix's author made it open a connection first.

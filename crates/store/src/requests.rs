@@ -56,6 +56,11 @@ impl Store {
         self.0.machine.core.lock().node.get_state().map(read)
     }
 
+    /// The result changes if a recovery commits entries between two calls.
+    pub fn get_eras(&self) -> impl Eq + use<> {
+        self.0.machine.core.lock().node.get_eras()
+    }
+
     /// Returns a copy of the local tables in constant time.
     pub fn get_tables(&self) -> Option<Tables> {
         self.read_state(|state| Tables::clone(state))

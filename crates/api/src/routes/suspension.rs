@@ -12,6 +12,7 @@ use epochwall_protocol::lineage::Continuity;
 use tokio::time::{Instant, sleep};
 
 use crate::call::CallExtension;
+use crate::dispatch::describe_lost_attempt;
 use crate::error::{ApiError, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,6 +28,7 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let is_host_removal = request.method() == Method::DELETE && host.is_some_and(|host| !host.contains('/'));
     let is_exempt =
         !is_backup && !is_host_removal && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+    let eras = call.api.store.get_eras();
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
     if !is_exempt && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
@@ -59,5 +61,11 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
             sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(next.run(request).await)
+    let needs_verification = !is_exempt || request.method() != Method::GET;
+    let response = next.run(request).await;
+    // A read barrier or a proposal can outlast a recovery. The repeat of the request waits for the verification.
+    if needs_verification && !response.status().is_server_error() && call.api.store.get_eras() != eras {
+        return Err(describe_lost_attempt(&call));
+    }
+    Ok(response)
 }

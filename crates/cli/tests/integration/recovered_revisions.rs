@@ -121,3 +121,22 @@ fn a_migration_whose_staging_a_recovery_has_skipped_is_continued() {
     operator.run("vm migrate web --to host-1 --hook /bin/true").expect(0, "");
     assert!(cluster.is_forwarded("host-1", "web", 4));
 }
+
+#[test]
+fn a_read_that_outlasts_a_recovery_waits_for_the_verification() {
+    let cluster = start_cluster(3);
+    let (leader, _) = cluster.find_leader_and_follower();
+    let followers = Vec::from_iter(STORES.into_iter().filter(|store| *store != leader));
+    let operator = cluster.get_operator().with_store(&leader);
+    write_policy(&operator, 1);
+    power_off(&cluster, &followers);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            // A leader that steps down first refuses the read.
+            wait_until("a read succeeds", || operator.send("GET /v1/policies/acme.port-1", Value::Null).status == 200);
+            operator.get("/v1/cluster")["suspension"].clone()
+        });
+        followers.iter().for_each(|store| cluster.restart_node(store, RestartDisk::Current).unwrap());
+        assert_eq!(reader.join().unwrap(), Value::Null);
+    });
+}

@@ -218,6 +218,11 @@ impl StoreNode {
         self.has_stored_entries = true;
     }
 
+    /// Returns the eras of Raft's term and of the applied log. A recovery changes the former before it applies any entry.
+    pub fn get_eras(&self) -> (Era, Option<Era>) {
+        (self.raft_era, self.replica.as_ref().map(|replica| replica.lineage.get_era()))
+    }
+
     /// Call this before [`Self::restore_state`] and [`Self::apply_entry`], with at least the term in which their entries committed.
     pub fn record_raft_term(&mut self, term: Term) {
         self.raft_era = get_era(term);
