@@ -13,7 +13,7 @@ use super::hedging::HedgeDelays;
 use super::large_states::{LARGE_STATE_BYTES, LargeStates, StateKey, estimate_transfer_time};
 use super::routes::{RelayIndex, Route, Routes};
 use crate::lineage::Position;
-use crate::messages::{Delivery, Effect, EffectKind, HostState, MAX_EFFECT_BYTES, RuleChanges};
+use crate::messages::{ChainedEffect, Delivery, Effect, EffectKind, HostState, MAX_EFFECT_BYTES, RuleChanges};
 use crate::state::{State, Tables};
 use crate::store::{EffectLog, HostStateBuilder, Replica, may_state_exceed};
 use crate::timing::{
@@ -319,7 +319,7 @@ impl Deliveries {
         }
         // A new route resumes the host.
         let Some(route) = routes.switch_route(host) else { return 0 };
-        let Some(chain) = replica.effects.list_effects_after(host, self.received[host as usize]) else {
+        let Some(chain) = list_missing_effects(replica, host, self.received[host as usize]) else {
             self.queue_state(host);
             return STATE_COST_FACTOR;
         };
@@ -414,6 +414,16 @@ impl Deliveries {
             None => batch.insert(end, Delivery { effect: effect.clone(), targets: vec![target] }),
         }
     }
+}
+
+/// Returns the next effects after `received`, or `None` if the host needs its whole state.
+fn list_missing_effects(replica: &Replica, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
+    replica.effects.list_effects_after(host, received).or_else(|| {
+        // A large state can be too many effects late when it arrives, and so can each further one.
+        may_state_exceed(replica, host, LARGE_STATE_BYTES).then_some(())?;
+        let (chain, size_bytes) = replica.effects.list_backlog(host, received)?;
+        may_state_exceed(replica, host, size_bytes).then_some(chain)
+    })
 }
 
 fn get_state_key(replica: &Replica, host: HostIndex) -> StateKey {

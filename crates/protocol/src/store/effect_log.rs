@@ -13,8 +13,10 @@ use crate::{HostIndex, Revision};
 
 /// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
 pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
-/// A host that lacks more effects than this gets its whole state instead.
+/// A host that lacks more effects than this gets its whole state instead, unless that is large and exceeds them.
 const CHAIN_LENGTH_LIMIT: usize = 256;
+/// Bounds the search for the start of a longer chain.
+const BACKLOG_LENGTH_LIMIT: usize = 16_384;
 /// No further effect of an entry is built once its effects take this fraction of the log.
 const ENTRY_LIMIT_DIVISOR: usize = 4;
 
@@ -112,10 +114,22 @@ impl EffectLog {
 
     /// Returns the host's effects after `received`, oldest first, or `None` if the host needs its whole state.
     pub fn list_effects_after(&self, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
+        self.list_chain(host, received, CHAIN_LENGTH_LIMIT)
+    }
+
+    /// Returns the oldest [`CHAIN_LENGTH_LIMIT`] of the host's effects after `received`, and the size in bytes of them all.
+    pub fn list_backlog(&self, host: HostIndex, received: Revision) -> Option<(Vec<ChainedEffect>, usize)> {
+        let mut chain = self.list_chain(host, received, BACKLOG_LENGTH_LIMIT)?;
+        let size_bytes = chain.iter().map(|link| link.effect.estimate_size_bytes()).sum();
+        chain.truncate(CHAIN_LENGTH_LIMIT);
+        Some((chain, size_bytes))
+    }
+
+    fn list_chain(&self, host: HostIndex, received: Revision, length_limit: usize) -> Option<Vec<ChainedEffect>> {
         let mut chain = Vec::new();
         let mut revision = self.get_last_revision(host);
         while revision > received {
-            let link = self.find_entry(revision)?.find_effect(host).filter(|_| chain.len() < CHAIN_LENGTH_LIMIT)?;
+            let link = self.find_entry(revision)?.find_effect(host).filter(|_| chain.len() < length_limit)?;
             revision = link.previous;
             chain.push(link);
         }

@@ -246,3 +246,38 @@ fn new_session_restarts_the_build_of_its_state() {
     assert!(!states.is_empty());
     assert!(states.iter().all(|(_, state)| state.session.as_ref().map(|offer| offer.terms.session) == session));
 }
+
+fn assert_chain_is_sent_in_parts(effect_count: usize) {
+    let mut fixture = LeaderFixture::new();
+    let mut received = fixture.commit(load_large_vms(100));
+    fixture.run_for(20);
+    fixture.confirm(PRIMARY, &[0, 1, 2], received);
+    let vm = format!("{}-0", HOSTS[0]);
+    let last_revision =
+        (0..effect_count).map(|index| fixture.commit(put_member(&vm, &[], index % 2 + 1))).last().unwrap();
+    // The first transmissions wait for the leader's message budget.
+    fixture.run_for(1_000);
+    while received < last_revision {
+        fixture.deliveries.clear();
+        fixture.run_for(3_000);
+        assert!(list_host_states(&fixture).is_empty(), "a whole state follows revision {received}");
+        let revisions =
+            std::collections::BTreeSet::from_iter(fixture.deliveries.iter().map(|sent| sent.effect.revision));
+        let expected_revision = last_revision.min(received + 256);
+        assert!(revisions.iter().copied().eq(received + 1..=expected_revision), "after {received}: {revisions:?}");
+        received = expected_revision;
+        fixture.confirm(PRIMARY, &[0], received);
+    }
+}
+
+#[test]
+fn host_with_a_large_state_gets_a_long_chain_in_parts() {
+    assert_chain_is_sent_in_parts(600);
+}
+
+/// A known issue: the next state can be as late as the last one.
+#[test]
+#[should_panic(expected = "a whole state follows")]
+fn host_with_a_large_state_gets_a_chain_of_any_length() {
+    assert_chain_is_sent_in_parts(17_000);
+}
