@@ -27,7 +27,9 @@ fn a_surviving_revision_is_confirmed_only_if_a_majority_of_the_disks_holds_it() 
         // Each commit then needs both other disks.
         power_off(&cluster, &[&follower]);
         let operator = operator.with_store(&leader);
-        let [.., revision] = [1, 2, 3].map(|port| write_policy(&operator, port));
+        [1, 2].into_iter().for_each(|port| drop(write_policy(&operator, port)));
+        let keyed_operator = operator.with_header("idempotency-key", "port-3");
+        let revision = write_policy(&keyed_operator, 3);
         power_off(&cluster, &Vec::from_iter(STORES.into_iter().filter(|store| *store != follower)));
         for store in STORES {
             let disk = if is_majority_empty && store != leader { RestartDisk::Empty } else { RestartDisk::Current };
@@ -43,6 +45,9 @@ fn a_surviving_revision_is_confirmed_only_if_a_majority_of_the_disks_holds_it() 
         let policy = json!({"rules": [create_rule(3)]});
         let repeat = operator.send("PUT /v1/policies/acme.port-3?wait=false", policy.clone());
         assert_eq!(repeat.expect(202)["revision"], version);
+        // A stored result in the skipped range waits even with `wait=false`.
+        let keyed_repeat = keyed_operator.send("PUT /v1/policies/acme.port-3?wait=false", policy.clone());
+        keyed_repeat.expect(if is_majority_empty { 200 } else { 202 });
         std::fs::write(cluster.get_directory().join("policy.json"), policy.to_string()).unwrap();
         operator.run("policy apply acme.port-3 policy.json").expect(0, "");
     }
