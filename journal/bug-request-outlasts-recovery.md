@@ -8,3 +8,7 @@
 - **Test.** `a_read_that_outlasts_a_recovery_waits_for_the_verification`, which reaches the trigger only if the followers return before the leader steps down.
 - **Cases.** `wait_in_flight_confirms_lost_revision`, `paused_leader_reads_lost_history`, `request_in_flight_precedes_skip`.
 - **Cost.** Two more acquisitions of the store's lock for each request, not timed.
+
+An independent tester of this fix, a model, found two faults in it. The era was read before the waits, so a request that arrived before an election ran on the verified history and was still discarded;
+a new token's secret was lost that way (`verified_request_is_discarded`). It is now read just before the check that admits the request. And a write's 504 could still name a skipped revision
+(`timeout_in_flight_names_skipped_revision`); it now has the unknown state. Only these cases cover the two repairs.

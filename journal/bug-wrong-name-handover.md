@@ -17,3 +17,7 @@ leader with a wrong name serves no forwarded request (`rejected_certificate_caus
 **Superseded** by [one order for every handover](bug-handover-to-voter-without-relays.md), which also repairs `--witnesses-only`.
 
 **Cost.** While such a successor leads, clients must reach it directly, under a name that its certificate has.
+
+An independent tester of the order of handovers, a model, found two regressions. A leader with an unusable API stayed if it reached one more relay than its successor (`one_more_relay_keeps_misnamed_leader`).
+Now only over twice as many count, as in a handover for reach; test: `relays_rank_a_node_only_if_*`. **Still open:** each leader judges the store nodes' capacity by the ones that it reaches, so two can
+disagree and alternate. No fix was attempted; a voter could report the capacity that it reaches. The order stays, because without it changes are blocked. Expected to fail: `unequal_capacity_alternates_leaders`.

@@ -22,4 +22,19 @@ The median p99 of a narrow change is 18% higher, and the CPU time 26%. The CPU t
 At 6142dff, without LTO and with `--repeats 3`, the medians of three alternating runs were 8.5, 8.3 and 8.1M packets/s for established connections (c273afd: 7.9, 8.3, 7.9), and 2.9, 2.7 and 2.9M for
 new ones (2.6, 2.7, 2.6).
 
+At 37fa6fa0, which lacks only two small repairs, without LTO, in three alternating runs on the same kind of machine. The latencies are of the 7,133 one-rule edits of a run, and the packet rates are medians of three
+repeats of 1 s.
+
+| Measurement | c273afd | 37fa6fa0 |
+|---|---|---|
+| One-rule edit, p50, ms | 3.7, 4.2, 3.8 | 4.7, 4.3, 4.6 |
+| One-rule edit, p99, ms | 7.0, 7.8, 7.5 | 9.8, 8.6, 9.1 |
+| Cutover in an evacuation, p99, ms | 6.0, 8.0, 6.1 | 13.2, 9.5, 9.6 |
+| CPU time of a whole run, with the packet benchmarks, s | 233, 246, 236 | 324, 312, 320 |
+| Established connections, M packets/s | 7.8, 6.4, 7.8 | 7.4, 6.9, 7.3 |
+| New connections, M packets/s | 2.6, 2.3, 2.8 | 1.6, 1.5, 1.5 |
+
+The median p99 is 22% higher, and the CPU time 36%. New connections, each of which evicts another in that scenario, are 40% slower, and below 2M a second for one worker. By reading, the
+[record of evicted flows](bug-evicted-flows-are-forgotten.md) causes that.
+
 Real ports, restarts and large fleets were not measured again.

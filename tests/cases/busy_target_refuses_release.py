@@ -27,7 +27,9 @@ def build_policy(tenant, set_count):
 
 
 def create_tenant(cluster, tenant, set_count, vm_count, host):
-    sets = [{"id": f"{tenant}.s{index}", "addresses": [f"11.{index >> 8}.{index & 255}.1"]} for index in range(set_count)]
+    sets = [
+        {"id": f"{tenant}.s{index}", "addresses": [f"11.{index >> 8}.{index & 255}.1"]} for index in range(set_count)
+    ]
     policies = [{"id": f"{tenant}.web", **build_policy(tenant, set_count)}]
     cluster.call_api("POST", "/v1/bulk", {"address_sets": sets, "policies": policies})
     for index in range(vm_count):
@@ -72,7 +74,13 @@ def check_releases(cluster, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--control", action="store_true")
-    for name, default in [("--sets", 4000), ("--vms", 1000), ("--releases", 12), ("--set-interval", 0.1), ("--policy-interval", 0.3)]:
+    for name, default in [
+        ("--sets", 4000),
+        ("--vms", 1000),
+        ("--releases", 12),
+        ("--set-interval", 0.1),
+        ("--policy-interval", 0.3),
+    ]:
         parser.add_argument(name, type=type(default), default=default)
     options = parser.parse_args()
     try:

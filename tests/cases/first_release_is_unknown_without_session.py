@@ -6,6 +6,7 @@ Got: exit code 6, with the advice to read the VM from the store, which is down.
 `--control` keeps the store running.
 """
 
+import sys
 import time
 
 from api_driver import require, run_script
@@ -24,8 +25,9 @@ class RuntimeDirectoryCluster(OperatorCluster):
 def check_promise(is_control):
     with RuntimeDirectoryCluster(store_count=1, relay_count=0, host_count=2, lease_ms=5000) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
-        # A table without any connection has no file, and the answer is then rightly unknown.
-        require(cluster.is_forwarded("host-0", "web", 1000), "the VM's connection was not opened")
+        # A table without any connection has no file.
+        if "--no-connection" not in sys.argv:
+            require(cluster.is_forwarded("host-0", "web", 1000), "the VM's connection was not opened")
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
         # The target cannot answer, so the control's source is not recovered before the release.
         cluster.stop_nodes("host-1", "host-0", *([] if is_control else cluster.stores))

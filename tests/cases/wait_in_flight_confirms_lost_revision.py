@@ -73,7 +73,9 @@ def check_promise(is_control):
         vars(cluster.connections).clear()
         later_status = cluster.send_request("GET", wait_path)[0]
         require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
-        summary = f"the revoked rule is in force; its revocation's revision gets {status}: {reply}, and later {later_status}"
+        summary = (
+            f"the revoked rule is in force; its revocation's revision gets {status}: {reply}, and later {later_status}"
+        )
         return status == 200, summary
 
 

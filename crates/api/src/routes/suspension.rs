@@ -28,14 +28,17 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let is_host_removal = request.method() == Method::DELETE && host.is_some_and(|host| !host.contains('/'));
     let is_exempt =
         !is_backup && !is_host_removal && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
-    let eras = call.api.store.get_eras();
+    // Each check that admits the request follows a reading of these.
+    let mut eras = call.api.store.get_eras();
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
     if !is_exempt && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
         let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;
         // A restored log lacks no entry of its own history. Its source may be older than the file that a backup replaces.
         let is_safe_read = is_restored && !is_backup && request.method() == Method::GET;
-        while let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) {
+        loop {
+            eras = call.api.store.get_eras();
+            let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) else { break };
             let (code, summary) = match suspension {
                 Suspension::Stopped(_) | Suspension::StoppedRestore { .. } => {
                     ("history-stopped", "the store has stopped, and needs its operator")
@@ -53,7 +56,12 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     }
     if is_exempt && request.method() != Method::GET && !matches!(get_suspension(), Ok(None)) {
         // A write that commits before the skip gets a revision in the skipped range.
-        while call.read_state(|state| Ok(state.is_skip_due())).await? {
+        loop {
+            call.read_state(|_| Ok(())).await?;
+            eras = call.api.store.get_eras();
+            if !call.read_local_state(|state| Ok(state.is_skip_due()))? {
+                break;
+            }
             if Instant::now() >= call.deadline {
                 let detail = "the store is still recovering";
                 return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "history-unverified", detail));
@@ -61,10 +69,11 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
             sleep(POLL_INTERVAL).await;
         }
     }
-    let needs_verification = !is_exempt || request.method() != Method::GET;
+    let is_write = request.method() != Method::GET;
     let response = next.run(request).await;
     // A read barrier or a proposal can outlast a recovery. The repeat of the request waits for the verification.
-    if needs_verification && !response.status().is_server_error() && call.api.store.get_eras() != eras {
+    // Even a write's timeout can name a revision.
+    if (is_write || !is_exempt && !response.status().is_server_error()) && call.api.store.get_eras() != eras {
         return Err(describe_lost_attempt(&call));
     }
     Ok(response)

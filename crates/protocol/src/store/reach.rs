@@ -18,10 +18,11 @@ impl Reach {
         has_embedded_capacity && self.has_witnesses
     }
 
-    /// Returns whether `self` is no less able than `other` to get changes acknowledged.
+    /// Returns whether `self` is no less able than `other` to get changes acknowledged. As in a handover for reach, only over twice
+    /// as many relays count.
     pub fn is_at_least(self, other: Self, has_embedded_capacity: bool) -> bool {
         self.is_sufficient(has_embedded_capacity)
-            || self.relay_count >= other.relay_count && self.has_witnesses >= other.has_witnesses
+            || 2 * self.relay_count >= other.relay_count && self.has_witnesses >= other.has_witnesses
     }
 
     /// Returns the `relay_count` of a ping. A relay names the higher ones. Below level 3, a store node may be of release 0.2,
@@ -51,6 +52,8 @@ mod tests {
             [(2, true), (0, true), (3, false)].map(|(relay_count, has_witnesses)| Reach { relay_count, has_witnesses });
         assert!(full.is_at_least(full, false) && without_relays.is_at_least(full, true));
         assert!(!without_relays.is_at_least(full, false));
+        assert!(full.is_at_least(Reach { relay_count: 4, ..full }, false));
+        assert!(!full.is_at_least(Reach { relay_count: 5, ..full }, false));
         assert!(!without_witnesses.is_at_least(full, false) && !without_witnesses.is_at_least(full, true));
     }
 }
