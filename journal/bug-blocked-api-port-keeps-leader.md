@@ -8,3 +8,5 @@
 - **Tests.** `leader_whose_api_no_follower_reaches_hands_over`. Case: `blocked_api_port_keeps_leader`, also with `--from-others`.
 - **Cost.** One request per second and follower. A handover for reach waits up to 1 s for each probe, in place of 250 ms. It needs feature level 3, since followers of 0.2 make no checks.
   A port that only clients cannot reach is not detected.
+
+The case first read the term from a metric just after the handover. That value could still be the old one, so the handover itself counted as a further election, in 7 of 8 runs. It now allows one election in all.

@@ -19,6 +19,8 @@ def list_violations():
     with OperatorCluster(relay_count=1, host_count=1) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-0")
         time.sleep(2)
+        # The metric can lag the handover, so the elections are counted from before the fault.
+        first_term = cluster.read_metrics("store-1")["raft_term"]
         address = get_address("store-2" if IS_CONTROL else "store-0")
         sources = f"ip saddr != {address}" if "--from-others" in sys.argv else ""
         rule = f"{sources} ip daddr {address} tcp dport {CLIENT_PORT} drop;"
@@ -34,10 +36,9 @@ def list_violations():
         print(f"seconds until a write succeeded: {elapsed_seconds}")
         if elapsed_seconds is None:
             return ["no write succeeded within 40 s"]
-        first_term = cluster.read_metrics("store-1")["raft_term"]
         time.sleep(20)
         election_count = cluster.read_metrics("store-1")["raft_term"] - first_term
-        return [f"{election_count} elections in the next 20 s"] * (election_count > 0)
+        return [f"{election_count} elections since the fault"] * (election_count > (0 if IS_CONTROL else 1))
 
 
 run_check(list_violations)

@@ -59,7 +59,7 @@ def check_releases(cluster, options):
     [thread.start() for thread in threads]
     time.sleep(2)
     results = []
-    for vm, epoch in zip(vms, epochs):
+    for vm, epoch in zip(vms, epochs, strict=True):
         start = time.monotonic()
         status = cluster.call_agent("host-0", "POST", f"/v1/vms/{vm}/release", {"epoch": epoch})
         results.append((status, round((time.monotonic() - start) * 1000)))
