@@ -14,6 +14,8 @@ from fault_driver import build_rule, wait_until
 from operator_driver import OperatorCluster
 
 REFUSED_EXIT_CODE = 4
+HAS_CONNECTION = "--no-connection" not in sys.argv
+sys.argv = [argument for argument in sys.argv if argument != "--no-connection"]
 
 
 class RuntimeDirectoryCluster(OperatorCluster):
@@ -26,7 +28,7 @@ def check_promise(is_control):
     with RuntimeDirectoryCluster(store_count=1, relay_count=0, host_count=2, lease_ms=5000) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         # A table without any connection has no file.
-        if "--no-connection" not in sys.argv:
+        if HAS_CONNECTION:
             require(cluster.is_forwarded("host-0", "web", 1000), "the VM's connection was not opened")
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
         # The target cannot answer, so the control's source is not recovered before the release.
