@@ -6,6 +6,7 @@ Got: exit code 6, with the advice to read the VM from the store, which is down.
 `--control` keeps the store running.
 """
 
+import os
 import sys
 import time
 
@@ -14,8 +15,11 @@ from fault_driver import build_rule, wait_until
 from operator_driver import OperatorCluster
 
 REFUSED_EXIT_CODE = 4
-HAS_CONNECTION = "--no-connection" not in sys.argv
-sys.argv = [argument for argument in sys.argv if argument != "--no-connection"]
+# The driver refuses other flags, and runs this script again in new namespaces.
+if "--no-connection" in sys.argv:
+    sys.argv.remove("--no-connection")
+    os.environ["CASE_HAS_NO_CONNECTION"] = "1"
+HAS_CONNECTION = "CASE_HAS_NO_CONNECTION" not in os.environ
 
 
 class RuntimeDirectoryCluster(OperatorCluster):
