@@ -171,6 +171,8 @@ fn a_restarted_host_proves_a_loss() {
 #[test]
 fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
     let cluster = start_cluster(1, 0);
+    // A host could receive an entry of the cluster's start after the snapshot, and prove the loss first.
+    ["host-0", "host-1"].iter().for_each(|host| cluster.kill_node(host).unwrap());
     let old_disk = cluster.snapshot_disk("store-0").unwrap();
     cluster.get_operator().send("PUT /v1/policies/acme.unattached", json!({"rules": []})).expect(200);
     // The leader states its position with its pings, and the API does not report what a relay has read.
