@@ -7,5 +7,6 @@
   so a rollback undoes the same edit as before. The skip is a change of those resources' hosts, and follows the unacknowledged changes in its range.
 - **Tests.** `version_of_a_lost_write_does_not_match_a_surviving_write`, cli `a_surviving_revision_is_confirmed_only_*`.
 - **Cost.** The skip scans every resource. Hosts fetch and index the renumbered bodies again. A caller that holds such a version gets one 412.
-- **Still open.** Epochs, and versions before the current one, keep their numbers. A new epoch would revoke a gate that may hold a handoff; that was not attempted.
+- **Earlier versions** keep their numbers, and [a rollback to one is refused](bug-rollback-matches-surviving-version.md).
+- **Still open.** Epochs keep their numbers. A new epoch would revoke a gate that may hold a handoff; that was not attempted.
   Expected to fail: `epoch_of_a_lost_write_does_not_match_a_surviving_write`.

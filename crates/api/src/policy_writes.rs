@@ -51,6 +51,11 @@ impl Call {
         let lock = self.api.store.get_write_lock(&C::qualify_id(id.clone()));
         let shared_guard = lock.read().await;
         let (command, work) = self.read_local_state(|state| {
+            if let Write::Rollback(version) = write
+                && state.is_skipped(version)
+            {
+                return Err(describe_skipped_version(&C::qualify_id(id.clone()), version));
+            }
             let current = C::get_table(state).get(id);
             let command = write.to_small_command(id, current.map(Arc::as_ref));
             let work = match (&command, current) {
@@ -149,6 +154,14 @@ async fn lock_after_job<T>(
 ) -> Result<(T, RwLockWriteGuard<'_, ()>)> {
     let result = job.await?;
     Ok((result, lock.write().await))
+}
+
+fn describe_skipped_version(id: &DependencyId, version: Revision) -> ApiError {
+    let detail = format!(
+        "a recovery of the store may have lost a write that also had version {version} of {id}; if the history lists \
+         that version, read it, check its content, and apply that"
+    );
+    ApiError::new(StatusCode::NOT_FOUND, "unknown-version", detail)
 }
 
 fn get_base_version<C: Uploadable>(current: Option<&Versioned<C>>) -> Revision {

@@ -388,6 +388,12 @@ pub enum Command {
         unix_time_us: u64,
         committed_revision: Revision,
     },
+    /// Changes nothing, and has the outcome of the open staging on `target` at `epoch`, which the request's idempotency key keeps.
+    RepeatStaging {
+        id: Id,
+        target: Id,
+        epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

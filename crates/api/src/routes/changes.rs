@@ -37,20 +37,23 @@ pub async fn get_change(
             let detail =
                 format!("revision {revision} precedes a restore, which may have discarded it; read the policy or VM");
             Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
-        } else if state.is_skipped(revision) {
-            let detail = format!("a recovery of the store may have lost revision {revision}; read the policy or VM");
-            Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
         } else {
-            Ok(())
+            Ok(state.is_skipped(revision))
         }
     };
     // An acknowledgement is permanent, so only a refusal needs to be linearizable.
-    if call.read_local_state(check_revision).is_err() {
-        call.read_state(check_revision).await?;
-    }
+    let is_skipped = call.read_local_state(check_revision).unwrap_or(true) && call.read_state(check_revision).await?;
     // A tenant cannot place a VM.
     let placement = call.read_local_state(|state| Ok(state.find_placement_write(revision)))?;
-    if let Some(write) = placement.filter(|_| call.caller.get_tenant().is_none()) {
+    let placement = placement.filter(|_| call.caller.get_tenant().is_none());
+    if is_skipped {
+        if let Some(write) = placement {
+            wait_for_skipped_placement(&call, revision, write).await?;
+        }
+        let detail = format!("a recovery of the store may have lost revision {revision}; read the policy or VM");
+        return Err(ApiError::new(StatusCode::GONE, "history-replaced", detail));
+    }
+    if let Some(write) = placement {
         return get_placement_change(&call, revision, write).await;
     }
     let confirm_change = || {
@@ -79,6 +82,24 @@ pub async fn get_change(
         change = Change::new(revision, ChangeState::Committed);
     }
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
+}
+
+/// Returns once the host of `write` is ready, or its epoch is revoked. After a 410 the caller reads the VM and waits for its
+/// `version`, which covers no placement. The state is unknown until then, because a lost write may have had `revision` too.
+async fn wait_for_skipped_placement(call: &Call, revision: Revision, write: PlacementWrite) -> Result<()> {
+    if call.is_placement_confirmed(revision, &write)? {
+        return Ok(());
+    }
+    let detail = format!(
+        "a recovery of the store may have lost revision {revision}; a write with that revision has survived, and the \
+         host of epoch {} of VM {} is not yet ready",
+        write.epoch, write.vm
+    );
+    let result = match call.parameters.should_wait {
+        true => call.wait_for(write.into()).await?,
+        false => call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &write.into()))?,
+    };
+    result.map(drop).ok_or_else(|| ApiError::timeout(detail).with_unknown_state())
 }
 
 /// Answers as the write itself does: a staging waits for its target, and the others also for the gate.

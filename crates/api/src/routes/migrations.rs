@@ -46,30 +46,18 @@ pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathI
     call.caller.require_operator_or_orchestrator()?;
     let MigrationTarget { target, expected_epoch } = call.parse_body().await?;
     let command = call.read_local_state(|state| build_preparation(state, &id, &target, expected_epoch))?;
-    let find_staging = |state: &State| Ok(find_skipped_staging(state, &id, &target, expected_epoch));
-    let staging = match call.read_local_state(find_staging)?.filter(|_| call.parameters.expected_version.is_none()) {
-        Some(_) => call.read_state(find_staging).await?,
-        None => None,
-    };
-    let result = match staging {
-        Some(outcome) => call.await_completion(outcome, Completion::Staged(id.clone())).await,
-        None => call.write(command, Completion::Staged(id.clone())).await,
-    };
+    let result = call.write(command, Completion::Staged(id.clone())).await;
     result.map_err(|error| explain_staging_timeout(&call, &id, &target, error))
-}
-
-/// Returns the open staging on `target` at `expected_epoch`, if `/v1/changes` cannot tell it from a write that a recovery lost.
-fn find_skipped_staging(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Option<Outcome> {
-    let epoch = expected_epoch.filter(|&epoch| state.is_skipped(epoch))?;
-    let migration = state.get_vm(id.as_str())?.get_open_migration()?;
-    (migration.epoch == epoch && state.get_host(migration.target).id == *target)
-        .then_some(Outcome { revision: epoch, epoch: Some(epoch) })
 }
 
 /// Below level 3 the log has no command that compares `expected_epoch`, so this node compares it.
 fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Result<Command> {
     let (id, target) = (id.clone(), target.clone());
     let Some(expected) = expected_epoch else { return Ok(Command::PrepareMigration { id, target }) };
+    // `/v1/changes` cannot tell a skipped staging from a write that a recovery lost. Nothing is skipped below level 3.
+    if state.is_skipped(expected) && state.find_open_staging(&id, &target, expected).is_some() {
+        return Ok(Command::RepeatStaging { id, target, epoch: expected });
+    }
     if state.feature_level >= LEVEL_3 {
         return Ok(match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {
             Some(_) => Command::RestageMigration { id, target, expected_epoch: expected },

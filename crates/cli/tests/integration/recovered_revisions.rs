@@ -92,7 +92,7 @@ fn a_host_write_that_waits_for_a_recovery_commits_after_the_skip() {
 }
 
 /// Loses two disks after a staging and an edit. Returns `None` if the log has proven the staging committed.
-fn skip_staging() -> Option<TestCluster> {
+fn skip_staging(is_target_restarted: bool) -> Option<TestCluster> {
     let mut config = ClusterConfig::new(3, 0, 2).with_lease_ms(5000);
     config.options.witnesses = Some(0);
     let cluster = TestCluster::start(&config);
@@ -108,23 +108,87 @@ fn skip_staging() -> Option<TestCluster> {
     let staging = operator.send("POST /v1/vms/web/migration?wait=false", json!({"target": "host-1"})).expect(202);
     operator.send("PUT /v1/policies/acme.port-1?wait=false", json!({"rules": [create_rule(4)]})).expect(202);
     power_off(&cluster, &Vec::from_iter(STORES.into_iter().filter(|store| *store != follower)));
-    for node in STORES.into_iter().chain(["host-1"]) {
+    for node in STORES.into_iter().chain(is_target_restarted.then_some("host-1")) {
         let is_kept = node == leader || node == "host-1";
         cluster.restart_node(node, if is_kept { RestartDisk::Current } else { RestartDisk::Empty }).unwrap();
     }
     operator.run("policy list").expect(0, "acme.port-3");
-    let reply = operator.send(&format!("GET /v1/changes/{}", staging["revision"]), Value::Null);
-    reply.text.contains("history-replaced").then_some(cluster)
+    let path = format!("/v1/changes/{}?wait={is_target_restarted}", staging["revision"]);
+    let reply = operator.send(&format!("GET {path}"), Value::Null);
+    reply.text.contains(if is_target_restarted { "history-replaced" } else { "may have lost" }).then_some(cluster)
 }
 
 #[test]
 fn a_migration_whose_staging_a_recovery_has_skipped_is_continued() {
-    let cluster = (0..5).find_map(|_| skip_staging()).expect("no recovery has skipped the staging");
+    let cluster = (0..5).find_map(|_| skip_staging(true)).expect("no recovery has skipped the staging");
     let operator = cluster.get_operator();
     let version = operator.get("/v1/policies/acme.port-1")["version"].clone();
     operator.send(&format!("GET /v1/changes/{version}"), Value::Null).expect(200);
     operator.run("vm migrate web --to host-1 --hook /bin/true").expect(0, "");
     assert!(cluster.is_forwarded("host-1", "web", 4));
+}
+
+#[test]
+fn a_skipped_staging_gets_410_only_once_its_target_is_ready() {
+    let cluster = (0..5).find_map(|_| skip_staging(false)).expect("no recovery has skipped the staging");
+    let operator = cluster.get_operator();
+    let epoch = operator.get("/v1/vms/web")["latest_epoch"].clone();
+    for query in ["wait=false", "timeout_ms=500"] {
+        let reply = operator.send(&format!("GET /v1/changes/{epoch}?{query}"), Value::Null);
+        assert_eq!(reply.expect(504)["state"], "unknown");
+    }
+    cluster.restart_node("host-1", RestartDisk::Current).unwrap();
+    operator.send(&format!("GET /v1/changes/{epoch}"), Value::Null).expect(410);
+}
+
+#[test]
+fn a_repeat_of_a_skipped_staging_keeps_its_result_after_the_cutover() {
+    let cluster = (0..5).find_map(|_| skip_staging(true)).expect("no recovery has skipped the staging");
+    let operator = cluster.get_operator();
+    let epoch = operator.get("/v1/vms/web")["latest_epoch"].clone();
+    let send_staging = |key, target| {
+        let body = json!({"target": target, "expected_epoch": epoch});
+        operator.with_header("idempotency-key", key).send("POST /v1/vms/web/migration", body)
+    };
+    send_staging("other-target", "host-0").expect(409);
+    assert_eq!(send_staging("staging", "host-1").expect(200)["epoch"], epoch);
+    operator.send("POST /v1/vms/web/migration/cutover", json!({"epoch": epoch})).expect(200);
+    assert_eq!(send_staging("staging", "host-1").expect(200)["epoch"], epoch);
+    send_staging("new-key", "host-1").expect(409);
+}
+
+#[test]
+fn a_rollback_to_a_skipped_version_is_refused_unless_it_is_a_repeat() {
+    let cluster = start_cluster(3);
+    let (leader, follower) = cluster.find_leader_and_follower();
+    power_off(&cluster, &[&follower]);
+    let operator = cluster.get_operator().with_store(&leader);
+    let put_rule = |port| {
+        operator.send("PUT /v1/policies/acme.web", json!({"rules": [create_rule(port)]})).expect(200)["revision"]
+            .clone()
+    };
+    let [_, _, version, _] = [1, 2, 3, 4].map(put_rule);
+    let send_rollback = |key, version: &Value| {
+        let body = json!({"version": version});
+        operator.with_header("idempotency-key", key).send("POST /v1/policies/acme.web/rollback", body)
+    };
+    let first_revision = send_rollback("first", &version).expect(200)["revision"].clone();
+    put_rule(5);
+    power_off(&cluster, &Vec::from_iter(STORES.into_iter().filter(|store| *store != follower)));
+    for store in STORES {
+        cluster.restart_node(store, if store == leader { RestartDisk::Current } else { RestartDisk::Empty }).unwrap();
+    }
+    operator.run("policy list").expect(0, "acme.web");
+    operator.send(&format!("GET /v1/changes/{version}"), Value::Null).expect(410);
+    let renumbered_version = operator.get("/v1/policies/acme.web")["version"].clone();
+
+    assert_eq!(send_rollback("second", &version).expect(404)["is_final"], true);
+    assert_eq!(send_rollback("first", &version).expect(200)["revision"], first_revision);
+    assert_eq!(operator.get("/v1/policies/acme.web")["version"], renumbered_version);
+    // The refusal advises this.
+    let rules = operator.get(&format!("/v1/policies/acme.web?version={version}"))["rules"].clone();
+    operator.send("PUT /v1/policies/acme.web", json!({"rules": rules})).expect(200);
+    send_rollback("third", &renumbered_version).expect(200);
 }
 
 #[test]

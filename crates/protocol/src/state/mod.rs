@@ -400,6 +400,9 @@ impl State {
             Command::SkipRevisionsAfter { era, unix_time_us, committed_revision } => {
                 return self.skip_revisions(era, unix_time_us, Some(committed_revision));
             }
+            Command::RepeatStaging { id, target, epoch } => {
+                return self.find_open_staging(&id, &target, epoch).ok_or(Refusal::NotStaged { vm: id, epoch });
+            }
             Command::InformHosts => return self.inform_hosts(),
             Command::RecordInformedHosts { through } => return self.record_informed_hosts(through),
             Command::StopHistory { proof } => return self.stop_history(proof),
@@ -437,6 +440,7 @@ impl State {
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
             | Command::RestageMigration { id, .. }
+            | Command::RepeatStaging { id, .. }
             | Command::RevertMigration { id, .. }
             | Command::CutOverAtVersion { id, .. }
             | Command::FinishMigration { id, .. } => {

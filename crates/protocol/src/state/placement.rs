@@ -87,6 +87,13 @@ impl State {
         Some(PlacementWrite { vm: id.clone(), epoch, is_staging })
     }
 
+    /// Returns the outcome of the staging of VM `id` at `epoch`, if that migration is open and goes to `target`.
+    pub fn find_open_staging(&self, id: &Id, target: &Id, epoch: Epoch) -> Option<Outcome> {
+        let migration = self.get_vm(id.as_str())?.get_open_migration()?;
+        (migration.epoch == epoch && self.find_host(target.as_str()) == Some(migration.target))
+            .then_some(Outcome { revision: epoch, epoch: Some(epoch) })
+    }
+
     /// Returns the migration of `vm` that refuses other moves of it, and the removal of its hosts.
     pub(super) fn get_blocking_migration<'a>(&self, vm: &'a Vm) -> Option<&'a Migration> {
         if self.feature_level >= LEVEL_3 { vm.get_undecided_migration() } else { vm.get_open_migration() }

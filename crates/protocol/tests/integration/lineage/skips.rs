@@ -267,6 +267,46 @@ fn version_of_a_lost_write_does_not_match_a_surviving_write() {
     }
 }
 
+#[test]
+fn only_the_target_of_a_surviving_staging_can_repeat_it() {
+    let (mut state, outcome) = recover_colliding_write(&[], prepare_migration("vm", 1), prepare_migration("vm", 2));
+    let (id, epoch) = (parse_id("vm"), outcome.revision);
+    let get_target = |index| match prepare_migration("vm", index) {
+        Command::PrepareMigration { target, .. } => target,
+        command => panic!("{command:?} is no staging"),
+    };
+    let repeat = |index, epoch| Command::RepeatStaging { id: id.clone(), target: get_target(index), epoch };
+    let mut apply = |command: Command| state.apply(RECOVERY_TERM, Some(command.into())).0;
+    assert_eq!(apply(repeat(2, epoch)), Ok(outcome));
+    for (index, epoch) in [(1, epoch), (2, epoch + 1)] {
+        assert_eq!(apply(repeat(index, epoch)), Err(Refusal::NotStaged { vm: id.clone(), epoch }));
+    }
+    apply(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort }).unwrap();
+    assert_eq!(apply(repeat(2, epoch)), Err(Refusal::NotStaged { vm: id.clone(), epoch }));
+}
+
+/// A known issue: the API refuses a rollback only to a version that `is_skipped`, and a restore clears those ranges.
+#[test]
+#[should_panic(expected = "a rollback to the version of a lost write is accepted")]
+fn restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version() {
+    let [lost, surviving, later] = [51, 52, 53].map(|priority| put_policy("acme.web", [priority]));
+    let mut state = Fixture::new().state;
+    let committed_revision = state.revision;
+    let mut lost_state = state.clone();
+    let _ = (lost_state.apply(TERM + 1, None), state.apply(TERM, None));
+    let version = lost_state.apply(TERM + 1, Some(lost.into())).0.unwrap().revision;
+    [surviving, later].into_iter().for_each(|command| _ = state.apply(TERM, Some(command.into())).0.unwrap());
+    let _ = state.apply(RECOVERY_TERM, None);
+    let (era, unix_time_us) = (state.lineage.get_era(), state.history + SECOND_US);
+    let skip = Command::SkipRevisionsAfter { era, unix_time_us, committed_revision };
+    state.apply(RECOVERY_TERM, Some(skip.into())).0.unwrap();
+    assert!(state.is_skipped(version));
+    let history = state.history + 10 * SECOND_US;
+    let restored = state.start_history(history);
+    let is_refused = restored.is_skipped(version) || restored.policies["acme.web"].find_content(version).is_none();
+    assert!(is_refused, "a rollback to the version of a lost write is accepted");
+}
+
 /// A known issue: the entries of an uncommitted tail keep their revisions as epochs.
 #[test]
 #[should_panic(expected = "the epoch of a lost write matches")]
