@@ -5,7 +5,7 @@
 | Case, expected to fail | Cause | Left to try |
 |---|---|---|
 | `unrelated_edits_drop_queries_of_late_table` | The summary of missing versions has the ports of every `allow` rule, also of the current ones, for any peer. Nothing records whether an edit could revoke anything | Count only versions whose successor can revoke a flow other than TCP |
-| `crash_of_empty_host_cuts_flows` | An empty runtime directory counts as a lost one, and each start dates that loss anew while the host has had no VM | A marker file in the runtime directory |
+| `crash_of_empty_host_cuts_flows` | An empty runtime directory counts as a lost one, and each start dates that loss anew while the host has had no VM | None: a marker file has since [fixed it](bug-crash-of-empty-host-cuts-flows.md) |
 | `flood_after_reload_drops_flows` | A table records its rule version only from its first eviction on, so an imported one records a change that matches every flow | Record the version with the first entry |
 
 The tester also judged two changed tests weaker. `small_policy_is_not_saved` probes another port, because the first bug drops its original one. `history_load.py` infers a skip from the versions that it judges, and does not require a recovery.

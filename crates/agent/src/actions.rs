@@ -30,7 +30,7 @@ impl AgentNode {
             self.perform_action(&mut core, action);
         }
         if !core.tables.is_empty() {
-            core.table_files.loss_time = None;
+            core.table_files.losses.clear_directory_loss();
         }
         let deadline = core.agent.get_next_deadline();
         if core.deadline.replace(deadline) != Some(deadline) {
@@ -151,8 +151,7 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 impl AgentCore {
     pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
         // A table of another history is not inherited, although its guest may still run.
-        let drop_time = self.table_files.drop_times.remove(&vm);
-        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(drop_time).or(self.table_files.loss_time);
+        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(self.table_files.losses.take_loss_time(&vm));
         let table = self.create_table(datapath, &vm);
         // The source of a staged VM has its connections.
         if let Some(time) = loss_time.filter(|_| self.agent.get_grant_state(&vm) != Some(GrantState::Staged)) {

@@ -19,6 +19,7 @@ mod relay_links;
 mod release_file;
 mod saved_tables;
 mod table_files;
+mod table_losses;
 mod takeover;
 #[cfg(all(test, debug_assertions))]
 mod tests;
@@ -185,7 +186,8 @@ impl AgentNode {
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
         let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
-        let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
+        let table_files =
+            TableFiles::open(runtime_directory, &config.data_directory, boot_id, agent.get_session_key().is_some());
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);

@@ -32,7 +32,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-fn create_core(directory: &std::path::Path) -> AgentCore {
+pub(crate) fn create_agent() -> Agent<Index> {
     let config = AgentConfig {
         host: "host".parse().unwrap(),
         failure_domain: String::new(),
@@ -41,8 +41,11 @@ fn create_core(directory: &std::path::Path) -> AgentCore {
         seed_addresses: vec!["relay:1".into()],
         random_seed: [0; 32],
     };
-    let table_files = TableFiles::open(Some(directory), directory, "boot");
-    AgentCore::new(Agent::new(config, Vec::new(), Time::ZERO), table_files)
+    Agent::new(config, Vec::new(), Time::ZERO)
+}
+
+fn create_core(directory: &std::path::Path) -> AgentCore {
+    AgentCore::new(create_agent(), TableFiles::open(Some(directory), directory, "boot", false))
 }
 
 #[test]

@@ -66,10 +66,6 @@ impl AgentNode {
         let released_copies =
             released_tables.map(|((vm, epoch), chunks)| (vm, TableLabel::new(0, epoch), Source::Chunks(chunks)));
         let mut core = self.core.lock();
-        // A takeover has passed on every table.
-        if core.agent.get_session_key().is_some() {
-            core.table_files.loss_time = None;
-        }
         let file_copies =
             core.table_files.list_table_files().into_iter().map(|(vm, label, path)| (vm, label, Source::File(path)));
         let newest_copies =

@@ -21,6 +21,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::TableLabel;
 
+use crate::table_losses::TableLosses;
 use crate::{AgentCore, AgentNode, lock};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -32,6 +33,8 @@ const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// The file in the data directory that names the boot in which a process has tables that it has not saved.
 const UNSAVED_RECORD_NAME: &str = "unsaved-tables";
+/// An empty file that tells a kept runtime directory without tables from a lost one.
+const MARKER_NAME: &str = "in-use";
 /// Change it with the encoding of [`TableLabel`].
 const LABEL_EXTENSION: &str = "label3";
 
@@ -44,16 +47,14 @@ pub(crate) struct TableFiles {
     labels: BTreeMap<Id, TableLabel>,
     /// True after [`AgentCore::save_tables`].
     pub is_saved: bool,
-    /// When this process found that a crash had lost the tables. It is taken once the VMs have new ones.
-    pub loss_time: Option<Duration>,
-    /// When each table of another history was dropped. A reconciliation can still give this host its VM.
-    pub drop_times: BTreeMap<Id, Duration>,
+    pub losses: TableLosses,
 }
 
 impl TableFiles {
     /// The agent works without the runtime directory, so an error is only logged.
-    pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str) -> Self {
-        // Every table has at least a label. A process that has found a loss leaves an empty directory until its first view.
+    /// `has_session` is set after a takeover, which has passed on every table of that session.
+    pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str, has_session: bool) -> Self {
+        // A process that finds a loss creates the directory empty, and writes its marker only after the record of that loss.
         let has_kept_directory = find_directory(runtime_directory, data_directory, |_| Ok(()))
             .is_ok_and(|directory| list_paths(&directory).next().is_some());
         let directory =
@@ -75,16 +76,24 @@ impl TableFiles {
         earlier_directories.dedup();
         let record = fs::read_to_string(data_directory.join(UNSAVED_RECORD_NAME));
         let has_crashed = record.is_ok_and(|name| name == get_file_name(&saved_directory));
-        let loss_time = (has_crashed && !has_kept_directory && earlier_directories.is_empty()).then(read_clock);
-        Self {
+        let mut losses = TableLosses::default();
+        if has_crashed && !has_session && !has_kept_directory && earlier_directories.is_empty() {
+            losses.add_loss(None, read_clock());
+        }
+        let mut files = Self {
             runtime_directory,
             earlier_directories,
             saved_directory,
             labels: BTreeMap::new(),
             is_saved: false,
-            loss_time,
-            drop_times: BTreeMap::new(),
+            losses,
+        };
+        let records =
+            files.list_inherited_paths().filter_map(|path| TableLosses::parse_file_name(get_file_name(&path)));
+        for (vm, time) in Vec::from_iter(records) {
+            files.losses.add_loss(vm, time);
         }
+        files
     }
 
     /// Removes the tables of the last stop if an agent has run since, as one of release 0.2 can without removing
@@ -100,10 +109,25 @@ impl TableFiles {
     }
 
     /// Call this before the table of `vm` is dropped. `history` is that of the agent's session.
+    /// A table of another history counts as lost, because a reconciliation can still give this host its VM.
     pub fn record_drop(&mut self, vm: &Id, history: HistoryId) {
         if self.labels.get(vm).is_some_and(|label| ![0, history].contains(&label.history)) {
-            self.drop_times.insert(vm.clone(), read_clock());
+            let name = self.losses.add_loss(Some(vm.clone()), read_clock());
+            self.write_loss_files([name]);
         }
+    }
+
+    /// Returns false after an error. Without a runtime directory, the files are with the saved tables.
+    fn write_loss_files(&self, names: impl IntoIterator<Item = String>) -> bool {
+        let directory = self.runtime_directory.as_ref().unwrap_or(&self.saved_directory);
+        let result = names.into_iter().try_for_each(|name| {
+            create_private_directory(directory)?;
+            create_private_file(&directory.join(name)).map(drop)
+        });
+        let path = directory.display();
+        result
+            .inspect_err(|error| tracing::warn!(%error, %path, "cannot record the loss of a connection table"))
+            .is_ok()
     }
 
     fn get_lock_path(&self) -> PathBuf {
@@ -119,16 +143,25 @@ impl TableFiles {
 
     /// Returns the files that earlier processes left, the older copy of a table first.
     pub fn list_table_files(&self) -> Vec<(Id, TableLabel, PathBuf)> {
-        let paths = [&self.saved_directory]
+        self.list_inherited_paths().filter_map(|path| read_label(&path).map(|(vm, label)| (vm, label, path))).collect()
+    }
+
+    fn list_inherited_paths(&self) -> impl Iterator<Item = PathBuf> {
+        [&self.saved_directory]
             .into_iter()
             .chain(&self.earlier_directories)
             .chain(&self.runtime_directory)
-            .flat_map(|path| list_paths(path));
-        paths.filter_map(|path| read_label(&path).map(|(vm, label)| (vm, label, path))).collect()
+            .flat_map(|path| list_paths(path))
     }
 
     /// Call this once the tables of [`Self::list_table_files`] have their labels, and so their own files.
     pub fn replace_earlier_directories(&self, data_directory: &Path) {
+        if let Some(directory) = &self.runtime_directory
+            && self.write_loss_files(self.losses.list_file_names())
+            && let Err(error) = create_private_file(&directory.join(MARKER_NAME))
+        {
+            tracing::warn!(%error, "cannot write {MARKER_NAME}; a crash without tables will count as their loss");
+        }
         if let Some(parent) = self.runtime_directory.as_deref().and_then(Path::parent)
             && let Err(error) = fs::write(data_directory.join(RUNTIME_RECORD_NAME), parent.as_os_str().as_bytes())
         {
@@ -140,6 +173,9 @@ impl TableFiles {
         let is_saved_directory = |path: &PathBuf| get_file_name(path).starts_with(SAVED_DIRECTORY_PREFIX);
         let paths = list_paths(data_directory).filter(is_saved_directory).chain(self.earlier_directories.clone());
         paths.for_each(|path| drop(fs::remove_dir_all(path)));
+        if self.runtime_directory.is_none() {
+            self.write_loss_files(self.losses.list_file_names());
+        }
     }
 
     fn get_labeled_path(&self, vm: &Id) -> Option<PathBuf> {
@@ -289,8 +325,12 @@ impl AgentCore {
             }
         }
         files.is_saved = true;
-        if files.loss_time.is_none() {
+        let runtime_directory = files.runtime_directory.take();
+        if files.write_loss_files(files.losses.list_file_names()) {
             let _ = fs::remove_file(files.saved_directory.with_file_name(UNSAVED_RECORD_NAME));
+            let paths = runtime_directory.iter().flat_map(|directory| list_paths(directory));
+            let is_record = |name: &str| name == MARKER_NAME || TableLosses::parse_file_name(name).is_some();
+            paths.filter(|path| is_record(get_file_name(path))).for_each(|path| drop(fs::remove_file(path)));
         }
         if files.saved_directory.is_dir()
             && let Err(error) = files.copy_lock_file()
@@ -298,14 +338,21 @@ impl AgentCore {
             tracing::warn!(%error, "cannot copy the lock file; after a run of release 0.2, outdated tables will be restored");
         }
         // This fails unless the directory is empty.
-        files.runtime_directory.take().into_iter().for_each(|directory| drop(fs::remove_dir(directory)));
+        runtime_directory.into_iter().for_each(|directory| drop(fs::remove_dir(directory)));
+    }
+
+    /// Forgets the losses whose entries would have expired at `now`. [`Self::remove_unused_table_files`] removes their files.
+    pub(crate) fn remove_expired_losses(&mut self, datapath: &Datapath, now: Duration) {
+        self.table_files.losses.remove_losses_before(now.saturating_sub(datapath.get_longest_flow_lifetime()));
     }
 
     pub(crate) fn remove_unused_table_files(&self) {
         let files = &self.table_files;
         let paths =
             self.tables.keys().filter_map(|vm| files.get_labeled_path(vm).or_else(|| files.get_temporary_path(vm)));
-        let used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
+        let mut used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
+        let names = files.losses.list_file_names().chain([MARKER_NAME.to_owned()]);
+        used_paths.extend(names.filter_map(|name| Some(files.runtime_directory.as_ref()?.join(name))));
         let paths = files.runtime_directory.iter().flat_map(|directory| list_paths(directory));
         paths.filter(|path| !used_paths.contains(path)).for_each(|path| drop(fs::remove_file(path)));
     }
@@ -315,7 +362,8 @@ impl AgentNode {
     pub(crate) async fn clean_table_files(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLEANUP_INTERVAL).await;
-            let core = self.core.lock();
+            let mut core = self.core.lock();
+            core.remove_expired_losses(&self.datapath, read_clock());
             core.remove_unused_table_files();
             core.tables.values().for_each(|table| table.free_delivery_state());
         }

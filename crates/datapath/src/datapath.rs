@@ -138,6 +138,17 @@ impl Datapath {
         Arc::new(ConnectionTable::new(self.config.connections))
     }
 
+    /// Returns the longest time for which [`ConnectionTable::record_loss`] has an effect.
+    pub fn get_longest_flow_lifetime(&self) -> Duration {
+        let crate::ConnectionConfig {
+            udp_timeout_seconds, udp_answered_timeout_seconds, other_timeout_seconds, ..
+        } = self.config.connections;
+        // An entry can expire one second late.
+        Duration::from_secs(
+            u64::from(udp_timeout_seconds.max(udp_answered_timeout_seconds).max(other_timeout_seconds)) + 1,
+        )
+    }
+
     /// Returns the published gate of `vm`, whether or not the lease is valid.
     pub fn get_gate(&self, vm: &str) -> Option<Gate> {
         self.publisher.lock().inspect(|_, gates| gates.find(vm).cloned())
