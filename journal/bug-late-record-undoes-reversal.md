@@ -6,8 +6,10 @@
 
 **Cause.** A record's origin always replaced the local one, which is right only if the local entry may come from a reply.
 
-**Fix.** A TCP entry whose SYN this process has seen ignores a record with the other origin.
+**Fix.** A TCP entry whose SYN this host has seen ignores another host's record with the other origin. At first a restart or takeover forgot that, because an import marked every entry as moved. One more bit of the entry now keeps it, in the table's file and in the chunks of an incomplete table. Such an entry also survives a late removal after a restart.
 
-**Tests.** `a_late_record_does_not_undo_the_reversal_of_a_connection`. Case: `reversed_connection_keeps_old_origin`.
+**Tests.** `a_late_record_does_not_undo_the_reversal_of_a_connection`, `reversed_connection_keeps_its_origin_through_a_restart_and_a_late_record`, `late_removal_does_not_end_a_connection_that_was_opened_before_a_restart`. Case: `reversed_connection_keeps_old_origin`, also with `--restart`, `--crash` and `--take-over`.
 
-**Cost.** None for a packet. A restart between the SYN and the table's arrival still lets the record win, which is a known issue.
+**Cost.** None for a packet. An incomplete table's export has a context record between its own and its imported entries.
+
+**Still open** (`reversed_connection_keeps_its_origin_through_another_epoch_and_a_late_record`). A new epoch clears the bit, because another host may have forwarded since, and a relayed table mixes that host's records with the late ones. Preferring the connection with the later packet was rejected by reading: a record's time in transit makes it look newer, by as long as the link stalled.

@@ -24,4 +24,4 @@
 | Four ways in which a lost table counts as complete | Reproduced and [fixed](bug-table-loss-is-forgotten.md) | Run: `table_loss_is_forgotten` in four variants |
 | A late record undoes a reversal | Reproduced and [fixed](bug-late-record-undoes-reversal.md) | Run: `reversed_connection_keeps_old_origin` |
 | A flow that was revoked before its table was lost reopens | Reproduced; a known issue, without an attempt at a fix | Run: `revoked_flow_of_lost_table_reopens` |
-| A restarted source confirms the origin of an expired entry | Reproduced in the datapath; a known issue, without an attempt at a fix | Run: `restarted_source_confirms_no_origin_of_an_expired_entry` |
+| A restarted source confirms the origin of an expired entry | Reproduced and [fixed](bug-expired-late-entry-confirms-origin.md) | Run: `restarted_source_confirms_no_origin_of_an_expired_entry`, and the case `restarted_source_forgets_expired_entry` |

@@ -6,8 +6,10 @@ The peer opens a permitted connection with the same ports. The link returns afte
 Expected (B10): the peer's segments are dropped.
 Got: the old connection's record has restored the egress origin.
 --control: the link does not fail. --closed: the old connection ends on the source after the link's failure.
+--restart, --crash, --take-over: the target's agent is replaced in that way before the link returns.
 """
 
+import signal
 import sys
 import time
 
@@ -52,11 +54,17 @@ def check_case(is_control):
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         handshake = build_handshake(PEER_ADDRESS, VM_ADDRESS, 6000, 5000)
         require(wait_until(lambda: is_forwarded("host-1", handshake), 10) is not None, "no reverse handshake")
+        if "--take-over" in sys.argv:
+            cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-1"))
+        elif {"--restart", "--crash"} & set(sys.argv):
+            cluster.stop_nodes("host-1", signal_number=signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
+            cluster.start_nodes("host-1")
         time.sleep(0 if is_control else 12)
         cluster.block_links([])
         time.sleep(8)
-        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         segment = build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 6000, 5000, ACK, 1001, 5001)
+        require(is_forwarded("host-1", [(segment, INGRESS)]), "a permitted segment was dropped")
+        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         is_violated = is_forwarded("host-1", [(segment, INGRESS)])
         return is_violated, f"host-1 {'forwards' if is_violated else 'drops'} the revoked connection"
 

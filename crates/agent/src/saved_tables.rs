@@ -72,7 +72,11 @@ impl AgentNode {
             select_newest_copies(released_copies.chain(file_copies).filter(|(vm, ..)| !core.tables.contains_key(vm)));
         let imports: Vec<_> = newest_copies
             .iter()
-            .map(|(vm, (_, sources))| (vm, core.create_table(&self.datapath, vm), &sources[..]))
+            .map(|(vm, (label, sources))| {
+                let table = core.create_table(&self.datapath, vm);
+                table.set_released(label.may_deliver_table());
+                (vm, table, &sources[..])
+            })
             .collect();
         drop(core);
         run_imports(imports);

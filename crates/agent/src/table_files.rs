@@ -299,6 +299,7 @@ impl AgentCore {
             }
         }
         apply_label(table, &label);
+        table.set_released(label.may_deliver_table());
         let old_path = files.get_labeled_path(&vm);
         files.labels.insert(vm.clone(), label);
         let Some(path) = files.get_labeled_path(&vm) else { return };

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::SocketPath;
 use epochwall_clock::{convert_boot_time_to_lease_time, read_boot_clock, read_lease_clock};
 use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
-use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent};
+use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent, TableLabel};
 use epochwall_protocol::{Time, released};
 use epochwall_transport::Endpoint;
 
@@ -205,6 +205,7 @@ impl AgentNode {
         let mut core = self.core.lock();
         tables.into_iter().try_for_each(|(vm, chunks)| {
             let table = core.tables.get(&vm).cloned().unwrap_or_else(|| core.create_table(&self.datapath, &vm));
+            table.set_released(core.agent.get_table_label(&vm).is_some_and(TableLabel::may_deliver_table));
             let result: Result<(), ImportError> = chunks.iter().try_for_each(|chunk| table.import(chunk));
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })

@@ -38,6 +38,8 @@ pub(super) const RESET_HINTS: u8 = IDLE_BEFORE_RESET | SENT_AFTER_RESET;
 pub(super) const MOVED: u8 = 0x20;
 /// A bit of `timeout_class`: the connection is from before the VM's last change of tenant.
 pub(super) const FORMER_TENANT: u8 = 0x10;
+/// A bit of `timeout_class`: [`Entry::is_locally_opened`] holds although [`MOVED`] is set.
+pub(super) const LOCALLY_OPENED: u8 = 0x08;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
@@ -61,7 +63,7 @@ pub(crate) struct Entry {
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
     /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`]; [`MOVED`];
-    /// [`FORMER_TENANT`].
+    /// [`FORMER_TENANT`]; [`LOCALLY_OPENED`].
     pub(super) timeout_class: u8,
     /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
     pub action: u8,
@@ -226,6 +228,13 @@ impl Entry {
         self.timeout_class & FORMER_TENANT != 0
     }
 
+    /// Whether a process on this host has seen the connection's first packet, and no other host has forwarded since.
+    #[inline]
+    pub(super) fn is_locally_opened(&self) -> bool {
+        // Release 0.2 set neither bit, also in the entries that it imported.
+        self.flags & HAS_NIC != 0 && self.timeout_class & (MOVED | LOCALLY_OPENED) != MOVED
+    }
+
     /// Whether this is a stream that the remote side has opened. A sender that sees no reply can create one.
     #[inline(always)]
     pub(super) fn is_inbound_stream(&self) -> bool {
@@ -259,7 +268,7 @@ impl Entry {
             (protocol::ICMP | protocol::ICMPV6, _) => TimeoutClass::Icmp,
             _ => TimeoutClass::Other,
         };
-        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED | FORMER_TENANT);
+        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED | FORMER_TENANT | LOCALLY_OPENED);
     }
 
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.

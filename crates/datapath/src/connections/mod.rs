@@ -56,6 +56,7 @@ pub struct ConnectionTable {
     /// In milliseconds of the clock. That host has forwarded nothing since then.
     fence_time: AtomicU64,
     has_earlier_epoch: AtomicBool,
+    is_released: AtomicBool,
     /// Locked after `state`.
     earlier_rules: Mutex<EarlierRules>,
     /// The versions that another process has saved in the table. Locked after `state`.
@@ -72,6 +73,7 @@ impl ConnectionTable {
             delivery_deadline,
             fence_time: AtomicU64::new(u64::MAX),
             has_earlier_epoch,
+            is_released: AtomicBool::new(false),
             earlier_rules,
             imported_rules: Mutex::default(),
         }
@@ -101,7 +103,9 @@ impl ConnectionTable {
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
         let (mut cursor, now) = (transfer::ExportCursor::default(), to_milliseconds(read_clock()));
-        let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut cursor, now)).flatten();
+        let is_incomplete = self.is_incomplete(now);
+        let export_chunk =
+            || self.access_state(|state| state.connections.export_chunk(&mut cursor, is_incomplete, now)).flatten();
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
     }
 
@@ -163,6 +167,12 @@ impl ConnectionTable {
     /// under [`Self::set_delivery_deadline`], and nothing confirms their origins.
     pub fn record_loss(&self, time: Duration) {
         self.lock().connections.record_loss(to_milliseconds(time), to_milliseconds(read_clock()));
+    }
+
+    /// Says whether a host that already forwards may await this table. An import then keeps the expired flows that do not show
+    /// their origin: that host may have taken a reply in one for a first packet.
+    pub fn set_released(&self, is_released: bool) {
+        self.is_released.store(is_released, Ordering::Relaxed);
     }
 
     /// Whether the table has passed from one epoch to another on this host.
@@ -275,12 +285,12 @@ impl ConnectionTable {
     /// Merges the file of a table whose process has ended, in this boot. As with [`Self::import`], each connection is
     /// judged again. Its timeout has continued meanwhile.
     pub fn import_file(&self, mut file: impl Read) -> io::Result<()> {
-        let (mut bytes, mut result) = (Vec::new(), Ok(()));
+        let (mut bytes, mut result, is_released) = (Vec::new(), Ok(()), self.is_released.load(Ordering::Relaxed));
         while file.by_ref().take((FILE_CHUNK_LENGTH * size_of::<Entry>()) as u64).read_to_end(&mut bytes)? > 0 {
             let now = to_milliseconds(read_clock());
             let entries = bytes.chunks_exact(size_of::<Entry>()).map(bytemuck::pod_read_unaligned);
             let records: Vec<_> =
-                entries.clone().filter_map(|entry| transfer::Record::from_entry(&entry, now)).collect();
+                entries.clone().filter_map(|entry| transfer::Record::from_entry(&entry, now, is_released)).collect();
             let ranges: Vec<_> = entries.clone().filter_map(|entry| FlowRange::from_slot(&entry)).collect();
             let blocks = entries.clone().filter_map(|entry| FilterBlock::from_slot(&entry)).collect();
             let fragments = entries.filter_map(|entry| RuleFragment::from_slot(&entry)).collect();
@@ -301,7 +311,9 @@ impl ConnectionTable {
         blocks.into_iter().for_each(|block| connections.add_filter_block(block, now));
         ranges.into_iter().for_each(|range| connections.add_range(range, now));
         let versions = Vec::from_iter(fragments.into_iter().filter_map(|fragment| connections.add_fragment(fragment)));
+        connections.keeps_expired_flows = self.is_released.load(Ordering::Relaxed);
         let result = connections.import_records(&records, now);
+        connections.keeps_expired_flows = false;
         policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
         for gate in versions.iter().filter_map(|bytes| RuleVersion::decode_gate(bytes, Self::new(self.config))) {

@@ -78,6 +78,8 @@ pub(crate) struct ConnectionStore {
     pub(super) free_slots: Vec<u32>,
     /// Whether any entry may be [`OriginCertainty::Pending`].
     pub(super) has_uncertain_origins: bool,
+    /// Set during an import into a table that is [released](super::ConnectionTable::set_released).
+    pub(super) keeps_expired_flows: bool,
     /// Whether another host has yet to deliver entries, as of the current batch.
     pub is_incomplete: bool,
     /// The TCP connections that have closed meanwhile. That host's records must not revive them.
@@ -121,6 +123,7 @@ impl ConnectionStore {
             slot_count: 0,
             free_slots: Vec::new(),
             has_uncertain_origins: false,
+            keeps_expired_flows: false,
             removed_keys: Vec::new(),
             exported_removals: VecDeque::new(),
             export_waker: None,
@@ -371,7 +374,7 @@ impl ConnectionStore {
 
     #[inline]
     fn allocate(&mut self, now: u64) -> Option<u32> {
-        if self.free_indexes.is_empty() {
+        if self.free_indexes.is_empty() && !self.keeps_expired_flows {
             self.sweep(SWEEP_STEP, now);
         }
         if self.free_indexes.is_empty() {

@@ -2,12 +2,13 @@
 //!
 //! A chunk is a version byte and then records. A record is, in little-endian order: the key's transport word (48
 //! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
-//! entry), and the local and remote addresses (32 or 128 each).
+//! entry), and the local and remote addresses (32 or 128 each). In a removal of a flow that does not show its origin, a
+//! sequence number other than zero says that the exporter still has the expired entry.
 //!
 //! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
 //! sequence number, their [`Entry::get_sequence_offset`] as its local address, and the flags [`KNOWN_NIC`],
-//! [`UNCERTAIN_ORIGIN`], [`INHERITED_UNCERTAINTY`] and [`BEFORE_TENANT_CHANGE`]. Release 0.2 writes none, and reads one
-//! as the removal of an entry that cannot exist.
+//! [`UNCERTAIN_ORIGIN`], [`INHERITED_UNCERTAINTY`], [`BEFORE_TENANT_CHANGE`] and [`OPENED_ON_EXPORTER`].
+//! Release 0.2 writes none, and reads one as the removal of an entry that cannot exist.
 //!
 //! A [`FlowRange`] is two such removals with [`RANGE_TRANSPORT`], one for its first client and one for its last. Each has the
 //! client's port as its local port, one of [`FlowRange::ports`] as its remote port, and the client's address as the remote
@@ -23,8 +24,8 @@ use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::FilterBlock;
 use super::entry::{
-    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, MOVED, OriginCertainty, RESET,
-    STATE_FLAGS,
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, LOCALLY_OPENED, MOVED,
+    OriginCertainty, RESET, STATE_FLAGS,
 };
 use super::evicted::{Client, FlowRange, RULE_VERSION};
 use super::saved_rules::RuleFragment;
@@ -47,6 +48,7 @@ const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
 const INHERITED_UNCERTAINTY: u8 = 4;
 const BEFORE_TENANT_CHANGE: u8 = 8;
+const OPENED_ON_EXPORTER: u8 = 16;
 /// Bounds the memory of the removals that a repeated copy includes. Other protocols' copies expire within minutes.
 const MAX_EXPORTED_REMOVALS: usize = 65_536;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
@@ -75,6 +77,10 @@ pub(super) struct Record {
     origin_certainty: OriginCertainty,
     sequence_offset: u32,
     pub has_former_tenant: bool,
+    /// The exporter's [`Entry::is_locally_opened`].
+    is_opened_on_exporter: bool,
+    /// Whether the exporter is on another host.
+    is_from_peer: bool,
 }
 
 impl Record {
@@ -87,6 +93,8 @@ impl Record {
             origin_certainty: OriginCertainty::Certain,
             sequence_offset: 0,
             has_former_tenant: false,
+            is_opened_on_exporter: false,
+            is_from_peer: false,
         }
     }
 
@@ -96,6 +104,7 @@ impl Record {
         let origin_certainty =
             if flags & HAS_NIC == 0 { OriginCertainty::Certain } else { entry.get_origin_certainty() };
         let sequence_offset = entry.get_sequence_offset();
+        let next_sequence = if remaining_time == 0 && !key.shows_origin() { 1 } else { next_sequence };
         Self {
             key,
             flags: flags & !EXPORTED,
@@ -104,13 +113,17 @@ impl Record {
             origin_certainty,
             sequence_offset,
             has_former_tenant: entry.has_former_tenant(),
+            is_opened_on_exporter: entry.is_locally_opened(),
+            is_from_peer: false,
         }
     }
 
-    /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
-    pub fn from_entry(entry: &Entry, now: u64) -> Option<Self> {
-        let remaining_time = u32::try_from(entry.expiry.checked_sub(now)?).ok().filter(|&time| time > 0)?;
+    /// Takes an entry of another process, without its verdict. Returns `None` if it is free or invalid, or if it has
+    /// expired and is not kept under [`ConnectionStore::keeps_expired_flows`].
+    pub fn from_entry(entry: &Entry, now: u64, keeps_expired_flows: bool) -> Option<Self> {
         let key = entry.key;
+        let is_kept = |&time: &u32| time > 0 || keeps_expired_flows && entry.expiry != 0 && !key.shows_origin();
+        let remaining_time = u32::try_from(entry.expiry.saturating_sub(now)).ok().filter(is_kept)?;
         let is_ipv4 = [key.local, key.remote].iter().all(|&[low, high]| low >> 32 | high == 0);
         (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
@@ -125,7 +138,9 @@ impl Record {
         (self.key.get_addresses(Direction::Ingress)[0], self.key.transport.wrapping_as())
     }
 
+    /// Call this for a record of another host.
     pub fn inherit_uncertainty(&mut self) {
+        self.is_from_peer = true;
         if self.origin_certainty == OriginCertainty::Pending {
             self.origin_certainty = OriginCertainty::Inherited;
         }
@@ -136,6 +151,7 @@ impl Record {
     fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8, u32)) {
         let flags = u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC
             + u8::from(self.has_former_tenant) * BEFORE_TENANT_CHANGE
+            + u8::from(self.is_opened_on_exporter) * OPENED_ON_EXPORTER
             + match self.origin_certainty {
                 OriginCertainty::Certain => 0,
                 OriginCertainty::Pending => UNCERTAIN_ORIGIN,
@@ -238,6 +254,7 @@ pub(super) fn decode_chunk(chunk: &[u8], now: u64) -> Result<TableContent, Impor
                 },
                 sequence_offset,
                 has_former_tenant: context_flags & BEFORE_TENANT_CHANGE != 0,
+                is_opened_on_exporter: context_flags & OPENED_ON_EXPORTER != 0,
                 ..record
             });
         }
@@ -284,7 +301,9 @@ impl ConnectionStore {
 
     pub(super) fn mark_all_moved(&mut self) {
         self.clear_generations();
-        self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.timeout_class |= MOVED);
+        self.entries[..self.used_count as usize]
+            .iter_mut()
+            .for_each(|entry| entry.timeout_class = entry.timeout_class & !LOCALLY_OPENED | MOVED);
     }
 
     fn remember_removal(&mut self, key: FlowKey) {
@@ -297,7 +316,8 @@ impl ConnectionStore {
     }
 
     /// Encodes the removals, and the changed and refreshed entries from `cursor` on. Returns `None` when there are none.
-    pub(super) fn export_chunk(&mut self, cursor: &mut ExportCursor, now: u64) -> Option<Vec<u8>> {
+    /// Only a table that `is_incomplete` can get late records, so only its successor needs [`OPENED_ON_EXPORTER`].
+    pub(super) fn export_chunk(&mut self, cursor: &mut ExportCursor, is_incomplete: bool, now: u64) -> Option<Vec<u8>> {
         let (mut chunk, mut context) = (vec![FORMAT_VERSION], (0, 0, 0));
         while chunk.len() + 2 * MAX_RECORD_LENGTH <= MAX_CHUNK_LENGTH {
             if let Some(key) = self.removed_keys.pop() {
@@ -336,7 +356,9 @@ impl ConnectionStore {
             }
             entry.flags |= EXPORTED;
             let remaining_time = u32::try_from(entry.expiry.saturating_sub(now)).unwrap_or(u32::MAX);
-            Record::new(entry, remaining_time).append_to(&mut chunk, &mut context);
+            let mut record = Record::new(entry, remaining_time);
+            record.is_opened_on_exporter &= is_incomplete;
+            record.append_to(&mut chunk, &mut context);
         }
         (chunk.len() > 1).then_some(chunk)
     }
@@ -375,6 +397,7 @@ impl ConnectionStore {
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
         let mut imported = Entry::new(record.key, record.flags);
         imported.timeout_class |= MOVED | if record.has_former_tenant { FORMER_TENANT } else { 0 };
+        imported.timeout_class |= if record.is_opened_on_exporter && !record.is_from_peer { LOCALLY_OPENED } else { 0 };
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
@@ -388,6 +411,8 @@ impl ConnectionStore {
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
+        let is_expired_flow = is_removal && record.next_sequence != 0 && !record.key.shows_origin();
+        let is_kept = !is_removal || is_expired_flow && self.keeps_expired_flows;
         let is_legacy = record.flags & HAS_NIC == 0;
         self.has_legacy_entries |= is_legacy;
         let index = match is_legacy && record.key.get_nic_tag() == 0 {
@@ -398,7 +423,9 @@ impl ConnectionStore {
             return Some(());
         }
         let Some(index) = index else {
-            if !is_removal && self.insert(imported, hash, now).is_none() {
+            // An expired flow displaces no entry.
+            let is_inserted = is_kept && (!is_removal || self.get_entry_count() < self.limit);
+            if is_inserted && self.insert(imported, hash, now).is_none() {
                 self.record_eviction(&imported, now);
                 return None;
             }
@@ -407,25 +434,27 @@ impl ConnectionStore {
         let timeout = self.timeouts.get_timeout(self.get(index));
         let entry = self.get_mut(index);
         imported.key = entry.key;
-        let is_own_connection = is_tcp && entry.timeout_class & MOVED == 0 && entry.expiry > now;
+        // The records of this host's previous process are newer than the entries that it has passed on before.
+        let is_record_older = record.is_from_peer || entry.timeout_class & MOVED == 0;
+        let is_own_connection = is_tcp && entry.is_locally_opened() && is_record_older && entry.expiry > now;
         if is_own_connection && !is_removal && entry.get_origin() != imported.get_origin() {
             // A SYN on this host has shown the origin, so the record is of an earlier connection.
             return Some(());
         }
-        entry.timeout_class |= MOVED;
-        let has_local_traffic = entry.generation != 0 && entry.expiry > now;
-        if is_removal {
-            if !has_local_traffic {
-                self.remove(index);
-            } else if entry.get_origin_certainty() == OriginCertainty::Pending
-                && entry.get_origin() != imported.get_origin()
+        entry.timeout_class |= MOVED | if is_own_connection { LOCALLY_OPENED } else { 0 };
+        let has_local_traffic = is_own_connection || entry.generation != 0 && entry.expiry > now;
+        if !has_local_traffic && is_kept {
+            imported.flags |= entry.flags & EXPORTED;
+            self.update_entry(index, |entry| entry.replace_with(imported));
+        } else if !has_local_traffic {
+            self.remove(index);
+        } else if is_removal {
+            if entry.get_origin_certainty() == OriginCertainty::Pending
+                && (entry.get_origin() != imported.get_origin() || imported.is_origin_uncertain())
             {
                 // The record may have expired after the local entry's first packet, which was then a reply.
                 self.update_entry(index, |entry| entry.set_origin_certainty(OriginCertainty::Inherited));
             }
-        } else if !has_local_traffic {
-            imported.flags |= entry.flags & EXPORTED;
-            self.update_entry(index, |entry| entry.replace_with(imported));
         } else if !imported.is_closed() {
             // The gate opened before the record arrived. The record knows who opened the connection: a local entry
             // in the other direction was created by a reply, and would survive the revocation of the real rule.

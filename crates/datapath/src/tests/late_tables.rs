@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::Rule;
 
 use super::fixture::{TestVm, allow_port};
 use super::frames::{FAMILIES, Packet};
@@ -221,37 +222,114 @@ fn a_late_record_does_not_undo_the_reversal_of_a_connection() {
     }
 }
 
-/// A known issue: a source that restarts exports no record of an entry that has expired since its fence.
 #[test]
-#[should_panic(expected = "ConnectionRevoked")]
 fn restarted_source_confirms_no_origin_of_an_expired_entry() {
-    let (rules, request) =
-        ([allow_port(Ingress, 53), allow_port(Egress, 0)], Packet::create_udp(IPV4, Ingress, [9, 53], 0));
-    let [mut source, restarted, mut target] = [(); 3].map(|()| TestVm::new(&rules));
-    source.pipeline.now -= Duration::from_secs(31);
-    source.assert_forwarded(&request);
-    let mut bytes = Vec::new();
-    source.gate.connections.write_file(&mut bytes).unwrap();
-    restarted.gate.connections.import_file(&bytes[..]).unwrap();
-    target.gate.connections.set_fence_time(target.pipeline.now - Duration::from_secs(2));
-    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
-    target.assert_forwarded(&request.to_reply());
-    target.import_chunks(&restarted.gate.connections.export_all());
-    target.gate.connections.set_delivery_deadline(None);
-    target.set_rules(&rules[1..]);
-    target.assert_dropped(&request, ConnectionRevoked);
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let requests = [9, 10, 11, 12].map(|port| Packet::create_udp(IPV4, Ingress, [port, 53], 0));
+    let [expired_requests @ .., other_request] = &requests;
+    for [has_file, is_relayed] in [[false, false], [true, false], [true, true]] {
+        let [mut source, relay, mut target] = [(); 3].map(|()| TestVm::new(&rules));
+        source.pipeline.now -= Duration::from_secs(31);
+        expired_requests.iter().for_each(|request| source.assert_forwarded(request));
+        source = (0..2).fold(source, |source, _| restart_vm(&source, &rules, has_file, true));
+        if is_relayed {
+            relay.gate.connections.set_released(true);
+            deliver_table(&source, &relay);
+            source = relay;
+        }
+        target.gate.connections.set_fence_time(target.pipeline.now - Duration::from_secs(2));
+        target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
+        requests.iter().for_each(|request| target.assert_forwarded(&request.to_reply()));
+        deliver_table(&source, &target);
+        target.gate.connections.set_delivery_deadline(None);
+        target.set_rules(&rules[1..]);
+        expired_requests.iter().for_each(|request| target.assert_dropped(request, ConnectionRevoked));
+        target.assert_forwarded(other_request);
+    }
 }
 
-/// A known issue: a restart forgets that this host has seen the connection's SYN.
+/// Returns the VM in the next process on its host, which reads the table's file, or else its chunks as in a takeover.
+/// A table that is not released awaits a late one.
+fn restart_vm(vm: &TestVm, rules: &[Rule], has_file: bool, is_released: bool) -> TestVm {
+    let (restarted, mut bytes) = (TestVm::new(rules), Vec::new());
+    restarted.gate.connections.set_released(is_released);
+    vm.gate.connections.set_delivery_deadline((!is_released).then_some(Duration::MAX));
+    if has_file {
+        vm.gate.connections.write_file(&mut bytes).unwrap();
+        restarted.gate.connections.import_file(&bytes[..]).unwrap();
+    } else {
+        restarted.import_chunks(&vm.gate.connections.export_all());
+    }
+    restarted
+}
+
+fn deliver_table(source: &TestVm, target: &TestVm) {
+    for chunk in source.gate.connections.export_all() {
+        target.gate.connections.import_from_peer(&chunk, false).unwrap();
+    }
+}
+
 #[test]
-#[should_panic(expected = "ConnectionRevoked")]
 fn reversed_connection_keeps_its_origin_through_a_restart_and_a_late_record() {
     let rules = [allow_port(Egress, 0), allow_port(Ingress, 0)];
-    let [mut source, mut vm, mut restarted] = [(); 3].map(|()| TestVm::new(&rules));
+    for [has_file, is_staged, has_traffic] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+        let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&rules));
+        source.connect(IPV4, Egress, [1, 443]);
+        if is_staged {
+            deliver_table(&source, &vm);
+        }
+        let [segment, _] = vm.connect(IPV4, Ingress, [443, 1]);
+        let mut restarted = (0..2).fold(vm, |vm, _| restart_vm(&vm, &rules, has_file, false));
+        if has_traffic {
+            restarted.assert_forwarded(&segment);
+        }
+        deliver_table(&source, &restarted);
+        restarted.set_rules(&rules[1..]);
+        restarted.assert_forwarded(&segment);
+        restarted.set_rules(&rules[..1]);
+        restarted.assert_dropped(&segment, ConnectionRevoked);
+    }
+}
+
+#[test]
+fn late_removal_does_not_end_a_connection_that_was_opened_before_a_restart() {
+    let rules = [allow_port(Egress, 0)];
+    let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&rules));
+    source.pipeline.now -= Duration::from_secs(61);
+    source.assert_forwarded(&Packet::create_tcp(IPV4, Egress, [1, 443], SYN));
+    let [_, reply] = vm.connect(IPV4, Egress, [1, 443]);
+    let mut restarted = restart_vm(&vm, &rules, true, false);
+    deliver_table(&source, &restarted);
+    restarted.assert_forwarded(&reply);
+}
+
+#[test]
+fn newer_record_reverses_a_staged_copy_an_outdated_entry_and_the_snapshot_of_a_takeover() {
+    let rules = [allow_port(Egress, 0), allow_port(Ingress, 0)];
+    let [mut first, mut second, staged] = [(); 3].map(|()| TestVm::new(&rules));
+    first.connect(IPV4, Egress, [1, 443]);
+    let [segment, _] = second.connect(IPV4, Ingress, [443, 1]);
+    deliver_table(&first, &staged);
+    let [staged, outdated, successor] = [&staged, &first, &first].map(|vm| restart_vm(vm, &rules, true, false));
+    outdated.gate.connections.mark_entries_outdated();
+    [&staged, &outdated].into_iter().for_each(|vm| deliver_table(&second, vm));
+    successor.import_chunks(&second.gate.connections.export_all());
+    for mut vm in [staged, outdated, successor] {
+        vm.set_rules(&rules[..1]);
+        vm.assert_dropped(&segment, ConnectionRevoked);
+    }
+}
+
+/// A known issue: at another epoch, a table cannot tell a late record from that of a host which has had the VM since.
+#[test]
+#[should_panic(expected = "ConnectionRevoked")]
+fn reversed_connection_keeps_its_origin_through_another_epoch_and_a_late_record() {
+    let rules = [allow_port(Egress, 0), allow_port(Ingress, 0)];
+    let [mut source, mut vm] = [(); 2].map(|()| TestVm::new(&rules));
     source.connect(IPV4, Egress, [1, 443]);
     let [segment, _] = vm.connect(IPV4, Ingress, [443, 1]);
-    restarted.import_chunks(&vm.gate.connections.export_all());
-    restarted.import_chunks(&source.gate.connections.export_all());
-    restarted.set_rules(&rules[..1]);
-    restarted.assert_dropped(&segment, ConnectionRevoked);
+    vm.gate.connections.mark_entries_outdated();
+    deliver_table(&source, &vm);
+    vm.set_rules(&rules[..1]);
+    vm.assert_dropped(&segment, ConnectionRevoked);
 }

@@ -55,6 +55,11 @@ impl TableLabel {
         self.predecessors.get_delivery_deadline()
     }
 
+    /// Whether this host may still deliver the table to one that forwards without it.
+    pub fn may_deliver_table(&self) -> bool {
+        self.delivery.is_some() || self.relay.is_some() || self.source.is_some()
+    }
+
     /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
     pub fn get_fence_time(&self) -> Time {
         self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
@@ -138,6 +143,10 @@ impl<I: RuleIndex> Agent<I> {
         self.resume_table(&vm, now);
         self.update_unreleased_orphans();
         self.reconcile(now);
+    }
+
+    pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
+        self.table_records.get(vm).map(|record| &record.state.label)
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
