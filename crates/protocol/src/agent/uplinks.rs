@@ -34,6 +34,8 @@ struct Uplink {
     address: String,
     /// When the relay last sent anything. `None` until the link is established.
     heard_at: Option<Time>,
+    /// The relay has answered a ping, which follows the subscription. A full relay closes the link before that.
+    is_admitted: bool,
     /// Set until the relay sends anything.
     pinged_at: Option<Time>,
     pings: PingMeter,
@@ -75,6 +77,8 @@ pub(super) struct Uplinks {
     next_link: LinkId,
     /// For each address that failed, the number of consecutive failures and the time of the next attempt.
     failures: BTreeMap<String, (u32, Time)>,
+    /// For each address, the attempts that ended without admission since the host last had [`LINK_COUNT`] working links.
+    refusal_counts: BTreeMap<String, u32>,
     /// Without a working link, the next attempt waits until this time.
     next_attempt_at: Time,
     /// With one, when the link that is missing will be opened.
@@ -107,6 +111,7 @@ impl Uplinks {
             links: Vec::new(),
             next_link: 0,
             failures: BTreeMap::new(),
+            refusal_counts: BTreeMap::new(),
             next_attempt_at: Time::ZERO,
             second_link_at: None,
             active_link: None,
@@ -251,6 +256,11 @@ impl Uplinks {
     pub fn handle_link_closed(&mut self, id: LinkId, now: Time) {
         let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
         let link = self.links.remove(index);
+        // An attempt that fails while the host reaches no relay says nothing about this one.
+        if !link.is_admitted && (link.heard_at.is_some() || self.links.iter().any(|other| other.is_working(now))) {
+            let refusal_count = self.refusal_counts.entry(link.address.clone()).or_default();
+            *refusal_count = refusal_count.saturating_add(1);
+        }
         let random = self.derive_random(now);
         let (count, retry_at) = self.failures.entry(link.address).or_default();
         // A relay that is full accepts the link and closes it, so only a link that has carried something ends the series.
@@ -311,7 +321,11 @@ impl Uplinks {
     }
 
     pub fn record_pong(&mut self, id: LinkId, now: Time) {
-        self.links.iter_mut().filter(|link| link.id == id).for_each(|link| link.pings.record_pong(now));
+        let Some(link) = self.links.iter_mut().find(|link| link.id == id) else { return };
+        link.pings.record_pong(now);
+        if !std::mem::replace(&mut link.is_admitted, true) {
+            self.schedule_selection(now);
+        }
     }
 
     /// Pings each new link, and the relays whose last ping was slow. An idle or late host pings them all.
@@ -376,14 +390,17 @@ impl Uplinks {
         self.is_deadline_routine = false;
     }
 
-    /// Sorts the links. With enough working ones, closes all others but attempts to reach a better relay.
+    /// Sorts the links. With enough working ones that are admitted, closes all others but attempts to reach a better relay.
     fn close_surplus_links<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
         let get_rank =
             |link: &Uplink| self.ranking.iter().position(|other| *other == link.address).unwrap_or(usize::MAX);
         self.links.sort_by_key(|link| (!link.is_working(now), get_rank(link)));
-        let Some(worst_rank) = self.links.get(LINK_COUNT - 1).filter(|link| link.is_working(now)).map(get_rank) else {
+        let Some(best_links) = self.links.first_chunk::<LINK_COUNT>() else { return };
+        if !best_links.iter().all(|link| link.is_working(now) && link.is_admitted) {
             return;
-        };
+        }
+        self.refusal_counts.clear();
+        let worst_rank = get_rank(&best_links[LINK_COUNT - 1]);
         let is_surplus = |link: &mut Uplink| link.heard_at.is_some() || get_rank(link) > worst_rank;
         for link in self.links.extract_if(LINK_COUNT.., is_surplus) {
             if !link.is_working(now) && link.heard_at.is_some() {
@@ -435,6 +452,7 @@ impl Uplinks {
             id: self.next_link,
             address,
             heard_at: None,
+            is_admitted: false,
             pinged_at: None,
             pings: PingMeter::default(),
             suspect_until: Time::ZERO,
@@ -458,7 +476,10 @@ impl Uplinks {
                 None => is_available(address),
             };
             let listed = &self.ranking[..if listed_count == 0 { self.ranking.len() } else { listed_count }];
-            return listed.iter().filter(is_usable).take(LINK_COUNT).find(|address| find_link(address).is_none());
+            let mut usable = Vec::from_iter(listed.iter().filter(is_usable));
+            // The backoff of a relay ends while others are tried, so the best ones would take turns for as long as they refuse.
+            usable.sort_by_key(|&address| self.refusal_counts.get(address).filter(|_| find_link(address).is_none()));
+            return usable.into_iter().take(LINK_COUNT).find(|address| find_link(address).is_none());
         }
         if let Some(address) = self.inherited_addresses.iter().find(|address| find_link(address).is_none()) {
             return Some(address);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
-use epochwall_protocol::messages::{Directory, DirectoryEntry, RelayToAgent};
+use epochwall_protocol::messages::{AgentToRelay, Directory, DirectoryEntry, RelayToAgent};
 use epochwall_protocol::{LinkId, Time};
 
 use crate::agent_fixture::{AgentFixture, PriorityIndex, create_config};
@@ -147,4 +147,60 @@ fn hosts_spread_over_their_zone_in_two_failure_domains_and_move_only_to_a_new_re
         primary_counts[primary] += 1;
     }
     assert!(primary_counts.iter().step_by(2).all(|count| (30..=70).contains(count)), "{primary_counts:?}");
+}
+
+/// The seeds from this index are store nodes that the directory does not list, as in a large fleet.
+const FIRST_UNLISTED_INDEX: usize = 100;
+
+/// Runs an agent for a minute, while the relays before `full_count` close each link at its subscription. Returns the relay
+/// of each attempt, and the number of links that the agent has closed.
+fn run_with_full_relays(host_number: usize, directory: &Arc<Directory>, full_count: usize) -> (Vec<usize>, usize) {
+    let seeds = (0..directory.relays.len()).chain(FIRST_UNLISTED_INDEX..FIRST_UNLISTED_INDEX + 3);
+    let seed_addresses = seeds.map(|index| index.to_string()).collect();
+    let config = AgentConfig { host: parse_id(&format!("host-{host_number}")), seed_addresses, ..create_config() };
+    let mut now = Time::from_secs(1);
+    let mut agent = Agent::<PriorityIndex>::new(config, Vec::new(), now);
+    let (mut relays_by_link, mut disconnection_count) = (BTreeMap::new(), 0);
+    while now < Duration::from_secs(61) {
+        agent.handle_timeout(now);
+        while let Some(action) = agent.poll_action() {
+            match action {
+                AgentAction::Connect { link, address } => {
+                    relays_by_link.insert(link, address.parse::<usize>().unwrap());
+                    agent.handle_relay_message(link, RelayToAgent::Directory(directory.clone()), now);
+                }
+                AgentAction::Send(link, _) if relays_by_link[&link] < full_count => agent.handle_link_closed(link, now),
+                AgentAction::Send(link, AgentToRelay::Ping) => {
+                    agent.handle_relay_message(link, RelayToAgent::Pong, now);
+                }
+                AgentAction::Disconnect(_) => disconnection_count += 1,
+                _ => {}
+            }
+        }
+        now += Duration::from_millis(100);
+    }
+    (relays_by_link.into_values().collect(), disconnection_count)
+}
+
+#[test]
+fn host_that_full_relays_refuse_settles_on_two_others_and_does_not_reconnect() {
+    for full_count in [1, 3, 8] {
+        let mut directory = build_directory(full_count + 3);
+        Arc::make_mut(&mut directory).relays[full_count..].iter_mut().for_each(|relay| relay.is_preferred = false);
+        for host_number in 0..20 {
+            let (attempts, disconnection_count) = run_with_full_relays(host_number, &directory, full_count);
+            let admission_count = attempts.iter().filter(|&&relay| relay >= full_count).count();
+            let description = format!("full_count {full_count}, host_number {host_number}: {attempts:?}");
+            assert!(admission_count == disconnection_count + 2 && admission_count <= 3, "{description}");
+        }
+    }
+}
+
+#[test]
+fn host_with_one_link_does_not_try_the_unlisted_store_nodes() {
+    for host_number in 0..20 {
+        let (attempts, _) = run_with_full_relays(host_number, &build_directory(8), 7);
+        // The first attempt precedes the directory.
+        assert!(attempts.len() > 8 && attempts[1..].iter().all(|&relay| relay < FIRST_UNLISTED_INDEX), "{attempts:?}");
+    }
 }

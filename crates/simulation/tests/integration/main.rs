@@ -4,6 +4,7 @@ mod distant_hosts;
 mod distribution;
 mod expiry_races;
 mod fence_progress;
+mod full_relays;
 mod grant_model;
 mod independence;
 mod known_faults;

@@ -44,12 +44,3 @@ fn a_seed_replays_exactly() {
         assert_eq!(run_seed(seed, false), run_seed(seed, false));
     }
 }
-
-/// A known issue. A change of the protocol or the workload can move this seed off its path without fixing that.
-#[test]
-#[should_panic(expected = "P6: the healthy host-15 closed the gate")]
-fn host_behind_an_isolated_store_node_keeps_its_gate_while_the_relays_are_full() {
-    if let Err(violation) = run_seed(58354, false) {
-        panic!("{violation}");
-    }
-}

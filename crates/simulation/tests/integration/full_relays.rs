@@ -1,0 +1,39 @@
+//! A host that the dedicated relays refuse has links to two store nodes, so that the failure of one delays no change.
+
+use epochwall_simulation::cluster::{Config, Fault};
+use epochwall_simulation::workload::Edit;
+
+use crate::scenario::*;
+
+#[test]
+fn host_behind_an_isolated_store_node_keeps_its_gate_while_the_relays_are_full() {
+    // A host that learns of a change only from its floor has less than `build_duration` to index it.
+    let (lease, build_duration) = (millis(2_000), millis(900));
+    let config = Config { host_count: 12, relay_capacity: 1, lease, build_duration, ..Config::default() };
+    for store in 0..config.store_count {
+        run_scenario(config.clone(), |scenario| {
+            scenario.populate_hosts();
+            scenario.wait(LEASE * 2);
+            scenario.require_full_availability();
+            let other_stores = scenario.list_stores().filter(|&other| other != store);
+            scenario.block_senders(other_stores.clone(), store);
+            scenario.block_receivers(store, other_stores);
+            scenario.wait(lease);
+            scenario.change_policy("shared", Edit::Build);
+            scenario.wait(lease * 2);
+        });
+    }
+}
+
+#[test]
+fn host_that_cannot_reach_the_dedicated_relays_has_a_second_route() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, relays) = (scenario.source, scenario.list_dedicated_relays());
+        scenario.block_senders(relays, source);
+        scenario.wait(LEASE * 12);
+        let store = scenario.find_primary_relay(source).unwrap();
+        assert!(scenario.list_stores().contains(&store));
+        scenario.inject(Fault::Blocked(store, source));
+        scenario.enforce_change("web", millis(100));
+    });
+}
