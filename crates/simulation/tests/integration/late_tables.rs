@@ -114,3 +114,20 @@ fn target_saves_each_version_from_the_staging_to_the_end_of_the_sources_grant() 
         assert!(scenario.list_saved_versions(scenario.source, "vm").is_empty());
     });
 }
+
+#[test]
+fn abort_of_the_next_migration_adds_no_version_to_a_late_table() {
+    run_scenario(Config::default(), |scenario| {
+        let (target, third) = (scenario.target, scenario.third);
+        let expected = [cut_over_without_handoff(scenario, supersede_version), supersede_version(scenario)];
+        let epoch = scenario.stage(third);
+        // The abort then removes the grant of `third` at once, so no other host can have forwarded.
+        scenario.inject(Fault::Stopped(third, Exit::Shutdown));
+        scenario.wait(millis(100));
+        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.wait(millis(100));
+        supersede_version(scenario);
+        assert_eq!(scenario.list_earlier_versions(target, "vm"), expected);
+        assert_eq!(scenario.list_saved_versions(target, "vm"), expected);
+    });
+}

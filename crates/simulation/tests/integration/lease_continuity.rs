@@ -1,7 +1,7 @@
 //! Failures of the control plane that must not end a healthy host's lease.
 
 use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_protocol::lease::{LeaseCommand, MIN_LEASE};
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
 
@@ -140,6 +140,20 @@ fn host_with_a_short_lease_leaves_hung_relays_in_time() {
 }
 
 #[test]
+fn host_with_a_short_lease_leaves_its_relays_after_a_quarter_of_it() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.accept(Command::Lease(LeaseCommand::SetLease(MIN_LEASE)));
+        scenario.wait(LEASE * 2);
+        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Paused(relay)));
+        scenario.change_policy("web", Edit::Patch);
+        let is_below_floor = |cluster: &Cluster| cluster.find_agent(source).unwrap().get_required_revision().is_some();
+        scenario.run_until(LEASE, is_below_floor).unwrap();
+        scenario.wait_for_event(MIN_LEASE / 3, "agent connections");
+    });
+}
+
+#[test]
 fn provisional_leases_end_when_the_store_does() {
     run_scenario(Config::default(), |scenario| {
         let (source, relays) = (scenario.source, scenario.list_relays());
@@ -161,15 +175,18 @@ fn provisional_leases_end_when_the_store_does() {
 
 #[test]
 fn relays_that_are_far_from_the_store_put_no_host_on_probation() {
-    run_scenario(Config::default(), |scenario| {
-        scenario.require_full_availability();
-        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Delayed(relay, 350)));
-        for _ in 0..60 {
-            scenario.enforce_change("web", LEASE);
-            scenario.wait(millis(200));
-            assert_eq!(count_probation_hosts(scenario), 0);
-        }
-    });
+    // A delay at the relays also lengthens the round trip that each host states. One at the store nodes does not.
+    for list_delayed_nodes in [Cluster::list_dedicated_relays, Cluster::list_stores] {
+        run_scenario(Config::default(), |scenario| {
+            scenario.require_full_availability();
+            list_delayed_nodes(scenario).for_each(|node| scenario.inject(Fault::Delayed(node, 350)));
+            for _ in 0..60 {
+                scenario.enforce_change("web", LEASE);
+                scenario.wait(millis(200));
+                assert_eq!(count_probation_hosts(scenario), 0);
+            }
+        });
+    }
 }
 
 #[test]

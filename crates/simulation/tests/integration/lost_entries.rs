@@ -5,7 +5,7 @@ use epochwall_protocol::leader::Condition;
 use epochwall_protocol::lease::{LeaseCommand, MAX_RAISED_LEASE, SetStatus};
 use epochwall_protocol::lineage::Continuity;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
-use epochwall_simulation::workload::{Edit, put_vm};
+use epochwall_simulation::workload::{Edit, parse_id, put_vm};
 
 use crate::scenario::*;
 
@@ -203,18 +203,30 @@ enum ViewLoss {
     Everywhere,
 }
 
+fn remove_silent_host(scenario: &mut Scenario, host: NodeId) {
+    let (id, state) = (scenario.get_identity(host).clone(), scenario.get_state());
+    let silent_session = state.get_session_id(state.find_host(id.as_str()).unwrap());
+    scenario.accept(Command::RemoveHost { id, silent_session });
+}
+
 fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
     run_scenario(configure_spare_witnesses(3), |scenario| {
         let (target, old_members) = (scenario.target, scenario.list_witness_members());
         let listed_hosts = scenario.list_hosts().filter(|&host| host != target);
         scenario.stop_nodes([target], Exit::Crash);
-        let id = scenario.get_identity(target).clone();
-        let state = scenario.get_state();
-        let silent_session = state.get_session_id(state.find_host(id.as_str()).unwrap());
-        scenario.accept(Command::RemoveHost { id, silent_session });
+        remove_silent_host(scenario, target);
         let backup = scenario.take_backup();
         if matches!(view_loss, Some(ViewLoss::Isolation | ViewLoss::Everywhere)) {
-            listed_hosts.clone().for_each(|host| scenario.inject(Fault::Isolated(host)));
+            // A set is installed only once most hosts have its announcement, so the isolated ones must be removed.
+            for vm in ["vm", "bystander"] {
+                scenario.accept(Command::DeleteVm { id: parse_id(vm) });
+            }
+            scenario.wait(millis(500));
+            for host in listed_hosts.clone() {
+                scenario.inject(Fault::Isolated(host));
+                remove_silent_host(scenario, host);
+            }
+            scenario.accept(put_vm("vm", &["shared", "web"]));
         }
         scenario.stop_nodes(old_members.clone(), Exit::Crash);
         scenario.wait(LEASE * 3);
@@ -223,6 +235,7 @@ fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
         scenario.place("vm", target);
         scenario.wait_for_gate(TIMEOUT, target);
         let new_members = scenario.list_witness_members();
+        assert!(new_members.iter().all(|member| !old_members.contains(member)));
         scenario.inject(Fault::Partitioned(build_mask(new_members.iter().copied().chain([target]))));
         match view_loss {
             Some(ViewLoss::PowerLoss) => {

@@ -195,3 +195,18 @@ fn update_of_an_earlier_session_does_not_start_the_next_one() {
         scenario.wait_for_gate(millis(500), source);
     });
 }
+
+#[test]
+fn late_request_to_end_an_earlier_session_does_not_end_the_next_one() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, first_index) = (scenario.source, scenario.count_replayable_messages());
+        scenario.restart_node(source, Exit::Shutdown);
+        let shutdown_indexes = first_index..scenario.count_replayable_messages();
+        scenario.wait(LEASE);
+        scenario.require_full_availability();
+        let session_count = scenario.get_count("sessions");
+        shutdown_indexes.for_each(|index| scenario.replay_message(index));
+        scenario.wait(LEASE);
+        assert_eq!((find_host(scenario, "vm"), scenario.get_count("sessions")), (Some(source), session_count));
+    });
+}

@@ -95,22 +95,27 @@ fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
 
 #[test]
 fn vm_that_gains_many_sets_in_a_longer_update_is_reported_as_lagging_until_its_turn() {
+    // With 2 sets, the first effect gives the VM a rule version at once, and the last defers its gate.
+    [2, 102].into_iter().for_each(check_vm_that_gains_many_sets);
+}
+
+fn check_vm_that_gains_many_sets(first_set_count: u32) {
     let (mut fixture, policy) = (load_vms(80), "acme.small");
     fixture.place_vm("vm-040-small", &[policy]);
     fixture.supply_rules(&[1]);
-    let append_small_edit = |fixture: &mut AgentFixture, priority: u32| {
+    let append_small_edit = |fixture: &mut AgentFixture, priority: u32, set_count: u32| {
         let mut chained = fixture.append_edit(policy, &[], &[priority]);
         let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut chained.effect).kind else {
             unreachable!()
         };
-        let references = (0..100 + priority).map(|index| reference_set(&format!("acme.s{index:05}")));
+        let references = (0..set_count).map(|index| reference_set(&format!("acme.s{index:05}")));
         changes.references = vec![(parse_id(policy), references.collect())];
         chained
     };
     let effects = vec![
-        append_small_edit(&mut fixture, 2),
+        append_small_edit(&mut fixture, 2, first_set_count),
         append_reference_edit(&mut fixture, 2, SET_COUNT - 1),
-        append_small_edit(&mut fixture, 3),
+        append_small_edit(&mut fixture, 3, 103),
     ];
     let first_revision = effects[0].effect.revision;
     fixture.receive(0, RelayToAgent::Update(effects));
