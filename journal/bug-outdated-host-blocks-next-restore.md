@@ -6,4 +6,4 @@
 - **Fix:** only a history's own leases block its differences. Hosts are named for the last source and the histories after it, so a repeated restore of one backup still names them.
 - **Test:** `expired_lease_blocks_only_the_differences_of_its_history`, with up to four restores.
 - **Cases:** `outdated_host_blocks_next_restore`, `clock_step_between_restores_blocks_reconcile`.
-- **Cost:** the store does not record that an operator has checked a named host. If nobody reconciles between two restores, the host is not named for the first: `reconcile_trusts_waited_out_host --second-restore` is a known issue. Its differences from that history stay blocked.
+- **Cost:** if nobody reconciled between two restores, the host was not named for the first, until [a later fix](bug-reconcile-has-no-proof-of-the-stores-end.md).

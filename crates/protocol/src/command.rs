@@ -394,6 +394,8 @@ pub enum Command {
         target: Id,
         epoch: Epoch,
     },
+    /// The operator has checked each host that may have missed changes of an earlier history.
+    FinishReconciliation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

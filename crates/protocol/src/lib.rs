@@ -8,6 +8,7 @@
 
 pub mod agent;
 pub mod command;
+pub mod history_ends;
 pub mod leader;
 pub mod lease;
 pub mod lineage;

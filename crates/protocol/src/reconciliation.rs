@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use epochwall_policy::{Id, NicIdentity};
 use smallvec::SmallVec;
 
+use crate::history_ends::HistoryEnds;
 use crate::messages::{HistoryInventory, InventoryVm};
 use crate::state::{DependencyId, NicAnswers, Restore, RestoreSource, Tables, Vm, VmAnswers, VmSpec};
 use crate::{HistoryId, HostIndex, Revision};
@@ -69,6 +70,8 @@ pub struct Comparison<'a> {
     pub tables: &'a Tables,
     pub restore: &'a Restore,
     pub inventories: &'a BTreeMap<HostIndex, Vec<HistoryInventory>>,
+    /// Its ages count back from the same time as those of `inventories`.
+    pub history_ends: &'a HistoryEnds,
 }
 
 /// One host's inventory of one history, related to the log that was restored.
@@ -107,7 +110,7 @@ impl<'a> Comparison<'a> {
         let mut differences = BTreeMap::new();
         for (index, (&history, reports)) in histories.iter().enumerate() {
             let is_repeated = index + 1 < histories.len() || reports[0].source.is_none();
-            let expired_hosts = list_expired_hosts(reports);
+            let expired_hosts = self.list_expired_hosts(history, reports);
             let later_claims = self.index_lost_claims(histories.iter().skip(index + 1));
             for mut difference in self.compare_history(history, reports, &later_claims) {
                 if is_repeated {
@@ -125,19 +128,52 @@ impl<'a> Comparison<'a> {
         differences.into_values().collect()
     }
 
-    /// Lists the hosts that had no lease when the last source, or a later history, ended. Changes were acknowledged without
-    /// waiting for them. Each earlier history ended before a restore that the last source has outlasted.
+    /// Lists the hosts that had no lease when an unchecked history ended. Changes were acknowledged without waiting for them.
     pub fn list_outdated_hosts(&self) -> BTreeSet<HostIndex> {
         let (mut outdated_hosts, mut earlier_hosts) = (BTreeSet::new(), BTreeSet::new());
-        let first_history = self.find_last_served_source().map_or(0, |source| source.history);
-        for reports in self.group_reports().split_off(&first_history).into_values() {
-            outdated_hosts.extend(list_expired_hosts(&reports));
+        for (history, reports) in self.group_reports().split_off(&self.find_first_unchecked_history()) {
+            outdated_hosts.extend(self.list_expired_hosts(history, &reports));
             let hosts = BTreeSet::from_iter(reports.iter().map(|report| report.host));
             // These had no session in this history.
             outdated_hosts.extend(earlier_hosts.difference(&hosts));
             earlier_hosts = hosts;
         }
         outdated_hosts
+    }
+
+    /// Lists the hosts that have answered, and are not proven to have had a lease at the end of each unchecked history.
+    pub fn list_unproven_hosts(&self) -> BTreeSet<HostIndex> {
+        let sources = &self.tables.restore_sources;
+        // Hosts report no history before the first source.
+        let reportable_histories = sources.front().map_or(Revision::MAX, |source| source.history)..self.tables.history;
+        let mut histories = BTreeSet::from_iter(self.group_reports().into_keys());
+        histories.extend(sources.iter().filter(|source| !source.is_unverified_restore()).map(|source| source.history));
+        histories.extend(self.history_ends.keys().filter(|history| reportable_histories.contains(history)));
+        let histories = histories.split_off(&self.find_first_unchecked_history());
+        let has_kept_lease = |inventories: &[HistoryInventory], history: HistoryId| {
+            let inventory = inventories.iter().find(|inventory| inventory.position.history == history);
+            let ages = inventory.and_then(|inventory| inventory.lease_ages).filter(|ages| !ages.spans_reboot);
+            let end = self.history_ends.get(&history).filter(|end| end.is_proven);
+            ages.zip(end).is_some_and(|(ages, end)| ages.end <= end.age)
+        };
+        let is_proven = |inventories| histories.iter().all(|&history| has_kept_lease(inventories, history));
+        self.inventories.iter().filter(|(_, inventories)| !is_proven(inventories)).map(|(&host, _)| host).collect()
+    }
+
+    /// The last source stays unchecked, so that a repeated reconciliation names the same hosts.
+    fn find_first_unchecked_history(&self) -> HistoryId {
+        let last_source = self.find_last_served_source().map_or(0, |source| source.history);
+        last_source.min(self.tables.answers.reconciled_history.unwrap_or(0))
+    }
+
+    /// Lists the hosts of `reports` whose lease ended before `history` did.
+    fn list_expired_hosts(&self, history: HistoryId, reports: &[HostReport]) -> BTreeSet<HostIndex> {
+        let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
+        let end = self.history_ends.get(&history);
+        // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
+        let midpoints = leases().map(|(_, ages)| ages.midpoint).filter(|_| end.is_none_or(|end| !end.is_proven));
+        let history_age = midpoints.chain(end.map(|end| end.age)).min();
+        leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
     }
 
     /// Lists the hosts that have answered without an inventory of the last source in which a session can have opened.
@@ -464,14 +500,6 @@ fn merge_nics(
         Some((id.clone(), nic))
     };
     current.iter().chain(lost.iter().filter(|(id, _)| find_nic(current, id).is_none())).filter_map(merge_nic).collect()
-}
-
-/// Lists the hosts whose lease ended before the history of `reports` did.
-fn list_expired_hosts(reports: &[HostReport]) -> BTreeSet<HostIndex> {
-    let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
-    // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
-    let history_age = leases().map(|(_, ages)| ages.midpoint).min();
-    leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
 }
 
 fn is_lost_claim(report: &HostReport, claim: &InventoryVm) -> bool {

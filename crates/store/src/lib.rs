@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod activity_records;
 mod api_certificates;
 mod chunk_pacer;
 mod feature_level;
@@ -64,14 +65,19 @@ struct Shared {
     write_limits: requests::WriteLimits,
     write_holds: write_holds::WriteHolds,
     renewals: renewals::Renewals,
+    activity_records: activity_records::ActivityRecords,
     endpoint: Endpoint,
 }
 
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, services::WITNESS_FEEDS, &[services::STORE, services::AGENT, services::RENEWAL]]
-            .concat()
+        [
+            epochwall_consensus::SERVICES,
+            services::WITNESS_FEEDS,
+            &[services::STORE, services::AGENT, services::RENEWAL, services::ACTIVITY],
+        ]
+        .concat()
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
@@ -79,6 +85,8 @@ impl Store {
         config.store_addresses.iter().for_each(|address| relay.add_store(address));
         // The store nodes of several clusters may share the default runtime directory, and their ids.
         let record_name = format!("witnesses-{}.json", config.listen_address);
+        let activity_path =
+            config.consensus.get_runtime_directory().join(format!("activity-{}", config.listen_address));
         let witness_config = WitnessConfig {
             listen_address: config.listen_address,
             advertised_address: config.location.address.clone(),
@@ -105,11 +113,13 @@ impl Store {
             write_limits: requests::WriteLimits::default(),
             write_holds: write_holds::WriteHolds::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
+            activity_records: activity_records::ActivityRecords::open(activity_path),
             endpoint: endpoint.clone(),
         }));
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().report_voters());
+        tokio::spawn(store.clone().record_activity());
         tokio::spawn(store.clone().withdraw_uncommitted_revocations(endpoint.clone()));
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)
@@ -123,6 +133,7 @@ impl Store {
                 drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
             }
             name if name == services::RENEWAL.name => drop(tokio::spawn(self.clone().serve_renewals(link))),
+            name if name == services::ACTIVITY.name => drop(tokio::spawn(self.clone().serve_activity_reports(link))),
             _ => self.0.consensus.accept_link(link),
         }
     }

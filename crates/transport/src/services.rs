@@ -56,6 +56,14 @@ pub const HOST_QUERY: Service = Service {
     max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 
+/// From a store node to another: when that was last active in each history.
+pub const ACTIVITY: Service = Service {
+    name: "epochwall/activity/1",
+    client_roles: &[Role::Store],
+    max_client_message_bytes: 64,
+    max_server_message_bytes: 64 << 10,
+};
+
 /// From any node to the leader: its certificate, and a renewal when one is due. Relays and followers redirect.
 pub const RENEWAL: Service = Service {
     name: "epochwall/renewal/1",

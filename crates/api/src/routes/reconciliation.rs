@@ -13,6 +13,7 @@ use epochwall_client::types::{
 };
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::command::Refusal;
+use epochwall_protocol::history_ends::{ActivityReport, HistoryEnds, compute_history_ends};
 use epochwall_protocol::messages::{HistoryInventory, HostQuery};
 use epochwall_protocol::reconciliation::{self, Comparison, Difference};
 use epochwall_protocol::state::{self, DependencyId, Host, Restore, RestoreSource, Tables};
@@ -34,12 +35,14 @@ pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Respo
     call.caller.require_operator()?;
     // Its one parameter no longer changes the plan.
     let _: ReconciliationQuery = parse_query(call.get_query())?;
-    let (inventories, mut unreported_hosts) = collect_inventories(&call).await?;
+    let (inventories, mut unreported_hosts, collected_at) = collect_inventories(&call).await?;
+    let history_ends = collect_history_ends(&call, collected_at).await;
     // Asking the hosts may have taken seconds.
     let tables = call.read_tables().await?;
     call.run_blocking(move || {
         let restore = require_restore(&tables)?;
-        let comparison = Comparison { tables: &tables, restore, inventories: &inventories };
+        let comparison =
+            Comparison { tables: &tables, restore, inventories: &inventories, history_ends: &history_ends };
         unreported_hosts.extend(list_incomplete_hosts(&comparison));
         unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
         let differences = comparison.list_differences().into_iter();
@@ -68,7 +71,18 @@ pub fn require_restore(tables: &Tables) -> Result<&Restore> {
     Ok(tables.restore.as_ref().ok_or(Refusal::NotRestored)?)
 }
 
-async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Vec<HistoryInventory>>, Vec<UnreportedHost>)> {
+/// The ages count back from `origin`, which is in the past.
+async fn collect_history_ends(call: &Call, origin: Instant) -> HistoryEnds {
+    let reports = call.api.store.collect_activity_reports().await.into_iter().map(|(node, report, received_at)| {
+        (node, ActivityReport { age: report.age.saturating_sub(received_at - origin), ..report })
+    });
+    compute_history_ends(&Vec::from_iter(reports))
+}
+
+/// Also returns the time from which the lease ages count back.
+async fn collect_inventories(
+    call: &Call,
+) -> Result<(BTreeMap<HostIndex, Vec<HistoryInventory>>, Vec<UnreportedHost>, Instant)> {
     let tables = Arc::new(call.read_tables().await?);
     require_restore(&tables)?;
     let hosts: Vec<_> = (0..).zip(tables.hosts.iter().cloned()).filter(|(_, host)| !host.is_removed).collect();
@@ -106,7 +120,7 @@ async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Vec<His
         }
         inventories.insert(index, host_inventories);
     }
-    Ok((inventories, unreported_hosts))
+    Ok((inventories, unreported_hosts, now))
 }
 
 /// Lists the hosts that have answered, but cannot show that nothing else is lost.
@@ -114,7 +128,10 @@ fn list_incomplete_hosts(comparison: &Comparison) -> impl Iterator<Item = Unrepo
     let outdated =
         "it had no lease when the lost history ended, so it may have missed changes of its VMs and their rules";
     let missing = "its agent has started since the backup's history ended, or has not yet heard of the restore";
-    let mut reasons = BTreeMap::from_iter(comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated)));
+    let unproven =
+        "it may have missed changes: it or a store node has no reliable record of when the lost history ended";
+    let mut reasons = BTreeMap::from_iter(comparison.list_unproven_hosts().into_iter().map(|host| (host, unproven)));
+    reasons.extend(comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated)));
     reasons.extend(comparison.list_hosts_without_inventory().into_iter().map(|host| (host, missing)));
     reasons.into_iter().map(|(host, reason)| UnreportedHost {
         host: comparison.tables.get_host(host).id.clone(),

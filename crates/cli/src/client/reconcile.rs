@@ -51,6 +51,11 @@ impl ReconcileArgs {
             total.enforced_count += result.enforced_count;
             total.failures.extend(result.failures);
         }
+        if plan.unreported_hosts.is_empty() || self.ignore_unreported_hosts {
+            // Otherwise the next restore's reconciliation names the hosts of this one too.
+            let request = Reconciliation { history_id: plan.history_id, differences: Vec::new() };
+            context.client.apply_reconciliation(&request).await?;
+        }
         context.print(&total, |total| {
             let failures = total.failures.iter().map(|failure| format!("{}: {}", failure.vm, failure.detail));
             let summary = format!("reconciled {}", format_quantity(total.enforced_count, "VM"));

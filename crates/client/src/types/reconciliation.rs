@@ -73,6 +73,7 @@ pub enum DifferenceKind {
 pub struct Reconciliation {
     /// That of the plan.
     pub history_id: u64,
+    /// If empty, the request states that the plan's unreported hosts have been checked.
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_DIFFERENCE_COUNT>")]
     #[schema(max_items = 10000)]
     pub differences: Vec<VmDifference>,

@@ -10,6 +10,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Agent, RuleIndex};
+use crate::history_ends::has_wall_clock_stepped;
 use crate::lineage::Position;
 use crate::messages::{HistoryInventory, InventoryVm, LeaseAges, VmView};
 use crate::state::{DependencyId, GrantState, SOURCE_LIMIT, VmSpec};
@@ -17,8 +18,6 @@ use crate::{HistoryId, Revision, Time};
 
 /// The current history, whose sessions can also end, and those before it.
 const HISTORY_LIMIT: usize = SOURCE_LIMIT + 1;
-/// The lease clock drifts from true time by less than an interval divided by this.
-const DRIFT_DIVISOR: u32 = 5000;
 
 /// The agent's view at the end of a session.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,14 +114,14 @@ impl FinalView {
         self.lease_deadline = None;
     }
 
-    /// The wall clock can step and the lease clock drifts, so `unix_time` counts only if drift explains their difference.
     fn compute_lease_ages(&self, now: Time, unix_time: Duration) -> Option<LeaseAges> {
         let compute_ages = |time: Duration, deadline| LeaseAges {
             end: time.saturating_sub(deadline),
             midpoint: (time + self.lease_duration / 2).saturating_sub(deadline),
+            spans_reboot: self.lease_deadline.is_none(),
         };
         let unix_ages = compute_ages(unix_time, self.unix_deadline?);
-        let has_stepped = |ages: &LeaseAges| ages.midpoint.abs_diff(unix_ages.midpoint) > ages.midpoint / DRIFT_DIVISOR;
+        let has_stepped = |ages: &LeaseAges| has_wall_clock_stepped(ages.midpoint, unix_ages.midpoint);
         Some(self.lease_deadline.map(|deadline| compute_ages(now, deadline)).filter(has_stepped).unwrap_or(unix_ages))
     }
 
@@ -192,12 +191,12 @@ mod tests {
         assert_eq!(compute_end_age(&view, 0, 100), 100);
     }
 
-    /// A known issue: only the wall clock relates two boots.
     #[test]
-    #[should_panic(expected = "the step changed the age")]
-    fn lease_age_ignores_a_wall_clock_step_across_a_reboot() {
+    fn lease_age_states_that_it_spans_a_reboot() {
+        let spans_reboot = |view: &FinalView| view.compute_lease_ages(Time::ZERO, Duration::ZERO).unwrap().spans_reboot;
         let mut view = build_view();
+        assert!(!spans_reboot(&view));
         view.discard_lease_deadline();
-        assert_eq!(compute_end_age(&view, 100, 40), 100, "the step changed the age");
+        assert!(spans_reboot(&view));
     }
 }

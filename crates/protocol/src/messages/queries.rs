@@ -44,6 +44,8 @@ pub struct HistoryInventory {
 pub struct LeaseAges {
     pub end: Duration,
     pub midpoint: Duration,
+    /// The host has rebooted since, so only its wall clock gives the ages, and that may have stepped.
+    pub spans_reboot: bool,
 }
 
 /// The form of a [`HistoryInventory`] in release 0.2.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::vm_edits::SPEC_FIELD_COUNT;
 use super::{DependencyId, NicAnswers, State, Tables};
-use crate::Revision;
 use crate::command::{Command, LostWrite};
+use crate::{HistoryId, Revision};
 
 /// Beyond this many records, a deleted policy or address set gets none, and reconciliation may name it again.
 const DEPENDENCY_LIMIT: usize = 100_000;
@@ -39,6 +39,8 @@ pub struct Answers {
     pub dependencies: OrdMap<DependencyId, Revision>,
     /// The revision of the last replacement of the list of fleet policies.
     pub fleet: Option<Revision>,
+    /// The last history in which a reconciliation was finished, which covers every earlier one.
+    pub reconciled_history: Option<HistoryId>,
 }
 
 impl Answers {

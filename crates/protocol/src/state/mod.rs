@@ -384,6 +384,7 @@ impl State {
                 self.record_answers([answers::Subject::Dependency(id)]);
                 return self.accept();
             }
+            Command::FinishReconciliation => return self.finish_reconciliation(),
             Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
             Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),

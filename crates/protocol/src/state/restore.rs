@@ -141,6 +141,14 @@ impl State {
         }
     }
 
+    pub(super) fn finish_reconciliation(&mut self) -> Result<Outcome, Refusal> {
+        if self.restore_sources.is_empty() {
+            return Err(Refusal::NotRestored);
+        }
+        self.tables.answers.reconciled_history = Some(self.history);
+        self.accept()
+    }
+
     fn overrides_answer(&self, id: &Id, vm: &Vm, edit: &VmEdit) -> bool {
         if self.restore_sources.is_empty() {
             return !self.has_restored_spec(vm);

@@ -64,6 +64,7 @@ pub(crate) enum Record {
     SkippedRevisions(std::ops::Range<Revision>),
     SkippedSequences(std::ops::Range<AuditSequence>),
     ReconciledVm(Id, VmAnswers),
+    ReconciledHistory(crate::HistoryId),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -114,6 +115,7 @@ impl Tables {
             .chain(self.skipped_revisions.iter().cloned().map(Record::SkippedRevisions))
             .chain(self.audit.skipped_sequences.iter().cloned().map(Record::SkippedSequences))
             .chain(self.answers.reconciled_vms.iter().map(|(id, vm)| Record::ReconciledVm(id.clone(), vm.clone())))
+            .chain(self.answers.reconciled_history.map(Record::ReconciledHistory))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -198,6 +200,7 @@ impl Tables {
                 Record::SkippedRevisions(range) => self.skipped_revisions.push_back(range),
                 Record::SkippedSequences(range) => self.audit.skipped_sequences.push_back(range),
                 Record::ReconciledVm(id, answers) => _ = self.answers.reconciled_vms.insert(id, answers),
+                Record::ReconciledHistory(history) => self.answers.reconciled_history = Some(history),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -1,6 +1,7 @@
 //! Comparing restored tables with inventories that are stale or contradict each other, and applying the result.
 
 mod doubtful_differences;
+mod history_ends;
 
 use epochwall_protocol::command::{Command, LostWrite, Refusal};
 use epochwall_protocol::lineage::Position;
@@ -36,7 +37,9 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
     let inventories = (0..).zip(hosts.iter().map(build_inventory)).collect();
     let restore = tables.restore.as_ref().unwrap();
     assert_eq!(restore.backup_revision, BACKUP);
-    let differences = Comparison { tables: &tables, restore, inventories: &inventories }.list_differences();
+    let differences =
+        Comparison { tables: &tables, restore, inventories: &inventories, history_ends: &Default::default() }
+            .list_differences();
     differences.into_iter().map(|difference| (difference.kind, difference.host, difference.obstacle)).collect()
 }
 

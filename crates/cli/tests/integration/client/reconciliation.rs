@@ -176,6 +176,8 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
         operator.send(&format!("PATCH /v1/vms/{vm}"), json!({"operator_policies": ["guard"]})).expect(200);
     }
     restore_backup(&cluster, 1);
+    // A live session may not have its first lease yet, and its host would be named.
+    wait_until("the gate is open", || cluster.is_forwarded("host-0", "a", 80));
     restore_backup(&cluster, 1);
     operator.send("PATCH /v1/vms/b", json!({"operator_policies": []})).expect(200);
     operator.send("DELETE /v1/vms/d", Value::Null).expect(404);
@@ -217,6 +219,35 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
     restart_agent();
     assert_eq!(list_differences(&operator, ""), [""; 0]);
     assert_eq!(list_fields(&operator.get("/v1/reconciliation")["unreported_hosts"], "host"), ["host-0"]);
+}
+
+#[test]
+fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_checked_it() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("web", "host-0")], "acme.web");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    cluster.pause_node("host-0").unwrap();
+    operator.run("vm update web --serves-dhcp true").expect(0, "");
+    replace_store(&cluster);
+    cluster.resume_node("host-0").unwrap();
+    let wait_for_gate = || {
+        crate::history::wait_for_restore(&cluster);
+        wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
+    };
+    wait_for_gate();
+    // The resumed agent may have read the change from its socket, which would leave a blocked difference.
+    operator.run("vm update web --serves-dhcp true").expect(0, "");
+    assert_contains(&operator.run("cluster reconcile").expect(1, "some hosts did not report").stderr, "had no lease");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    replace_store(&cluster);
+    wait_for_gate();
+    operator.run("cluster reconcile").expect(1, "some hosts did not report");
+    operator.run("cluster reconcile --ignore-unreported-hosts").expect(0, "reconciled 0 VMs");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    replace_store(&cluster);
+    wait_for_gate();
+    operator.run("cluster reconcile").expect(0, "reconciled 0 VMs");
 }
 
 #[test]

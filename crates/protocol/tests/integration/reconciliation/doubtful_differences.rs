@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochwall_protocol::command::{Command, LostWrite, Refusal};
+use epochwall_protocol::history_ends::HistoryEnds;
 use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges};
 use epochwall_protocol::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
@@ -15,11 +16,11 @@ use crate::fixture::*;
 
 /// The inventories of each host.
 #[derive(Default)]
-struct Fleet(std::collections::BTreeMap<HostIndex, Vec<HistoryInventory>>);
+pub(super) struct Fleet(pub std::collections::BTreeMap<HostIndex, Vec<HistoryInventory>>);
 
 impl Fleet {
     /// Gives each host the inventory that it has once it has applied all of `state`.
-    fn record_history(mut self, state: &State) -> Self {
+    pub fn record_history(mut self, state: &State) -> Self {
         for host in 0..3 {
             let vms = state.vms.iter().filter_map(|(id, vm)| {
                 let epoch = vm.get_placement().filter(|grant| grant.host == host)?.epoch;
@@ -40,8 +41,10 @@ impl Fleet {
         self
     }
 
-    fn compare<'a>(&'a self, fixture: &'a Fixture) -> Comparison<'a> {
-        Comparison { tables: &fixture.state, restore: fixture.state.restore.as_ref().unwrap(), inventories: &self.0 }
+    pub fn compare<'a>(&'a self, fixture: &'a Fixture) -> Comparison<'a> {
+        static NO_HISTORY_ENDS: HistoryEnds = HistoryEnds::new();
+        let restore = fixture.state.restore.as_ref().unwrap();
+        Comparison { tables: &fixture.state, restore, inventories: &self.0, history_ends: &NO_HISTORY_ENDS }
     }
 
     fn list_differences(&self, fixture: &Fixture) -> Vec<(DifferenceKind, Option<Obstacle>)> {
@@ -57,7 +60,7 @@ fn reload_snapshot(tables: &Tables) -> State {
     Tables::read_snapshot(&mut &encode_snapshot(tables)[..]).unwrap().into()
 }
 
-fn restore_state(source: &State, history: HistoryId) -> Fixture {
+pub(super) fn restore_state(source: &State, history: HistoryId) -> Fixture {
     Fixture { state: reload_snapshot(&source.clone().start_history(history)), first_epoch: history }
 }
 
@@ -68,7 +71,7 @@ fn apply_commands(term: Term, commands: impl IntoIterator<Item = Command>) -> St
     state
 }
 
-fn lose_commands(commands: impl IntoIterator<Item = Command>) -> (Fleet, Fixture) {
+pub(super) fn lose_commands(commands: impl IntoIterator<Item = Command>) -> (Fleet, Fixture) {
     (Fleet::default().record_history(&apply_commands(TERM, commands)), restore_state(&Fixture::new().state, HISTORY))
 }
 
@@ -347,7 +350,7 @@ fn host_whose_lease_ended_before_the_history_is_outdated() {
     for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
         for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
             let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-            inventory.lease_ages = Some(LeaseAges { end, midpoint });
+            inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
         }
         let expected_obstacle = expected_hosts.first().map(|_| Obstacle::OutdatedHost);
         assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
@@ -437,7 +440,7 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
             for (&index, inventories) in &mut fleet.0 {
                 let end_age = if is_expired && index > 0 { 910 } else { 900 };
                 let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint });
+                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
             }
             fixture = restore_state(&backup, restore_count * HISTORY);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);
@@ -447,6 +450,7 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
             let repeated = restore_state(&backup, restore_count * HISTORY + HISTORY / 2);
             assert_eq!(repeated_fleet.compare(&repeated).list_outdated_hosts().len(), if is_expired { 2 } else { 0 });
             apply_differences(&fleet, &mut fixture);
+            fixture.accept(Command::FinishReconciliation);
         }
     }
 }
