@@ -4,7 +4,7 @@
 |---|---|---|
 | A revoked host forwards while `fencing.is_paused` | Left as it is | Read. That holds only while the store is stopped or holds its states after a recovery, when a host's lateness says nothing. An earlier revocation is waited out afterwards |
 | A revoked host of release 0.1 forwards during the upgrade | No fix in this release | Read. It renews at relays of 0.1, which answer no fence. Stated in docs/security.md |
-| A revoked serial that its host has not reported, in a relay outage | Open | Run: `unreported_revoked_host_forwards_in_relay_outage`. Only the relay sees a link's serial, and the host reports it within 10 minutes. A fix needs the serial in the relay's `Attached` event, so a new service |
+| A revoked serial that its host has not reported, in a relay outage | Reproduced and fixed | Run: `unreported_revoked_host_forwards_in_relay_outage`. See [the fix](bug-unreported-revoked-host-forwards.md) |
 | All read-only tokens share one queue | Fixed | `tokens_of_one_role_take_turns` |
 | A tenant's list exceeds its CPU burst | Fixed for its own policies | Read. With the cache, its quota of rules bounds the work |
 | A tenant's permitted upload holds its policy's lock while its other uploads send chunks | Left as it is | Read. At most three others, which is the stated limit that a large replacement delays its policy's edits |

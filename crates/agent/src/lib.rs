@@ -59,6 +59,8 @@ pub const SERVICES: &[Service] = &[services::HANDOFF, services::HOST_QUERY];
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTEN_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Bounds the time for which the witnesses know only a replaced certificate.
+const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
@@ -229,6 +231,19 @@ impl AgentNode {
         tokio::spawn(self.release_file.write_releases());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
+        tokio::spawn(self.clone().follow_certificate());
+    }
+
+    async fn follow_certificate(self: Arc<Self>) {
+        let mut known_serial = String::new();
+        loop {
+            let serial = self.endpoint.get_certificate_status().serial;
+            if serial != known_serial {
+                self.update(|agent, now| agent.set_certificate_serial(&serial, now));
+                known_serial = serial;
+            }
+            tokio::time::sleep(CERTIFICATE_CHECK_INTERVAL).await;
+        }
     }
 
     fn serve_local_sockets(self: &Arc<Self>) {

@@ -40,7 +40,7 @@ pub use self::report::LISTED_STATUS_COUNT;
 pub use self::restart::{SavedAdditions, SavedAgent};
 pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use crate::command::SessionSecret;
-use crate::lease::{Datagram, Renewer, WitnessView};
+use crate::lease::{Datagram, Renewer, SerialDigest, WitnessView};
 use crate::messages::{AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent};
 use crate::state::DependencyId;
 use crate::{Epoch, LinkId, Revision, Time};
@@ -181,6 +181,8 @@ pub struct Agent<I> {
     abandoned_session: Option<AbandonedSession>,
     final_views: inventory::FinalViews,
     session: Option<session::Session>,
+    /// That of the certificate with which the agent opens links.
+    serial: Option<SerialDigest>,
     /// When the request to open or end the session is next sent.
     request_at: Time,
     is_stopping: bool,
@@ -228,6 +230,7 @@ impl<I: RuleIndex> Agent<I> {
             abandoned_session: None,
             final_views: Default::default(),
             session: None,
+            serial: None,
             request_at: Time::ZERO,
             is_stopping: false,
             has_new_view: false,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::fetches::Fetches;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
-use crate::lease::{Renewer, RenewerAction, WitnessView};
+use crate::lease::{Renewer, RenewerAction, SerialDigest, WitnessView};
 use crate::lineage::{Era, Position, get_era};
 use crate::messages::{AbandonedSession, AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
 use crate::timing::SESSION_RETRY_INTERVAL;
@@ -141,6 +141,12 @@ impl<I: RuleIndex> Agent<I> {
         self.session.as_ref().map_or(Time::ZERO, |session| session.lease_deadline)
     }
 
+    /// Takes the serial number of the agent's certificate, after a start and after each change.
+    pub fn set_certificate_serial(&mut self, serial: &str, now: Time) {
+        self.serial = Some(SerialDigest::from_serial(serial));
+        self.reconcile(now);
+    }
+
     /// Takes a datagram from a witness. Call [`Self::handle_timeout`] once the socket is drained.
     pub fn handle_lease_datagram(&mut self, datagram: &[u8], now: Time) {
         self.measure_outage(now);
@@ -230,6 +236,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
             renewer.set_term(session.term);
+            self.serial.into_iter().for_each(|serial| renewer.set_serial(serial));
             renewer.set_relay_round_trip(self.uplinks.get_round_trip(now));
             renewer.handle_timeout(report.get_enforced_revision(), now);
             if renewer.needs_relay_contact(session.received) {

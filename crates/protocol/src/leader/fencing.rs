@@ -11,12 +11,13 @@ use super::reports::Reports;
 use super::routes::Routes;
 use crate::command::LEVEL_3;
 use crate::lease::{
-    AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus,
+    AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SerialDigest,
+    SetStatus,
 };
 use crate::lineage::Continuity;
 use crate::state::{Grant, GrantState, State};
 use crate::timing::SESSION_RETRY_INTERVAL;
-use crate::{Epoch, HostIndex, Revision, Time};
+use crate::{Epoch, HostIndex, Revision, SessionId, Time};
 
 /// A request for a session counts until this many of its repeats are missing.
 const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
@@ -55,6 +56,8 @@ pub(super) struct Fencing {
     revocations: BTreeMap<HostIndex, (Revision, Time)>,
     /// When this leader first knew that a host has received the revocation at a revision. Its handoff began by then.
     release_times: BTreeMap<(HostIndex, Revision), Time>,
+    /// The digests of the revoked serials, sorted.
+    revoked_digests: Vec<SerialDigest>,
 }
 
 impl Fencing {
@@ -67,6 +70,7 @@ impl Fencing {
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
             release_times: BTreeMap::new(),
+            revoked_digests: Vec::new(),
         }
     }
 
@@ -82,6 +86,7 @@ impl Fencing {
     pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
         self.open_requests.retain(|_, time| now < *time + SESSION_RETRY_INTERVAL * MISSED_OPEN_REQUEST_LIMIT);
         self.update_revocations(state, now);
+        self.update_revoked_digests(state, now);
         let mut hosts: BTreeSet<_> = self.fencer.list_watched_hosts(&state.leases);
         hosts.extend(
             now.checked_sub(LISTING_DELAY)
@@ -109,6 +114,9 @@ impl Fencing {
             had_dedicated_set: state.had_dedicated_set,
         };
         self.fencer.handle_tick(&state.leases, &input, now);
+        if !self.revoked_digests.is_empty() {
+            self.fencer.query_serials(late_hosts.iter().map(|late| late.host).collect(), false, now);
+        }
         self.update_release_times(state, now);
     }
 
@@ -151,6 +159,25 @@ impl Fencing {
         self.revocations = state.get_revoked_grants().iter().filter_map(find_oldest).collect();
     }
 
+    /// A revocation makes each host without a route late, so their certificates must be known before their floors are due.
+    fn update_revoked_digests(&mut self, state: &State, now: Time) {
+        // No serial ever leaves the set.
+        if self.revoked_digests.len() != state.revoked_serials.len() {
+            self.revoked_digests =
+                state.revoked_serials.iter().map(|serial| SerialDigest::from_serial(serial)).collect();
+            self.revoked_digests.sort();
+            self.fencer.query_serials((0..).take(state.hosts.len()).collect(), true, now);
+        }
+    }
+
+    /// The store's record lags while the host reaches no store node. It counts only without a statement, as for release 0.2.
+    fn is_host_revoked(&self, state: &State, host: HostIndex, session: SessionId) -> bool {
+        match self.fencer.get_stated_serial(host, session) {
+            Some(digest) => self.revoked_digests.binary_search(&digest).is_ok(),
+            None => state.is_host_revoked(host),
+        }
+    }
+
     /// Returns `None` if nothing waits on the host.
     fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex, now: Time) -> Option<LateHost> {
         let session = state.get_session_id(host)?;
@@ -180,7 +207,7 @@ impl Fencing {
             failure_domain: state.get_host(host).failure_domain.as_str().into(),
             reported_revision: progress.get_enforced_revision(state, host),
             is_path_healthy,
-            is_revoked: !has_working_route && state.is_host_revoked(host),
+            is_revoked: !has_working_route && self.is_host_revoked(state, host, session),
             awaited,
             needs_expiry,
         })

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::sets::{MemberTag, SetId};
 use super::table::Floor;
 use crate::lineage::{Era, get_era};
-use crate::{HistoryId, HostIndex, Revision, SessionId, Term, Time};
+use crate::{HistoryId, HostIndex, Revision, SessionId, Term, Time, compute_digest};
 
 const FIELD_COUNT: usize = 10;
 const BODY_BYTES: usize = FIELD_COUNT * 8;
@@ -24,6 +24,8 @@ pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
 const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
 /// Release 0.2 ignores it.
 const ROUND_TRIP_NOTICE: u32 = u32::from_le_bytes(*b"EW1T");
+/// Release 0.2 ignores it.
+const SERIAL_NOTICE: u32 = u32::from_le_bytes(*b"EW1S");
 const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
 /// Release 0.2 ignores it.
 const EXTENSION: u32 = u32::from_le_bytes(*b"EW1E");
@@ -41,6 +43,16 @@ impl Secret {
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Secret(..)")
+    }
+}
+
+/// Stands for a certificate's serial number, which is too long for a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SerialDigest(u64);
+
+impl SerialDigest {
+    pub fn from_serial(serial: &str) -> Self {
+        Self(u64::from_le_bytes(*compute_digest(serial.as_bytes()).first_chunk().expect("a digest has 32 bytes")))
     }
 }
 
@@ -71,6 +83,8 @@ pub(super) struct Request {
     pub contact_revision: Revision,
     /// If set, the datagram only states the host's round trip, in place of `contact_revision`, and gets no reply.
     pub round_trip: Option<Duration>,
+    /// Like `round_trip`, for the host's certificate. At most one of the two is set.
+    pub serial: Option<SerialDigest>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +120,7 @@ impl Datagram {
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
         let kind = head.wrapping_as::<u32>();
         let verdict = match kind {
-            REQUEST | ROUND_TRIP_NOTICE => None,
+            REQUEST | ROUND_TRIP_NOTICE | SERIAL_NOTICE => None,
             APPROVAL | EXTENSION => Some(Verdict::Approved {
                 lease: Duration::from_nanos(first),
                 floor_revision: second,
@@ -122,7 +136,10 @@ impl Datagram {
         // An encoded position implies its era by its term.
         let term = if get_era(term) == era { term } else { 0 };
         let round_trip = (kind == ROUND_TRIP_NOTICE).then(|| Duration::from_nanos(first));
-        Some((Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip }, verdict))
+        let serial = (kind == SERIAL_NOTICE).then_some(SerialDigest(first));
+        let request =
+            Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip, serial };
+        Some((request, verdict))
     }
 }
 
@@ -142,9 +159,12 @@ impl Signer {
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
-            None => match request.round_trip {
-                None => (REQUEST, request.contact_revision, request.term),
-                Some(round_trip) => (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term),
+            None => match (request.round_trip, request.serial) {
+                (None, None) => (REQUEST, request.contact_revision, request.term),
+                (None, Some(serial)) => (SERIAL_NOTICE, serial.0, request.term),
+                (Some(round_trip), _) => {
+                    (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term)
+                }
             },
             Some(Verdict::Approved { lease, floor_revision, is_extension }) => (
                 if is_extension { EXTENSION } else { APPROVAL },

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::datagram::SerialDigest;
 use super::sets::WitnessView;
 use super::table::{Floor, HostTerms, LeaseTable, Settings};
 use super::witness::WitnessPhase;
 use crate::lineage::{Era, EraField, Position};
-use crate::{HistoryId, HostIndex, Revision};
+use crate::{HistoryId, HostIndex, Revision, SessionId, Time};
 
 /// Most ages then encode in one byte.
 pub(super) const AGE_UNIT: Duration = Duration::from_millis(100);
@@ -22,6 +23,11 @@ pub enum WitnessToStore {
     ApprovalAges(ApprovalAges),
     /// The hosts that have stated a long round trip to the witnesses within the last lease.
     RoundTrips(Vec<(HostIndex, Duration)>),
+    /// The newest statement of each queried host that has made one in `history`.
+    Serials {
+        history: HistoryId,
+        statements: Vec<(HostIndex, SerialStatement)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +47,8 @@ pub enum StoreToWitness {
     },
     /// Every revoked certificate.
     RevokedSerials(Vec<String>),
+    /// Asks for [`WitnessToStore::Serials`] of these hosts.
+    QuerySerials(Arc<Vec<HostIndex>>),
 }
 
 impl StoreToWitness {
@@ -104,6 +112,15 @@ pub struct HostAnswer {
     pub wait: Duration,
     /// The time since the host's last request, or since the start of the process.
     pub silence: Duration,
+}
+
+/// A host's notice of the certificate that it uses. A later one compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SerialStatement {
+    pub session: SessionId,
+    /// On the agent's clock.
+    pub sent_at: Time,
+    pub digest: SerialDigest,
 }
 
 /// The time since each host's last approval, for status only.

@@ -18,9 +18,10 @@ mod timing;
 mod witness;
 
 pub(crate) use self::round_trip::PingMeter;
-pub use datagram::{DATAGRAM_BYTES, Datagram, SessionTerms};
+pub use datagram::{DATAGRAM_BYTES, Datagram, SerialDigest, SessionTerms};
 pub use feed::{
-    ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus, WitnessToStore,
+    ApprovalAges, FenceAnswer, HostAnswer, SerialStatement, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus,
+    WitnessToStore,
 };
 pub use fencer::{
     AwaitedChanges, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LateHost, WitnessHealth,

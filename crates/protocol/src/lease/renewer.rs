@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::datagram::{Datagram, Request, SessionTerms, Verdict};
+use super::datagram::{Datagram, Request, SerialDigest, SessionTerms, Verdict};
 use super::round_trip::RoundTripMeter;
 use super::sets::{MemberTag, SetId, WitnessView};
 use super::table::Floor;
@@ -19,6 +19,10 @@ const RENEWALS_PER_LEASE: u32 = 3;
 const TIMEOUTS_PER_LEASE: u32 = 16;
 /// One in this many renewals also goes to the members that have failed to answer.
 const PROBE_PERIOD: u64 = 4;
+/// A changed certificate is stated until this many renewals are granted, in case a datagram is lost.
+const SERIAL_REPEAT_COUNT: u64 = 3;
+/// One in this many later renewals states it too, for witnesses that have started since.
+const SERIAL_PERIOD: u64 = 8;
 /// Replies to this many of the latest attempts count.
 const ATTEMPT_LIMIT: usize = 16;
 
@@ -86,6 +90,9 @@ pub struct Renewer {
     round_trip: RoundTripMeter,
     #[serde(skip)]
     relay_round_trip: Option<Duration>,
+    /// The host's certificate, and `grant_count` when that was set.
+    #[serde(skip)]
+    serial: Option<(SerialDigest, u64)>,
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
@@ -114,6 +121,7 @@ impl Renewer {
             read_at: None,
             round_trip: RoundTripMeter::default(),
             relay_round_trip: None,
+            serial: None,
             grant_count: 0,
             claimed: 0,
             era: 0,
@@ -169,6 +177,15 @@ impl Renewer {
             self.next_attempt_at = Time::ZERO;
         }
         self.relay_round_trip = round_trip;
+    }
+
+    /// Sets the certificate that the host uses. The leader fences the host if that is revoked, so a change is stated at once.
+    pub fn set_serial(&mut self, serial: SerialDigest) {
+        if self.serial.is_none_or(|(known, _)| known != serial)
+            && self.serial.replace((serial, self.grant_count)).is_some()
+        {
+            self.next_attempt_at = Time::ZERO;
+        }
     }
 
     /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
@@ -321,6 +338,7 @@ impl Renewer {
         let (claim, era, term, contact_revision) = (self.get_claim(), self.era, self.term, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
         let round_trip = self.round_trip.get_stated_round_trip().max(self.relay_round_trip);
+        let serial = self.choose_stated_serial();
         for set in &mut self.sets {
             let is_responsive = set.is_responsive();
             let mut quota = if is_responsive { set.majority } else { 0 };
@@ -342,8 +360,13 @@ impl Renewer {
                         sent_at: now,
                         contact_revision,
                         round_trip: None,
+                        serial: None,
                     };
-                    for request in round_trip.map(|_| Request { round_trip, ..request }).into_iter().chain([request]) {
+                    let notices = [
+                        round_trip.map(|_| Request { round_trip, ..request }),
+                        serial.map(|_| Request { serial, ..request }),
+                    ];
+                    for request in notices.into_iter().flatten().chain([request]) {
                         let datagram = signer.sign_datagram(&request, None);
                         self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
                     }
@@ -353,6 +376,14 @@ impl Renewer {
                 return;
             }
         }
+    }
+
+    /// A floor may stem from an outdated record of the certificate, so a refused host states it too.
+    fn choose_stated_serial(&self) -> Option<SerialDigest> {
+        let (serial, first_grant_count) = self.serial?;
+        let grant_count = self.grant_count - first_grant_count;
+        let is_due = grant_count < SERIAL_REPEAT_COUNT || grant_count.is_multiple_of(SERIAL_PERIOD);
+        (is_due || self.get_required_revision().is_some()).then_some(serial)
     }
 
     fn handle_approval(&mut self, request: &Request, lease: Duration, majority: usize) {

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::datagram::{Datagram, Request, Signer, Verdict};
 use super::feed::{
-    AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessStatus, WitnessToStore,
+    AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, SerialStatement, StoreToWitness, TableUpdate, WitnessStatus,
+    WitnessToStore,
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessView};
 use super::table::{Floor, HostTerms, Settings};
@@ -53,6 +54,7 @@ struct HostRecord {
     approvals_end_at: Time,
     /// The last tentative floor, and when it ends.
     tentative_floor: (Floor, Time),
+    serial: Option<SerialStatement>,
 }
 
 impl HostRecord {
@@ -149,6 +151,12 @@ impl Witness {
                 let round_trips = Vec::from_iter(self.round_trips.iter().map(|(&host, &(time, _))| (host, time)));
                 (!round_trips.is_empty()).then_some(WitnessToStore::RoundTrips(round_trips))
             }
+            StoreToWitness::QuerySerials(hosts) => {
+                let history = self.get_active_table()?.history;
+                let find_statement = |&host: &HostIndex| Some((host, self.hosts.get(host as usize)?.serial?));
+                let statements = Vec::from_iter(hosts.iter().filter_map(find_statement));
+                (!statements.is_empty()).then_some(WitnessToStore::Serials { history, statements })
+            }
             StoreToWitness::TentativeFloors { floors, duration } => {
                 for &(host, floor) in floors.iter() {
                     self.get_record_mut(host)?.tentative_floor = (floor, now.saturating_add(*duration));
@@ -203,7 +211,8 @@ impl Witness {
     /// Returns `None` for a datagram that is ignored, and otherwise its reply if it has one.
     fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Option<Datagram>> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip } = request;
+        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip, serial } =
+            request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -234,6 +243,10 @@ impl Witness {
         // A distant host could not renew a shorter lease in time.
         let minimum_lease = stated_round_trip.map_or(Duration::ZERO, |(time, _)| *time * ROUND_TRIPS_PER_LEASE);
         let record = self.get_record_mut(host)?;
+        if let Some(digest) = serial {
+            record.serial = record.serial.max(Some(SerialStatement { session: claim.session, sent_at, digest }));
+            return Some(None);
+        }
         // A replay must not make a host seem alive, or prolong the wait for it.
         // A notice of a round trip can be overtaken by the request that is sent with it.
         let is_overtaken_notice = round_trip.is_some() && (claim, sent_at) == record.newest_request;

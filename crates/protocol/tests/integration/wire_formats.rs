@@ -12,7 +12,8 @@ use epochwall_protocol::Location;
 use epochwall_protocol::agent::SavedAgent;
 use epochwall_protocol::command::{HandoffResult, SessionRequest};
 use epochwall_protocol::lease::{
-    FenceAnswer, Floor, HostAnswer, Renewer, RenewerAction, StoreToWitness, WitnessFeed, WitnessToStore,
+    FenceAnswer, Floor, HostAnswer, Renewer, RenewerAction, SerialDigest, SerialStatement, StoreToWitness, WitnessFeed,
+    WitnessToStore,
 };
 use epochwall_protocol::lineage::{Lineage, Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
@@ -222,11 +223,13 @@ fn witness_feed_service_matches_the_golden_file() {
     status.divergent_claim = Some((53, POSITION));
     let (floor, claim) = (Floor { session: 54, revision: 55 }, Floor { session: 56, revision: 57 });
     let hosts = vec![HostAnswer { host: 58, floor, claim, wait: LEASE, silence: 2 * LEASE }];
+    let statement = SerialStatement { session: 64, sent_at: LEASE, digest: SerialDigest::from_serial("65") };
     let requests = [
         WitnessToStore::Status(status.clone()),
         WitnessToStore::Answer(FenceAnswer { history: SESSION.history, hosts }),
         witness.handle_message(&StoreToWitness::QueryApprovalAges, START_TIME).unwrap(),
         WitnessToStore::RoundTrips(vec![(60, LEASE)]),
+        WitnessToStore::Serials { history: SESSION.history, statements: vec![(63, statement)] },
     ];
     status.table = None;
     let replies = [
@@ -237,6 +240,7 @@ fn witness_feed_service_matches_the_golden_file() {
         StoreToWitness::QueryRoundTrips,
         StoreToWitness::TentativeFloors { floors: Arc::new(vec![(61, floor)]), duration: LEASE },
         StoreToWitness::RevokedSerials(vec!["62".into()]),
+        StoreToWitness::QuerySerials(Arc::new(vec![66])),
     ];
     assert_golden("witness-feed-v2.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
     let first_replies = replies.iter().filter(|reply| reply.is_in_first_version()).map(encode_message);

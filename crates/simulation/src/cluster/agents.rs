@@ -145,6 +145,11 @@ impl Cluster {
         self.find_agent(node)?.get_primary_link().map(|(_, address)| self.find_node(address))
     }
 
+    /// Gives a running agent a certificate. The simulated links check none.
+    pub fn install_certificate(&mut self, node: NodeId, serial: &str) {
+        self.drive_agent(node, |agent, now| agent.set_certificate_serial(serial, now));
+    }
+
     /// The hypervisor's local call at a cutover. An agent that is stopped or paused does not answer.
     pub fn release_vm(&mut self, node: NodeId, vm: &Id, epoch: Epoch) -> Option<Result<(), ReleaseError>> {
         if !self.is_responsive(node) {

@@ -39,6 +39,30 @@ fn only_the_revoked_host_stops_forwarding_while_every_relay_is_down() {
     });
 }
 
+#[test]
+fn host_that_reaches_only_the_witnesses_is_fenced_by_its_unreported_certificate() {
+    for (revoked_serial, should_forward) in [("0a", true), ("0b", false)] {
+        run_scenario(Config { host_count: 8, embedded_relay_capacity: 0, ..Config::default() }, |scenario| {
+            let (source, stores) = (scenario.source, scenario.list_stores());
+            scenario.install_certificate(source, "0a");
+            record_source_certificate(scenario, "0a");
+            let valid_hosts = Vec::from_iter(scenario.list_hosts().filter(|&host| should_forward || host != source));
+            scenario.require_availability(&valid_hosts);
+            for relay in scenario.list_dedicated_relays() {
+                scenario.inject(Fault::Stopped(relay, Exit::Crash));
+            }
+            scenario.block_senders(stores, source);
+            scenario.wait(LEASE * 2);
+            scenario.install_certificate(source, "0b");
+            scenario.accept(Command::RevokeCertificate { serial: revoked_serial.into() });
+            for duration in [LEASE + millis(500), LEASE * 2] {
+                scenario.wait(duration);
+                assert_eq!(scenario.get_gate("vm").is_some(), should_forward, "{revoked_serial} is revoked");
+            }
+        });
+    }
+}
+
 /// The simulated links check no certificate, as if the host had installed a new one and not yet reported it.
 #[test]
 fn host_that_has_replaced_its_revoked_certificate_keeps_forwarding() {

@@ -27,7 +27,7 @@ fn get_early_floor_limit(session_count: usize) -> usize {
     (session_count / 100).max(4)
 }
 
-fn get_query_interval(host_count: usize) -> Duration {
+pub(super) fn get_query_interval(host_count: usize) -> Duration {
     QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * host_count.az::<u32>()
 }
 

@@ -9,6 +9,7 @@ mod membership;
 mod probation;
 mod recent_leases;
 mod round_trips;
+mod stated_serials;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use az::Az;
 use epochwall_policy::Id;
 
+use super::datagram::SerialDigest;
 use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
 use super::sets::{Member, MemberTag, SetKind};
 use super::table::{LeaseCommand, LeaseTable};
@@ -32,6 +34,7 @@ pub use membership::WitnessHealth;
 use probation::{Probation, list_overdue_hosts};
 use recent_leases::RecentLeases;
 use round_trips::RoundTrips;
+use stated_serials::StatedSerials;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerConfig {
@@ -61,7 +64,7 @@ pub struct LateHost {
     pub needs_expiry: bool,
     /// One of the host's relays has answered the leader promptly throughout the wait.
     pub is_path_healthy: bool,
-    /// The certificate that the host last reported is revoked, and no working route shows that it has another.
+    /// The certificate that the host last stated or reported is revoked, and no working route shows that it has another.
     pub is_revoked: bool,
 }
 
@@ -167,6 +170,7 @@ pub struct Fencer {
     probation: Probation,
     congestion: Congestion,
     round_trips: RoundTrips,
+    stated_serials: StatedSerials,
     blame: Option<Blame>,
     started_at: Time,
     ticked_at: Time,
@@ -187,6 +191,7 @@ impl Fencer {
             probation: Probation::default(),
             congestion: Congestion::default(),
             round_trips: RoundTrips::default(),
+            stated_serials: StatedSerials::default(),
             blame: None,
             started_at: now,
             ticked_at: now,
@@ -262,12 +267,30 @@ impl Fencer {
                 }
             }
             WitnessToStore::RoundTrips(round_trips) => self.round_trips.record_report(round_trips, now),
+            WitnessToStore::Serials { history, statements } => {
+                if *history == table.get_history() {
+                    self.stated_serials.record_statements(statements);
+                }
+            }
             WitnessToStore::Answer(answer) => {
                 if let Some(tag) = self.membership.get_tag(link).filter(|_| answer.history == table.get_history()) {
                     self.floors.handle_answers(context, tag, &answer.hosts);
                 }
             }
         }
+    }
+
+    /// Asks the witnesses for the certificates of `hosts`. Unless it `is_urgent`, a query soon after the last is dropped.
+    pub fn query_serials(&mut self, hosts: Vec<HostIndex>, is_urgent: bool, now: Time) {
+        let Some(query) = self.stated_serials.poll_query(hosts, is_urgent, now) else { return };
+        for link in self.membership.list_member_links(&self.sets.1) {
+            self.actions.push_back(FencerAction::Send(link, query.clone()));
+        }
+    }
+
+    /// Returns the certificate that `session` has last stated, as far as [`Self::query_serials`] has shown.
+    pub fn get_stated_serial(&self, host: HostIndex, session: SessionId) -> Option<SerialDigest> {
+        self.stated_serials.get_digest(host, session)
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
