@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The store serves no writes after a recovery or a restore; `epochwall cluster status` says why."
+      - alert: EpochwallRelayWithoutLeader
+        expr: epochwall_relay_has_leader{job="epochwall-relay"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay on {{ $labels.instance }} has no link to the leader: it is cut off or revoked, or its `stores` lacks the leader."
       - alert: EpochwallWitnessUnhealthy
         expr: epochwall_leader_healthy_witnesses < epochwall_store_witnesses
         for: 5m

@@ -27,6 +27,8 @@ pub(super) struct Interface {
     pub ifindex: u32,
     link_type: String,
     master: Option<String>,
+    /// The lower interface or the peer, if it is in this network namespace.
+    link: Option<String>,
     #[serde(default)]
     linkinfo: LinkInfo,
     addr_info: Vec<Address>,
@@ -41,6 +43,18 @@ struct LinkInfo {
 struct Address {
     local: String,
     scope: String,
+}
+
+/// The fields of `ip -json link show` that relate two interfaces.
+#[derive(Deserialize)]
+pub(super) struct Link {
+    ifname: String,
+    link: Option<String>,
+}
+
+pub(super) async fn list_links() -> Result<Vec<Link>> {
+    let output = run_program("ip", &["-json", "link", "show"]).await?;
+    serde_json::from_slice(&output).context("cannot parse the output of `ip`")
 }
 
 /// Returns whether the kernel says that no interface has `index`.
@@ -89,6 +103,16 @@ impl Interface {
     pub fn require_no_ipv4_address(&self) -> Result<()> {
         match self.addr_info.iter().find(|address| address.local.parse::<std::net::Ipv4Addr>().is_ok()) {
             Some(address) => anyhow::bail!("interface {} has the host's address {}", self.ifname, address.local),
+            None => Ok(()),
+        }
+    }
+
+    /// The ingress filter would drop the frames of a VLAN or another interface above this one. Peers name each other.
+    pub fn require_no_upper_interface(&self, links: &[Link]) -> Result<()> {
+        let is_upper =
+            |other: &&Link| other.link.as_ref() == Some(&self.ifname) && self.link.as_ref() != Some(&other.ifname);
+        match links.iter().find(is_upper) {
+            Some(upper) => anyhow::bail!("interface {} carries the traffic of interface {}", self.ifname, upper.ifname),
             None => Ok(()),
         }
     }
@@ -187,6 +211,18 @@ mod tests {
             serde_json::from_value::<Interface>(fields).unwrap().require_no_ipv4_address().is_ok()
         };
         assert_eq!(["fe80::1", "169.254.0.1"].map(is_accepted), [true, false]);
+    }
+
+    #[test]
+    fn an_interface_below_another_is_refused_and_a_peer_is_not() {
+        let links = [("bond0", None), ("bond0.100", Some("bond0")), ("veth0", Some("veth1")), ("veth1", Some("veth0"))];
+        let fields = links.map(|(name, link)| {
+            serde_json::json!({"ifname": name, "ifindex": 2, "link_type": "ether", "link": link, "addr_info": []})
+        });
+        let links = fields.clone().map(|fields| serde_json::from_value::<Link>(fields).unwrap());
+        let interfaces = fields.map(|fields| serde_json::from_value::<Interface>(fields).unwrap());
+        let results = interfaces.map(|interface| interface.require_no_upper_interface(&links).is_ok());
+        assert_eq!(results, [false, true, true, true]);
     }
 
     /// Runs itself again in a network namespace of its own.

@@ -77,10 +77,15 @@ impl PortSides {
         Ok(sides)
     }
 
-    /// Only for a new port: an address of link scope that a DHCP client assigns later must not keep a port from returning.
-    pub fn require_no_ipv4_address(&self) -> Result<()> {
+    /// Only for a new port: an upper interface or an address of link scope that appears later must not keep a port from returning.
+    pub async fn require_no_host_traffic(&self) -> Result<()> {
         let uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
-        self.guest.get_interface().into_iter().chain(uplink).try_for_each(Interface::require_no_ipv4_address)
+        let filtered = Vec::from_iter(self.guest.get_interface().into_iter().chain(uplink));
+        let links = if filtered.is_empty() { Vec::new() } else { super::interfaces::list_links().await? };
+        filtered.into_iter().try_for_each(|interface| {
+            interface.require_no_ipv4_address()?;
+            interface.require_no_upper_interface(&links)
+        })
     }
 
     pub fn get_interface_indexes(&self) -> [Option<u32>; 2] {

@@ -125,7 +125,7 @@ impl PortRegistry {
             // QEMU creates its TAP anew each time that it starts.
             Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id).await?,
             Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
-            None => sides.require_no_ipv4_address()?,
+            None => sides.require_no_host_traffic().await?,
         }
         connect_sides(datapath, id, &sides).await?;
         let result = self.write_record(&mut file, id, Some(record));

@@ -1,9 +1,11 @@
 //! The running agent's side of a takeover.
 
 use std::convert::Infallible;
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -48,8 +50,20 @@ pub(crate) struct SuccessorLauncher {
 
 impl SuccessorLauncher {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { executable: std::env::current_exe()?, attempt: tokio::sync::Mutex::new(()) })
+        let invoked_path = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+        let executable = select_executable(invoked_path, std::env::current_exe()?);
+        Ok(Self { executable, attempt: tokio::sync::Mutex::new(()) })
     }
+}
+
+/// Prefers `invoked_path`, whose symbolic links an upgrade may replace. A link of the kernel's would keep naming the old file.
+fn select_executable(invoked_path: &Path, resolved_path: PathBuf) -> PathBuf {
+    let is_installed = |path: &PathBuf| {
+        !path.starts_with("/proc")
+            && !path.starts_with("/dev/fd")
+            && path.canonicalize().is_ok_and(|target| target == resolved_path)
+    };
+    std::path::absolute(invoked_path).ok().filter(is_installed).unwrap_or(resolved_path)
 }
 
 impl AgentNode {
@@ -237,5 +251,21 @@ impl SavedPorts {
             ports: self.ports,
         })?;
         probe_socket.into_iter().chain(&self.descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn successor_runs_through_the_symbolic_link_that_started_this_process() {
+        let (directory, executable) = (tempfile::tempdir().unwrap(), std::env::current_exe().unwrap());
+        let link = directory.path().join("epochwall");
+        std::os::unix::fs::symlink(&executable, &link).unwrap();
+        assert_eq!(select_executable(&link, executable.clone()), link);
+        for other_path in [Path::new("/proc/self/exe"), Path::new(""), directory.path()] {
+            assert_eq!(select_executable(other_path, executable.clone()), executable, "{other_path:?}");
+        }
     }
 }
