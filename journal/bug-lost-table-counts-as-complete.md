@@ -10,4 +10,4 @@
 
 **Tests.** `a_flow_that_may_continue_one_of_a_lost_table_needs_both_rules`, and on real processes `flow_that_may_continue_one_of_a_lost_table_ends_with_its_ingress_rule`. The restore has no test.
 
-**Cost.** One comparison for each new connection. A flow that really is outbound can end with an ingress rule. A flow that was revoked before the loss can still reopen, because nothing is left to tell it from a new one.
+**Cost.** One comparison for each new connection. A flow that really is outbound can end with an ingress rule. A flow that was revoked before the loss needed [another fix](bug-revoked-flow-of-lost-table-reopens.md).

@@ -23,5 +23,5 @@
 | A version that the target never indexed | A known issue | Read: see [the rejected rule](bug-missing-rule-versions.md) |
 | Four ways in which a lost table counts as complete | Reproduced and [fixed](bug-table-loss-is-forgotten.md) | Run: `table_loss_is_forgotten` in four variants |
 | A late record undoes a reversal | Reproduced and [fixed](bug-late-record-undoes-reversal.md) | Run: `reversed_connection_keeps_old_origin` |
-| A flow that was revoked before its table was lost reopens | Reproduced; a known issue, without an attempt at a fix | Run: `revoked_flow_of_lost_table_reopens` |
+| A flow that was revoked before its table was lost reopens | Reproduced and [fixed](bug-revoked-flow-of-lost-table-reopens.md) within limits, which are a known issue | Run: `revoked_flow_of_lost_table_reopens` in four variants |
 | A restarted source confirms the origin of an expired entry | Reproduced and [fixed](bug-expired-late-entry-confirms-origin.md) | Run: `restarted_source_confirms_no_origin_of_an_expired_entry`, and the case `restarted_source_forgets_expired_entry` |

@@ -5,10 +5,12 @@ Trigger: a peer opens a flow, and its ingress rule is removed with 200. The agen
 guest sends on the flow.
 Expected (B10): the peer's datagrams are still dropped.
 Got: they are forwarded, as replies in an outbound flow.
---control: the runtime directory is kept.
+--control: the runtime directory is kept. --large-policy: the policy has 300 more rules. --migrate: the VM migrates before the
+guest sends. --staged: the VM is staged on a stopped host, so it returns only after another VM has got its table.
 """
 
 import shutil
+import sys
 
 from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
 from known_driver import require
@@ -28,18 +30,29 @@ def check_case(is_control):
     with RuntimeDirectoryCluster(relay_count=0) as cluster:
 
         def send_reply(vm_port):
-            return cluster.send_probe("host-0", "vm", vm_port, EGRESS)[0] == FORWARDED
+            return cluster.send_probe(host, "vm", vm_port, EGRESS)[0] == FORWARDED
 
-        cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE])
+        host = "host-0"
+        padding = [build_rule(f"r{port}", port) for port in range(1, 301) if "--large-policy" in sys.argv]
+        cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE, *padding])
         require(cluster.is_forwarded("host-0", "vm", VM_PORT), "no flow opened")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
+        if "--staged" in sys.argv:
+            cluster.create_vm("other", "host-0", [EGRESS_RULE])
+            cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})
+            cluster.stop_nodes("host-1")
         cluster.stop_nodes("host-0")
         if not is_control:
             shutil.rmtree(RUNTIME_DIRECTORY)
         cluster.start_nodes("host-0")
         require(wait_until(lambda: send_reply(VM_PORT + 1), 20) is not None, "the gate did not open")
-        is_reopened = send_reply(VM_PORT) and cluster.is_forwarded("host-0", "vm", VM_PORT)
-        return is_reopened, f"host-0 {'forwards' if is_reopened else 'drops'} the revoked flow"
+        if "--migrate" in sys.argv:
+            host = "host-1"
+            epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": host})["epoch"]
+            cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
+            require(wait_until(lambda: send_reply(VM_PORT + 1), 20) is not None, "the target's gate did not open")
+        is_reopened = send_reply(VM_PORT) and cluster.is_forwarded(host, "vm", VM_PORT)
+        return is_reopened, f"{host} {'forwards' if is_reopened else 'drops'} the revoked flow"
 
 
 run_case(check_case)

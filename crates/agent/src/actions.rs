@@ -80,6 +80,7 @@ impl AgentNode {
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
+                core.gate_rules.set_gates(&gates, &core.rule_files);
                 // A handoff's label follows its gate, and no packet in between may count as one of a missing version.
                 let opened_vms = gates.iter().filter(|(vm, gate)| gate.is_some() && core.agent.has_complete_table(vm));
                 opened_vms.for_each(|(vm, _)| core.tables[vm].clear_saved_rules());
@@ -88,6 +89,7 @@ impl AgentNode {
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
             }
             AgentAction::ReplaceIndexes(replacements) => {
+                core.gate_rules.replace_indexes(&replacements, &core.rule_files);
                 self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
             }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
@@ -163,6 +165,7 @@ impl AgentCore {
 
     pub(crate) fn remove_vm_state(&mut self, vm: &Id) {
         self.traffic.remove_history(vm);
+        self.rule_files.remove_versions(vm);
         if let Some(session) = self.agent.get_session_key() {
             self.table_files.record_drop(vm, session.history);
         }

@@ -6,6 +6,7 @@ mod actions;
 mod checked_file;
 mod descriptor_store;
 mod final_view_file;
+mod gate_rules;
 mod indexing;
 mod lease_socket;
 mod local;
@@ -17,6 +18,7 @@ mod position_file;
 mod queries;
 mod relay_links;
 mod release_file;
+mod rule_files;
 mod saved_tables;
 mod table_files;
 mod table_losses;
@@ -51,6 +53,7 @@ use tokio::sync::{Notify, OnceCell};
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
+use self::rule_files::RuleFiles;
 use self::table_files::TableFiles;
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
@@ -137,15 +140,28 @@ struct AgentCore {
     /// The migrations that are staged on other hosts, or whose handoff is unconfirmed.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     table_files: TableFiles,
+    rule_files: RuleFiles,
+    gate_rules: gate_rules::GateRules,
     traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
 }
 
 impl AgentCore {
-    fn new(agent: Agent<Index>, table_files: TableFiles) -> Self {
-        let (tables, relay_links, source_links, transfers, traffic) = Default::default();
-        Self { agent, tables, relay_links, source_links, transfers, table_files, traffic, deadline: None }
+    fn new(agent: Agent<Index>, table_files: TableFiles, rule_files: RuleFiles) -> Self {
+        let (tables, relay_links, source_links, transfers, gate_rules, traffic) = Default::default();
+        Self {
+            agent,
+            tables,
+            relay_links,
+            source_links,
+            transfers,
+            table_files,
+            rule_files,
+            gate_rules,
+            traffic,
+            deadline: None,
+        }
     }
 }
 
@@ -190,6 +206,7 @@ impl AgentNode {
         let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
         let table_files =
             TableFiles::open(runtime_directory, &config.data_directory, boot_id, agent.get_session_key().is_some());
+        let rule_files = RuleFiles::open(&config.data_directory, boot_id, datapath.get_longest_flow_lifetime());
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
@@ -215,7 +232,7 @@ impl AgentNode {
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(AgentCore::new(agent, table_files)),
+            core: Mutex::new(AgentCore::new(agent, table_files, rule_files)),
             timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),
@@ -229,6 +246,7 @@ impl AgentNode {
         tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.release_file.write_releases());
+        tokio::spawn(self.core.lock().rule_files.write_changes());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());

@@ -45,7 +45,11 @@ pub(crate) fn create_agent() -> Agent<Index> {
 }
 
 fn create_core(directory: &std::path::Path) -> AgentCore {
-    AgentCore::new(create_agent(), TableFiles::open(Some(directory), directory, "boot", false))
+    AgentCore::new(
+        create_agent(),
+        TableFiles::open(Some(directory), directory, "boot", false),
+        RuleFiles::open(directory, "boot", Duration::ZERO),
+    )
 }
 
 #[test]
@@ -57,6 +61,7 @@ fn dropped_tables_leave_no_memory_for_their_vm_ids() {
             core.start_vm_state(&datapath, vm.clone());
             core.label_table(vm.clone(), TableLabel::new(1, 1));
             core.remove_vm_state(&vm);
+            core.rule_files.flush_changes().unwrap();
         }
         LIVE_BYTES.get()
     });

@@ -16,7 +16,7 @@ use epochwall_protocol::{Epoch, Time};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::AgentNode;
+use crate::{AgentCore, AgentNode};
 
 /// Where releases 0.1 and 0.2 saved their tables at a stop, as a series of [`Record`]s.
 const RELEASED_FILE_NAME: &str = "connections";
@@ -78,6 +78,7 @@ impl AgentNode {
                 (vm, table, &sources[..])
             })
             .collect();
+        core.inherit_rule_files();
         drop(core);
         run_imports(imports);
         for (vm, (label, _)) in newest_copies {
@@ -87,6 +88,18 @@ impl AgentNode {
         core.table_files.replace_earlier_directories(&self.data_directory);
         core.remove_unused_table_files();
         let _ = fs::remove_file(released_path);
+    }
+}
+
+impl AgentCore {
+    /// Call this once every inherited table exists. A VM whose table is lost may be absent from the first view, as the source
+    /// of a staged migration is, so its loss must outlast that of the directory.
+    fn inherit_rule_files(&mut self) {
+        let Self { rule_files, table_files, tables, .. } = self;
+        rule_files.inherit_files(table_files.losses.get_directory_loss_time(), |vm| tables.contains_key(vm));
+        for (vm, time) in rule_files.list_losses().filter(|(vm, _)| !tables.contains_key(*vm)) {
+            table_files.losses.add_loss(Some(vm.clone()), time);
+        }
     }
 }
 

@@ -204,11 +204,11 @@ pub(crate) fn apply_label(table: &ConnectionTable, label: &TableLabel) {
     table.set_delivery_deadline(label.get_delivery_deadline());
 }
 
-fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub(crate) fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-fn get_file_name(path: &Path) -> &str {
+pub(crate) fn get_file_name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 
@@ -232,7 +232,7 @@ fn write_label(table_path: &Path, label: &TableLabel) -> io::Result<()> {
     create_private_file(&table_path.with_extension(LABEL_EXTENSION))?.write_all(&bytes)
 }
 
-fn create_private_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
@@ -275,6 +275,7 @@ impl AgentCore {
         self.drop_table(vm);
         let table = datapath.create_connection_table();
         table.set_file_path(self.table_files.get_temporary_path(vm));
+        self.rule_files.add_lost_rules(vm, &table);
         self.tables.insert(vm.clone(), table.clone());
         table
     }
@@ -343,8 +344,12 @@ impl AgentCore {
     }
 
     /// Forgets the losses whose entries would have expired at `now`. [`Self::remove_unused_table_files`] removes their files.
-    pub(crate) fn remove_expired_losses(&mut self, datapath: &Datapath, now: Duration) {
-        self.table_files.losses.remove_losses_before(now.saturating_sub(datapath.get_longest_flow_lifetime()));
+    /// Returns their files in the data directory.
+    pub(crate) fn remove_expired_losses(&mut self, datapath: &Datapath, now: Duration) -> Vec<PathBuf> {
+        let cutoff_time = now.saturating_sub(datapath.get_longest_flow_lifetime());
+        self.table_files.losses.remove_losses_before(cutoff_time);
+        self.tables.values().for_each(|table| table.free_lost_rules());
+        self.rule_files.remove_losses_before(cutoff_time)
     }
 
     pub(crate) fn remove_unused_table_files(&self) {
@@ -364,7 +369,10 @@ impl AgentNode {
         loop {
             tokio::time::sleep(CLEANUP_INTERVAL).await;
             let mut core = self.core.lock();
-            core.remove_expired_losses(&self.datapath, read_clock());
+            let paths = core.remove_expired_losses(&self.datapath, read_clock());
+            if !paths.is_empty() {
+                tokio::task::spawn_blocking(|| paths.into_iter().for_each(|path| drop(fs::remove_file(path))));
+            }
             core.remove_unused_table_files();
             core.tables.values().for_each(|table| table.free_delivery_state());
         }

@@ -19,7 +19,7 @@ impl TableLosses {
     pub fn add_loss(&mut self, vm: Option<Id>, time: Duration) -> String {
         let latest_time = self.0.entry(vm.clone()).or_default();
         *latest_time = time.max(*latest_time);
-        format_file_name((&vm, latest_time))
+        format_file_name(vm.as_ref(), *latest_time)
     }
 
     /// Returns the arguments of [`Self::add_loss`] if `name` is that of a loss.
@@ -30,12 +30,16 @@ impl TableLosses {
     }
 
     pub fn list_file_names(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(format_file_name)
+        self.0.iter().map(|(vm, time)| format_file_name(vm.as_ref(), *time))
     }
 
     /// Returns the time of the latest loss that a new table of `vm` must record.
     pub fn take_loss_time(&mut self, vm: &Id) -> Option<Duration> {
-        self.0.remove(&Some(vm.clone())).max(self.0.get(&None).copied())
+        self.0.remove(&Some(vm.clone())).max(self.get_directory_loss_time())
+    }
+
+    pub fn get_directory_loss_time(&self) -> Option<Duration> {
+        self.0.get(&None).copied()
     }
 
     /// Call this once the VMs of the first view have tables.
@@ -48,8 +52,8 @@ impl TableLosses {
     }
 }
 
-fn format_file_name((vm, time): (&Option<Id>, &Duration)) -> String {
-    format!("{}{NAME_SEPARATOR}{}", vm.as_ref().map_or("", Id::as_str), time.as_millis())
+pub(crate) fn format_file_name(vm: Option<&Id>, time: Duration) -> String {
+    format!("{}{NAME_SEPARATOR}{}", vm.map_or("", Id::as_str), time.as_millis())
 }
 
 #[cfg(test)]
@@ -64,6 +68,7 @@ mod tests {
     use super::*;
     use crate::AgentCore;
     use crate::memory_tests::create_agent;
+    use crate::rule_files::RuleFiles;
     use crate::table_files::TableFiles;
 
     #[derive(Clone, Copy, Debug)]
@@ -105,7 +110,7 @@ mod tests {
     fn start_core(directory: &TempDir, has_session: bool) -> AgentCore {
         let files = TableFiles::open(Some(&directory.path().join("runtime")), directory.path(), "boot", has_session);
         files.replace_earlier_directories(directory.path());
-        let core = AgentCore::new(create_agent(), files);
+        let core = AgentCore::new(create_agent(), files, RuleFiles::open(directory.path(), "boot", Duration::ZERO));
         core.remove_unused_table_files();
         core
     }

@@ -1,5 +1,7 @@
 //! The datapath's command-line options.
 
+use std::time::Duration;
+
 use clap::{Args, Command, FromArgMatches, value_parser};
 
 /// Thirty days. The transfer format stores a remaining time as 32 bits of milliseconds.
@@ -71,6 +73,15 @@ pub struct ConnectionConfig {
     #[arg(long, env = "EPOCHWALL_OTHER_TIMEOUT_SECONDS", default_value_t = 600,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
     pub other_timeout_seconds: u32,
+}
+
+impl ConnectionConfig {
+    /// Returns the longest time for which [`crate::ConnectionTable::record_loss`] has an effect.
+    pub fn get_longest_flow_lifetime(&self) -> Duration {
+        let seconds = self.udp_timeout_seconds.max(self.udp_answered_timeout_seconds).max(self.other_timeout_seconds);
+        // An entry can expire one second late.
+        Duration::from_secs(u64::from(seconds) + 1)
+    }
 }
 
 impl Default for DatapathConfig {

@@ -138,15 +138,9 @@ impl Datapath {
         Arc::new(ConnectionTable::new(self.config.connections))
     }
 
-    /// Returns the longest time for which [`ConnectionTable::record_loss`] has an effect.
+    /// See [`crate::ConnectionConfig::get_longest_flow_lifetime`].
     pub fn get_longest_flow_lifetime(&self) -> Duration {
-        let crate::ConnectionConfig {
-            udp_timeout_seconds, udp_answered_timeout_seconds, other_timeout_seconds, ..
-        } = self.config.connections;
-        // An entry can expire one second late.
-        Duration::from_secs(
-            u64::from(udp_timeout_seconds.max(udp_answered_timeout_seconds).max(other_timeout_seconds)) + 1,
-        )
+        self.config.connections.get_longest_flow_lifetime()
     }
 
     /// Returns the published gate of `vm`, whether or not the lease is valid.

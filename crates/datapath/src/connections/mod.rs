@@ -6,6 +6,7 @@ mod entry;
 mod entry_array;
 mod evicted;
 mod index;
+mod lost_rules;
 mod revocations;
 mod saved_rules;
 mod store;
@@ -58,6 +59,8 @@ pub struct ConnectionTable {
     has_earlier_epoch: AtomicBool,
     is_released: AtomicBool,
     /// Locked after `state`.
+    lost_rules: Mutex<lost_rules::LostRules>,
+    /// Locked after `state`.
     earlier_rules: Mutex<EarlierRules>,
     /// The versions that another process has saved in the table. Locked after `state`.
     imported_rules: Mutex<EarlierRules>,
@@ -74,6 +77,7 @@ impl ConnectionTable {
             fence_time: AtomicU64::new(u64::MAX),
             has_earlier_epoch,
             is_released: AtomicBool::new(false),
+            lost_rules: Mutex::default(),
             earlier_rules,
             imported_rules: Mutex::default(),
         }
@@ -337,7 +341,8 @@ impl ConnectionTable {
                 let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(connections, &key, origin, now);
                 let may_be_evicted = connections.may_be_evicted(&key, origin, now)
                     && connections.may_be_revoked(&key, origin, version, now);
-                return is_revoked && (may_be_evicted || may_be_late());
+                return is_revoked
+                    && (may_be_evicted || may_be_late() || self.may_have_lost_entry(connections, &key, origin, now));
             }
             entries.any(|index| {
                 let entry = connections.get(index);

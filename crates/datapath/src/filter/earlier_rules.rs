@@ -1,11 +1,11 @@
 //! The rule versions under which another host may have opened connections whose entries have not arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
 use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Action, Direction, Id, Reference, RuleSet, Tier};
+use epochwall_policy::{Action, Direction, Id, Reference, RuleSet, Tier, protocol};
 use serde::{Deserialize, Serialize};
 
 use super::policies::{PolicyTracker, Query};
@@ -35,6 +35,21 @@ impl RuleVersion {
         (size <= MAX_ENCODED_LENGTH)
             .then(|| postcard::to_stdvec(self).expect("a rule version has no unserializable field"))
             .filter(|bytes| bytes.len() <= MAX_ENCODED_LENGTH)
+    }
+
+    /// Encodes the rules that can match a flow other than TCP, with their sets, for [`ConnectionTable::add_lost_rules`].
+    /// Returns `None` if they are too large.
+    pub fn encode_flow_rules(self) -> Option<Vec<u8>> {
+        let Self { mut policies, mut sets } = self;
+        for (_, rules) in &mut policies {
+            *rules =
+                RuleSet::from_rules(rules.iter().filter(|rule| rule.protocol != Some(protocol::TCP)).collect()).ok()?;
+        }
+        policies.retain(|(_, rules)| !rules.is_empty());
+        let rules = Vec::from_iter(policies.iter().flat_map(|(_, rules)| rules.iter_rules_with_references()));
+        let references = BTreeSet::from_iter(rules.iter().flat_map(|rule| rule.iter_references()));
+        sets.retain(|(reference, _)| references.contains(reference));
+        Self { policies, sets }.encode()
     }
 
     /// Returns `None` if `bytes` are malformed. The gate must never be opened.

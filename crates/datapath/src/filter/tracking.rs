@@ -141,6 +141,15 @@ impl VmState {
             && gate.connections.may_lack_entry(&self.connections, &flow.key, reverse_direction(direction), now)
     }
 
+    /// Whether a packet without an entry may be a reply in a revoked flow whose entry is lost.
+    #[cold]
+    fn may_continue_lost_flow(&self, context: &Context<'_>, key: &FlowKey) -> bool {
+        let &Context { gate, direction, now, .. } = context;
+        !key.shows_origin()
+            && self.classify_reverse(context, key, direction) == Action::Deny
+            && gate.connections.may_have_lost_entry(&self.connections, key, reverse_direction(direction), now)
+    }
+
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
     fn classify_packets(
         &mut self,
@@ -172,6 +181,12 @@ impl VmState {
                     Verdict::Forward
                 }
                 Some(_) if is_incomplete && self.may_be_revoked_reply(context, flow) => {
+                    Verdict::Drop(DropReason::ConnectionRevoked)
+                }
+                Some(_)
+                    if self.connections.may_be_lost(&flow.key, now)
+                        && self.may_continue_lost_flow(context, &flow.key) =>
+                {
                     Verdict::Drop(DropReason::ConnectionRevoked)
                 }
                 Some(_)

@@ -13,6 +13,7 @@ pub(crate) mod fixture;
 mod fragments;
 pub(crate) mod frames;
 mod late_tables;
+mod lost_rules;
 mod nics;
 mod offloads;
 mod parsing;

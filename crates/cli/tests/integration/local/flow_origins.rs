@@ -111,3 +111,25 @@ fn table_counts_as_lost_after_a_restore_of_the_store() {
     fixture.set_udp_rules(false);
     assert!(!is_reply_forwarded(&fixture, "host-0", 5000));
 }
+
+#[test]
+fn revoked_flow_of_a_lost_table_stays_revoked_through_restarts() {
+    let fixture = Fixture::start();
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    let path = fixture.get_data_directory("host-0").join(format!("recent-rules-{}/vm@current", boot_id.trim()));
+    wait_until("the first version is recorded", || path.exists());
+    let first_bytes = std::fs::read(&path).unwrap();
+    fixture.set_udp_rules(true);
+    wait_until("the second version is recorded", || std::fs::read(&path).unwrap() != first_bytes);
+    fixture.cluster.kill_node("host-0").unwrap();
+    fixture.cluster.clear_runtime_directory("host-0").unwrap();
+    fixture.set_udp_rules(false);
+    start_agent(&fixture, "host-0");
+    let get_verdicts = || [5000, 5001].map(|port| is_reply_forwarded(&fixture, "host-0", port));
+    assert_eq!(get_verdicts(), [false, true]);
+    fixture.cluster.take_over_agent("host-0").unwrap();
+    assert_eq!(get_verdicts(), [false, true]);
+    fixture.cluster.stop_node("host-0").unwrap();
+    start_agent(&fixture, "host-0");
+    assert_eq!(get_verdicts(), [false, true]);
+}
