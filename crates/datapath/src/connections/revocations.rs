@@ -1,7 +1,8 @@
 //! The recent rule changes that may have revoked a flow. Only after such a change can a packet be dropped as part of an
 //! evicted flow.
 //!
-//! From its first eviction on, a table has a slot with its gate's version and the expiry of the latest such change.
+//! From its first flow other than TCP or an echo on, a table has a slot with its gate's version and the expiry of the
+//! latest such change.
 //! A process that imports the slot knows that nothing else was revoked if its own gate has that version.
 
 use epochwall_policy::{Action, Direction, Rule, protocol};
@@ -19,6 +20,8 @@ pub(super) struct Revocations {
     version: Option<u64>,
     /// Whether `version` is from this process, and not imported.
     is_local: bool,
+    /// Whether an import had a flow other than TCP or an echo. Release 0.2 exports those without a version.
+    pub has_imported_flows: bool,
     /// Each changed rule, and the time at which every flow from before the change has expired.
     rules: Vec<(Rule, u64)>,
     /// That time for a change that may have revoked any flow.
@@ -74,7 +77,8 @@ impl ConnectionStore {
 
     #[cold]
     fn change_version(&mut self, version: u64, now: u64) {
-        if !self.revocations.is_local && self.used_count > 0 && self.revocations.version != Some(version) {
+        let Revocations { version: imported_version, is_local, has_imported_flows, .. } = self.revocations;
+        if !is_local && imported_version.map_or(has_imported_flows, |other| other != version) {
             self.record_unknown_change(now);
         }
         (self.revocations.version, self.revocations.is_local) = (Some(version), true);

@@ -339,6 +339,9 @@ impl ConnectionStore {
         entry.expiry = now + self.timeouts.get_timeout(&entry);
         let index = self.insert(entry, hash, now)?;
         self.created_count += 1;
+        if !flow.key.shows_origin() {
+            self.create_version_slot();
+        }
         Some(index)
     }
 

@@ -415,6 +415,7 @@ impl ConnectionStore {
         let is_kept = !is_removal || is_expired_flow && self.keeps_expired_flows;
         let is_legacy = record.flags & HAS_NIC == 0;
         self.has_legacy_entries |= is_legacy;
+        self.revocations.has_imported_flows |= !record.key.shows_origin();
         let index = match is_legacy && record.key.get_nic_tag() == 0 {
             true => self.find_on_all_nics(record.key).next(),
             false => self.find_any(&record.key, hash),

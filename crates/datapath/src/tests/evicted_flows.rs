@@ -40,7 +40,10 @@ fn create_target(rules: &[Rule], version: u64) -> TestVm {
 
 /// Returns a VM with `rules` that has evicted a million flows from even ports to port 53, and the reply of one.
 fn saturate_filter(rules: &[Rule]) -> (TestVm, Packet) {
-    let mut vm = TestVm::with_limit(rules, 10);
+    flood_table(TestVm::with_limit(rules, 10))
+}
+
+fn flood_table(mut vm: TestVm) -> (TestVm, Packet) {
     for index in 0..32 {
         let address = format!("{}.0.0.1", 7 * index + 2).leak();
         open_flows(&mut vm, [IPV4[0], address], Ingress, (500..32_000).map(|port| [2 * port, 53]));
@@ -89,6 +92,19 @@ fn a_saturated_filter_drops_nothing_until_a_matching_rule_is_removed() {
     assert_eq!(count_outbound_drops(&mut vm, 5001), 0);
     vm.apply_delta(0, &rules[..1], &[]);
     vm.assert_dropped(&reply, ConnectionRevoked);
+}
+
+#[test]
+fn an_import_without_a_rule_change_drops_nothing_in_a_later_flood() {
+    for has_udp_flow in [false, true] {
+        let rules = create_narrow_rules();
+        let mut source = TestVm::new(&rules);
+        source.connect(IPV4, Egress, [9, 22]);
+        open_flows(&mut source, IPV4, Ingress, has_udp_flow.then_some([9, 53]).into_iter());
+        let target = create_target(&rules, source.gate.version);
+        target.import_chunks(&source.gate.connections.export_all());
+        assert_eq!(count_outbound_drops(&mut flood_table(target).0, 3001), 0, "has_udp_flow: {has_udp_flow}");
+    }
 }
 
 #[test]
@@ -198,7 +214,7 @@ fn an_evicted_flow_stays_revoked_after_an_export_a_crash_and_a_stop() {
 #[test]
 fn an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects() {
     for connection_count in [0, 10] {
-        let (mut source, mut target) = (TestVm::new(&create_rules()), TestVm::with_limit(&[allow_port(Egress, 0)], 10));
+        let (mut source, mut target) = (TestVm::new(&create_rules()), create_target(&[allow_port(Egress, 0)], 2));
         (0..connection_count).for_each(|port| drop(source.connect(IPV4, Egress, [port, 22])));
         let replies = open_flows(&mut source, IPV4, Ingress, (1000..1100).map(|port| [port, 53]));
         let result = target.gate.connections.import(&source.gate.connections.export_all()[0]);
