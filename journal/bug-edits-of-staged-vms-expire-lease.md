@@ -9,5 +9,5 @@
   Case: `growing_references_expire_host_lease --migrating 300`.
   6,000 random seeds passed with every VM deferred: 2,000 each with a turn in every event, every 4th and every 16th.
 - **Cost.** The target's version can trail the source's by a round of [its tenant's turns](bug-busy-target-refuses-release.md). A release is refused meanwhile, as for any target that is behind.
-- **Open.** A VM with over 64 dependencies gets one version for all changes since its last turn, as it did for all changes of one update. A late table does not know the versions in between:
-  `late_table_knows_a_version_that_a_deferred_target_skipped` is expected to fail. Keeping them costs the work that the turns avoid.
+- **Remainder.** A VM with over 64 dependencies gets one version for all changes since its last turn, as it did for all changes of one update. Keeping the versions in between costs the work that the turns avoid,
+  so a late table has [a summary of them](bug-target-misses-rule-version.md).

@@ -8,7 +8,7 @@
 
 **Fix.** A version is saved whole or not at all, and all of a table's share 8 KiB. One more slot has the first version that is not saved, and the blocks of 2,048 destination ports that any version's `allow` rules name, by direction and protocol. If the process lacks the index of an unsaved version, a packet that may be a reply from those ports is dropped unless the current rules allow its request. So a restart without a change drops nothing. A handoff clears the record before its gate opens.
 
-**Rejected, by reading.** Counting a gap as "allowed anything" would also cover a version that the target never indexed. But any change while a staged target is down is such a gap, `a_cluster_keeps_its_promises_under_faults` kills a target at the release under continual changes, and its checker takes each drop of a permitted first packet for a broken P2. A wider form of that rule had failed the test 4 times in 4. It was not built again. `stopped_target_misses_rule_version` stays open, and needs the versions from the store.
+**Rejected, by reading.** Counting a gap as "allowed anything" would also cover a version that the target never indexed. But any change while a staged target is down is such a gap, `a_cluster_keeps_its_promises_under_faults` kills a target at the release under continual changes, and its checker takes each drop of a permitted first packet for a broken P2. A wider form of that rule had failed the test 4 times in 4. It was not built again. [A narrower rule](bug-target-misses-rule-version.md) came later.
 
 **Tests.** The datapath's `saved_rules`. Cases: `small_policy_is_not_saved`, `saved_version_without_deny_drops_new_flows`, `saved_versions_block_takeover`, `staged_edits_stall_host`.
 

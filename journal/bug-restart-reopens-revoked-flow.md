@@ -14,4 +14,4 @@
 
 **Cost.** Each edit of a policy of up to 1,024 rules is applied once more, to a copy beside its index. A staged or late VM encodes up to 32 KiB at each change, and keeps up to 2 MiB. While a table is late, a packet without an entry takes up to 32 more searches. None of this was timed.
 
-**Later.** [A summary of the missing versions](bug-missing-rule-versions.md) replaced these limits and costs. `stopped_target_misses_rule_version` is still open.
+**Later.** [A summary of the missing versions](bug-missing-rule-versions.md) replaced these limits and costs. A version that the target has missed has [its own fix](bug-target-misses-rule-version.md).

@@ -20,7 +20,7 @@
 | A late table lacks the 33rd version, or a large or shrunken policy | Reproduced and [fixed](bug-missing-rule-versions.md) | Run: the datapath's `saved_rules`, `small_policy_is_not_saved` |
 | A saved version without its large `deny` drops permitted flows | Reproduced and [fixed](bug-missing-rule-versions.md) | Run: `saved_version_without_deny_drops_new_flows` |
 | Saved versions block a takeover | Reproduced and [fixed](bug-missing-rule-versions.md) | Run: `saved_versions_block_takeover` |
-| A version that the target never indexed | A known issue | Read: see [the rejected rule](bug-missing-rule-versions.md) |
+| A version that the target never indexed | Reproduced and [fixed](bug-target-misses-rule-version.md), except for a port above 32,767 in a change whose content the target lacks, which is a known issue | Run: `stopped_target_misses_rule_version` in three variants |
 | Four ways in which a lost table counts as complete | Reproduced and [fixed](bug-table-loss-is-forgotten.md) | Run: `table_loss_is_forgotten` in four variants |
 | A late record undoes a reversal | Reproduced and [fixed](bug-late-record-undoes-reversal.md) | Run: `reversed_connection_keeps_old_origin` |
 | A flow that was revoked before its table was lost reopens | Reproduced and [fixed](bug-revoked-flow-of-lost-table-reopens.md) within limits, which are a known issue | Run: `revoked_flow_of_lost_table_reopens` in four variants |

@@ -3,39 +3,47 @@
 
 Trigger: host-1 is staged and then stopped, and the link between the hosts fails. An ingress rule is added, a peer opens a flow on
 host-0, and the rule is removed with 200. host-1 starts, the VM is cut over, and the guest sends on the flow.
-Expected (B10): host-1 drops the packet.
+Expected (B10): host-1 drops the packet, and forwards a query from an ephemeral port.
 Got: host-1 has never had the rule, so the reply creates an egress entry.
---control: host-1 keeps running.
+--control: host-1 keeps running. --attach: a policy is attached and detached instead. --ephemeral-port: the rule has port 51820.
 """
 
 import signal
+import sys
 
 from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
+from known_driver import require
 from packet_driver import EGRESS_RULE
+from store_driver import run_case
 
-VM_PORT = 5000
+VM_PORT, QUERY_PORT = 51820 if "--ephemeral-port" in sys.argv else 5000, 40000
 
 
-def list_violations():
+def check_case(is_control):
     with Cluster(relay_count=0) as cluster:
 
         def send_reply(vm_port):
             return cluster.send_probe("host-1", "vm", vm_port, EGRESS)[0] == FORWARDED
 
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
+        rule = build_rule("service", VM_PORT)
+        path, grant, revocation = "/v1/policies/acme.vm", {"add": [rule]}, {"remove": ["service"]}
+        if "--attach" in sys.argv:
+            cluster.call_api("PUT", "/v1/policies/acme.service", {"rules": [rule]})
+            path, grant, revocation = "/v1/vms/vm", {"policies": ["acme.vm", "acme.service"]}, {"policies": ["acme.vm"]}
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
-        if not IS_CONTROL:
+        if not is_control:
             cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
         cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
-        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("service", VM_PORT)]})
+        cluster.call_api("PATCH", path, grant)
         require(wait_until(lambda: cluster.is_forwarded("host-0", "vm", VM_PORT), 10) is not None, "no flow opened")
-        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
-        if not IS_CONTROL:
+        cluster.call_api("PATCH", path, revocation)
+        if not is_control:
             cluster.start_nodes("host-1")
         cluster.send_request("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
-        require(wait_until(lambda: send_reply(VM_PORT + 1), 20) is not None, "the gate did not open")
-        return ["host-1 forwards the revoked flow"] if send_reply(VM_PORT) else []
+        require(wait_until(lambda: send_reply(QUERY_PORT), 20) is not None, "no query was forwarded")
+        is_reopened = send_reply(VM_PORT)
+        return is_reopened, f"host-1 {'forwards' if is_reopened else 'drops'} the revoked flow"
 
 
-run_check(list_violations)
+run_case(check_case)

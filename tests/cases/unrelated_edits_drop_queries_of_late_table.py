@@ -6,16 +6,20 @@ The source's agent crashes, and the migration is cut over. The guest sends DNS q
 Expected (B7): they are forwarded, because no version has admitted that peer and none has revoked anything.
 Got: `connection_revoked`, until the table arrives or for 180 s.
 --control: 31 edits. --reload: the policy has 800 rules and gets one edit, and the staged target's agent is reloaded.
+--grants: each edit adds a UDP rule, and a member to a set that a UDP rule admits. --revocation: the first edit also removes a
+UDP rule for port 5000. --restart: as --reload, but the target is stopped during the edit.
 """
 
+import signal
 import sys
 
-from fault_driver import EGRESS, Cluster, build_rule, wait_until
+from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
 from known_driver import require
 from packet_driver import EGRESS_RULE, VERDICT_NAMES
 from store_driver import run_case
 
-HAS_RELOAD = "--reload" in sys.argv
+HAS_RELOAD, HAS_RESTART = "--reload" in sys.argv, "--restart" in sys.argv
+IS_LARGE = HAS_RELOAD or HAS_RESTART
 
 
 def build_tcp_rule(port):
@@ -29,16 +33,34 @@ def check_case(is_control):
             return VERDICT_NAMES[cluster.send_probe("host-1", "vm", vm_port, EGRESS, remote_port=53)[0]]
 
         rules = [{**build_rule("internal", "0-65535"), "source": "10.0.0.0/8"}, EGRESS_RULE]
-        cluster.create_vm("vm", "host-0", rules + [build_tcp_rule(2000 + index) for index in range(798 * HAS_RELOAD)])
+        if "--grants" in sys.argv:
+            cluster.call_api("PUT", "/v1/address-sets/acme.peers", {"addresses": []})
+            rules.append({**build_rule("peers", "0-65535"), "source_set": "acme.peers"})
+        if "--revocation" in sys.argv:
+            rules.append(build_rule("service", 5000))
+        cluster.create_vm("vm", "host-0", rules + [build_tcp_rule(2000 + index) for index in range(798 * IS_LARGE)])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
-        for index in range((1 if HAS_RELOAD else 32) - is_control):
-            cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_tcp_rule(1000 + index)]})
+        if HAS_RESTART:
+            cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
+        for index in range((1 if IS_LARGE else 32) - is_control):
+            patch = {"add": [build_tcp_rule(1000 + index)]}
+            if "--grants" in sys.argv:
+                patch = {"add": [build_rule(f"udp-{index}", 1000 + index)]}
+                cluster.call_api("PATCH", "/v1/address-sets/acme.peers", {"add": [f"198.18.0.{2 * index}"]})
+            if "--revocation" in sys.argv and index == 0:
+                patch["remove"] = ["service"]
+            cluster.call_api("PATCH", "/v1/policies/acme.vm", patch)
+        if HAS_RESTART:
+            cluster.start_nodes("host-1")
+            cluster.wait_until_ready()
         if HAS_RELOAD:
             cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-1"))
         cluster.stop_nodes("host-0")
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         require(wait_until(lambda: send_query(999) != "gate_closed", 20) is not None, "the gate did not open")
         verdicts = [send_query(port) for port in range(32768, 61000, 1412)]
+        if "--revocation" in sys.argv and cluster.send_probe("host-1", "vm", 5000, EGRESS)[0] == FORWARDED:
+            return True, "host-1 forwards a reply from the revoked port"
         return set(verdicts) != {"forwarded"}, f"{verdicts.count('forwarded')} of 20 queries pass: {set(verdicts)}"
 
 

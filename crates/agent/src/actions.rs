@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
-use epochwall_datapath::{AllowedPorts, ConnectionTable, RuleVersion, read_clock};
-use epochwall_policy::Id;
+use epochwall_datapath::{ConnectionTable, RuleVersion, read_clock};
+use epochwall_policy::{Id, PortBlocks};
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
+use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement, RuleIndex};
 use epochwall_protocol::state::GrantState;
 
 use crate::logging::LoggedState;
@@ -78,6 +78,12 @@ impl AgentNode {
             AgentAction::SaveRules { vm, gate } => {
                 core.tables.get(&vm).into_iter().for_each(|table| save_rules(table, &gate))
             }
+            AgentAction::RecordChanges { vm, start, summary } => {
+                if let Some(table) = core.tables.get(&vm) {
+                    start.into_iter().for_each(|start| table.resume_changes(start.version, start.fence_revision));
+                    table.record_changes(*summary);
+                }
+            }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
                 core.gate_rules.set_gates(&gates, &core.rule_files);
@@ -134,7 +140,10 @@ impl AgentNode {
 
 fn save_rules(table: &ConnectionTable, Gate { version, policies, tiers, sets, .. }: &Gate<Index>) {
     let tiers = epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count };
-    let ports = policies.iter().fold(AllowedPorts::default(), |ports, (_, index)| ports.merge_ports(index.2));
+    let ports = policies
+        .iter()
+        .map(|(_, index)| index.get_allowed_ports())
+        .fold(PortBlocks::default(), PortBlocks::merge_ports);
     let policies = policies.iter().enumerate();
     let policies: Option<_> =
         policies.map(|(position, (_, index))| Some((tiers.get_tier(position), index.1.clone()?))).collect();

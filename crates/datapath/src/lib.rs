@@ -33,8 +33,7 @@ pub use connections::{ConnectionTable, ImportError, TABLE_FILE_VERSION, decode_n
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{
-    AllowedPorts, Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_identity_declared,
-    predict_verdict,
+    Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_identity_declared, predict_verdict,
 };
 pub use flow::compute_stable_hash;
 pub use gate::{Gate, GateIndex, IndexReplacement, Tiers};

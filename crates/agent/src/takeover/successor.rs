@@ -155,6 +155,7 @@ impl AgentNode {
                 }
                 AgentAction::AddEarlierRules { .. }
                 | AgentAction::SaveRules { .. }
+                | AgentAction::RecordChanges { .. }
                 | AgentAction::SetGates { .. }
                 | AgentAction::ReplaceIndexes(_)
                 | AgentAction::ExtendLease(_) => self.perform_action(&mut core, action),

@@ -25,7 +25,7 @@ use bloom_filter::FilterBlock;
 use bytes::Bytes;
 pub(crate) use entry::Entry;
 use entry::{OriginCertainty, Timeouts};
-use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
+use epochwall_policy::{ChangeSummary, Direction, Id, PacketHeader, PortBlocks, RuleSet};
 use evicted::{FlowRange, RULE_VERSION};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use saved_rules::RuleFragment;
@@ -34,7 +34,7 @@ use transfer::TableContent;
 pub use transfer::{ImportError, decode_notice, encode_notice};
 
 use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::{AllowedPorts, EarlierRules, RuleVersion, SavedFilterState, VmState};
+use crate::filter::{EarlierRules, RuleVersion, SavedFilterState, VmState};
 use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
@@ -152,6 +152,7 @@ impl ConnectionTable {
     /// If `has_former_tenant` is set, the chunk's entries are marked as by [`Self::mark_former_tenant`].
     pub fn import_from_peer(&self, chunk: &[u8], has_former_tenant: bool) -> Result<(), ImportError> {
         let mut content = transfer::decode_chunk(chunk, to_milliseconds(read_clock()))?;
+        content.fragments.iter_mut().for_each(RuleFragment::clear_covered_revision);
         content.records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
         content.records.iter_mut().for_each(|record| record.has_former_tenant |= has_former_tenant);
         self.import_content(content)
@@ -224,8 +225,21 @@ impl ConnectionTable {
     /// Keeps the `rules` of `version` with the entries until the table is complete. A table that imports them treats them as
     /// in [`Self::add_earlier_rules`]. If they are `None` or do not fit, it assumes that they allowed every connection to `ports`,
     /// unless it gets `version` here too.
-    pub fn save_rules(&self, version: u64, ports: AllowedPorts, rules: Option<RuleVersion>) {
+    pub fn save_rules(&self, version: u64, ports: PortBlocks, rules: Option<RuleVersion>) {
         self.lock().connections.save_version(version, ports, rules.as_ref());
+    }
+
+    /// Keeps `summary` with the entries until the table is complete. Call this before a gate gets one of its changes.
+    /// Without any summary, a missing version counts for all of its ports.
+    pub fn record_changes(&self, summary: ChangeSummary) {
+        self.lock().connections.record_changes(summary);
+    }
+
+    /// Call this before a process's first [`Self::record_changes`] if the VM's first `version` in it is from after the
+    /// staging. The changes that no earlier process has recorded are unknown. No other host has forwarded under a version
+    /// after `fence_revision`.
+    pub fn resume_changes(&self, version: u64, fence_revision: u64) {
+        self.lock().connections.resume_changes(version, fence_revision);
     }
 
     /// Call this before a gate opens if every entry has arrived, and [`Self::set_delivery_deadline`] says so only later.

@@ -2,22 +2,22 @@
 //! next process and its next host know them too.
 //!
 //! An encoded version is split into fragments. Like a range of evicted flows, each lies in a slot of the entry array.
-//! A version is saved whole or not at all. One more slot has a [`VersionSummary`], which stands in for the missing ones.
+//! A version is saved whole or not at all. Two more slots have a [`ChangeSummary`], which stands in for the missing ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use az::Az;
 use bytemuck::{Pod, Zeroable};
-use epochwall_policy::Direction;
+use epochwall_policy::{ChangeSummary, Direction, PortBlocks};
 
 use super::entry::Entry;
 use super::store::ConnectionStore;
-use crate::filter::{AllowedPorts, MAX_ENCODED_LENGTH, MAX_VERSION_COUNT, RuleVersion};
+use crate::filter::{MAX_ENCODED_LENGTH, MAX_VERSION_COUNT, RuleVersion};
 use crate::flow::{FlowKey, compute_stable_hash};
 
 const FRAGMENT_LENGTH: usize = 32;
 const MAX_FRAGMENT_COUNT: usize = MAX_ENCODED_LENGTH / FRAGMENT_LENGTH;
-pub(super) const MAX_FRAGMENT_SLOTS: usize = MAX_VERSION_COUNT * MAX_FRAGMENT_COUNT + 1;
+pub(super) const MAX_FRAGMENT_SLOTS: usize = MAX_VERSION_COUNT * MAX_FRAGMENT_COUNT + 2;
 /// An IPv6 echo of protocol 254.
 const FRAGMENT_TRANSPORT: u64 = FlowKey::ECHO | FlowKey::IPV6 | 0xfe << 32;
 /// The [`Entry::action`] of a slot that holds a fragment.
@@ -47,6 +47,13 @@ impl RuleFragment {
         Self { key: FlowKey { local, remote, transport: FRAGMENT_TRANSPORT | count << 16 | index }, version_id }
     }
 
+    /// Another host's revision does not show which changes this host has received.
+    pub fn clear_covered_revision(&mut self) {
+        if self.get_index_and_count() == [REVOCATIONS_INDEX, 0] {
+            self.key.local[0] = 0;
+        }
+    }
+
     fn to_slot(self) -> Entry {
         Entry { key: self.key, acknowledged: self.version_id, action: FRAGMENT_ACTION, ..Entry::zeroed() }
     }
@@ -59,33 +66,33 @@ impl RuleFragment {
 /// The id of each version, and the slot of each of its fragments by index. The oldest version is first.
 pub(super) type SavedVersions = VecDeque<(u32, BTreeMap<usize, u32>)>;
 
-/// The payload of a fragment whose number of fragments is zero.
+/// The payload of a fragment whose number of fragments is zero: one half of a [`ChangeSummary`].
 #[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-struct VersionSummary {
-    /// The lowest version that the table has not saved. Zero if no process has its index either.
-    first_missing_version: u64,
-    /// Of every version, saved or not.
-    ports: AllowedPorts,
+struct SummaryPart {
+    revision: u64,
+    ports: [[u32; 3]; 2],
 }
 
-impl Default for VersionSummary {
-    fn default() -> Self {
-        Self { first_missing_version: u64::MAX, ports: AllowedPorts::default() }
-    }
-}
+/// The index of the [`SummaryPart`] with the first missing version and the allowed ports of every version, saved or not.
+const VERSIONS_INDEX: usize = 0;
+/// The index of the [`SummaryPart`] with the covered revision and the revocable ports.
+const REVOCATIONS_INDEX: usize = 1;
 
 #[derive(Default)]
 pub(super) struct VersionHistory {
-    summary: VersionSummary,
-    summary_slot: Option<u32>,
+    summary: ChangeSummary,
+    /// By the index of the [`SummaryPart`].
+    summary_slots: [Option<u32>; 2],
+    /// Whether `summary` has its part at [`REVOCATIONS_INDEX`].
+    has_revocations: bool,
     /// The first versions that this process has passed to [`ConnectionStore::save_version`]. It has their indexes.
     indexed_versions: BTreeSet<u64>,
 }
 
 impl ConnectionStore {
     /// See [`super::ConnectionTable::save_rules`].
-    pub(super) fn save_version(&mut self, version: u64, ports: AllowedPorts, rules: Option<&RuleVersion>) {
+    pub(super) fn save_version(&mut self, version: u64, allowed_ports: PortBlocks, rules: Option<&RuleVersion>) {
         let VersionHistory { summary, indexed_versions, .. } = &mut self.version_history;
         let first_missing_version = if indexed_versions.contains(&version) {
             return;
@@ -97,28 +104,63 @@ impl ConnectionStore {
                 && rules.and_then(RuleVersion::encode).is_some_and(|bytes| self.save_encoded_version(&bytes));
             if is_saved { u64::MAX } else { version }
         };
-        self.merge_summary(VersionSummary { first_missing_version, ports });
+        self.merge_summary(ChangeSummary { first_missing_version, allowed_ports, ..ChangeSummary::default() });
     }
 
-    /// Whether a version that is neither saved nor indexed in this process may have allowed `key` with `origin`.
+    /// See [`super::ConnectionTable::record_changes`].
+    pub(super) fn record_changes(&mut self, summary: ChangeSummary) {
+        self.version_history.has_revocations = true;
+        self.merge_summary(summary);
+    }
+
+    /// See [`super::ConnectionTable::resume_changes`].
+    pub(super) fn resume_changes(&mut self, version: u64, fence_revision: u64) {
+        let covered_revision = self.version_history.summary.covered_revision;
+        if covered_revision < version.min(fence_revision) {
+            self.record_changes(ChangeSummary::GAP);
+        } else if covered_revision < version {
+            self.record_changes(ChangeSummary::from_revocation(PortBlocks::ALL));
+        }
+    }
+
+    /// Whether a version that is neither saved nor indexed in this process may have allowed `key` with `origin`, and a
+    /// change may have revoked that.
     pub(super) fn may_missing_version_allow(&self, key: &FlowKey, origin: Direction) -> bool {
-        let VersionHistory { summary, indexed_versions, .. } = &self.version_history;
+        let VersionHistory { summary, indexed_versions, has_revocations, .. } = &self.version_history;
+        let has_port = |ports: PortBlocks| ports.has_port(origin, key.get_protocol(), key.get_ports(origin)[1]);
         summary.first_missing_version < indexed_versions.first().copied().unwrap_or(u64::MAX)
-            && summary.ports.may_allow(key, origin)
+            && has_port(summary.allowed_ports)
+            && (!has_revocations || has_port(summary.revocable_ports))
     }
 
-    fn merge_summary(&mut self, other: VersionSummary) {
-        let VersionHistory { summary: previous, summary_slot, .. } = self.version_history;
-        let summary = VersionSummary {
-            first_missing_version: previous.first_missing_version.min(other.first_missing_version),
-            ports: previous.ports.merge_ports(other.ports),
-        };
+    fn merge_summary(&mut self, other: ChangeSummary) {
+        let summary = self.version_history.summary.merge_summary(other);
         self.version_history.summary = summary;
-        if summary != previous
-            && let Some(slot) = summary_slot.or_else(|| self.allocate_slot())
+        self.write_summary_part(VERSIONS_INDEX, summary.first_missing_version, summary.allowed_ports);
+        if self.version_history.has_revocations {
+            self.write_summary_part(REVOCATIONS_INDEX, summary.covered_revision, summary.revocable_ports);
+        }
+    }
+
+    fn write_summary_part(&mut self, index: usize, revision: u64, PortBlocks(ports): PortBlocks) {
+        let fragment =
+            RuleFragment::from_payload(bytemuck::cast(SummaryPart { revision, ports }), [index as u64, 0], 0);
+        let previous_slot = self.version_history.summary_slots[index];
+        if previous_slot.is_none_or(|slot| self.get(slot).key != fragment.key)
+            && let Some(slot) = previous_slot.or_else(|| self.allocate_slot())
         {
-            self.version_history.summary_slot = Some(slot);
-            self.write_slot(slot, RuleFragment::from_payload(bytemuck::cast(summary), [0, 0], 0).to_slot());
+            self.version_history.summary_slots[index] = Some(slot);
+            self.write_slot(slot, fragment.to_slot());
+        }
+    }
+
+    fn import_summary_part(&mut self, index: usize, SummaryPart { revision, ports }: SummaryPart) {
+        let (ports, empty) = (PortBlocks(ports), ChangeSummary::default());
+        match index {
+            VERSIONS_INDEX => {
+                self.merge_summary(ChangeSummary { first_missing_version: revision, allowed_ports: ports, ..empty })
+            }
+            _ => self.record_changes(ChangeSummary { covered_revision: revision, revocable_ports: ports, ..empty }),
         }
     }
 
@@ -141,12 +183,12 @@ impl ConnectionStore {
     pub(super) fn add_fragment(&mut self, fragment: RuleFragment) -> Option<Vec<u8>> {
         let ([index, count], RuleFragment { key, version_id }) = (fragment.get_index_and_count(), fragment);
         if count == 0 {
-            self.merge_summary(bytemuck::cast([key.local, key.remote].map(|words| words.map(u64::to_le))));
+            self.import_summary_part(index, bytemuck::cast([key.local, key.remote].map(|words| words.map(u64::to_le))));
         }
         (index < count && count <= MAX_FRAGMENT_COUNT).then_some(())?;
         let position = self.saved_versions.iter().rposition(|(id, _)| *id == version_id).unwrap_or_else(|| {
             if self.saved_versions.len() == MAX_VERSION_COUNT {
-                self.merge_summary(VersionSummary { first_missing_version: 0, ..VersionSummary::default() });
+                self.merge_summary(ChangeSummary { first_missing_version: 0, ..ChangeSummary::default() });
             }
             self.truncate_saved_versions(MAX_VERSION_COUNT - 1);
             self.saved_versions.push_back((version_id, BTreeMap::new()));
@@ -165,7 +207,7 @@ impl ConnectionStore {
 
     pub(super) fn clear_saved_versions(&mut self) {
         self.truncate_saved_versions(0);
-        if let Some(slot) = std::mem::take(&mut self.version_history).summary_slot {
+        for slot in std::mem::take(&mut self.version_history).summary_slots.into_iter().flatten() {
             self.entries[slot as usize].action = 0;
             self.free_slots.push(slot);
         }

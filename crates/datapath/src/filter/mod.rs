@@ -1,7 +1,6 @@
 //! Decides a batch of one VM's frames under one gate. It does no I/O, and takes the time as a parameter.
 
 mod addresses;
-mod allowed_ports;
 mod control;
 mod earlier_rules;
 mod explain;
@@ -20,7 +19,6 @@ use std::path::Path;
 
 use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
-pub use allowed_ports::AllowedPorts;
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
 pub(crate) use earlier_rules::{EarlierRules, MAX_ENCODED_LENGTH, MAX_VERSION_COUNT};

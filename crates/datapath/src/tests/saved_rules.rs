@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{Action, Reference, Rule, RuleSet, Tier};
+use epochwall_policy::{Action, ChangeSummary, PortBlocks, Reference, Rule, RuleSet, Tier};
 
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
 use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
-use crate::{AllowedPorts, RuleVersion};
+use crate::RuleVersion;
+use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
 
@@ -25,7 +26,7 @@ fn create_version(rules: impl IntoIterator<Item = Rule>) -> RuleVersion {
 }
 
 fn save_version(vm: &TestVm, number: u64, version: RuleVersion) {
-    let ports = version.policies.iter().fold(AllowedPorts::default(), |ports, (_, rules)| ports.add_rules(rules));
+    let ports = version.policies.iter().fold(PortBlocks::default(), |ports, (_, rules)| ports.add_rules(rules));
     vm.gate.connections.save_rules(number, ports, Some(version));
 }
 
@@ -124,4 +125,49 @@ fn all_saved_versions_share_one_size_limit() {
     }
     assert!(vm.gate.connections.export_all().concat().len() < 16 * 1024);
     move_table(&vm).assert_dropped(&create_reply(131), ConnectionRevoked);
+}
+
+fn collect_ports(rule: Rule) -> PortBlocks {
+    PortBlocks::default().add_rules(&RuleSet::from_rules(vec![rule]).unwrap())
+}
+
+#[test]
+fn a_missing_version_drops_only_ports_that_a_change_can_have_revoked() {
+    let vm = create_late_vm();
+    (1..=33).for_each(|number| save_version(&vm, number, create_version([])));
+    let allowed_ports = collect_ports(allow_port(Ingress, 0));
+    let revocation = ChangeSummary::from_revocation(collect_ports(allow_port(Ingress, 5000)));
+    vm.gate.connections.record_changes(ChangeSummary { allowed_ports, ..revocation });
+    for mut copy in [move_table(&vm), vm] {
+        copy.assert_forwarded(&create_reply(40_000));
+        copy.assert_forwarded(&create_reply(53));
+        copy.assert_dropped(&create_reply(5000), ConnectionRevoked);
+    }
+}
+
+#[test]
+fn a_change_that_no_process_has_recorded_is_unknown() {
+    // The first version of the next process, the fence, and whether ports 5,000 and 40,000 are then forwarded.
+    let cases = [(7, u64::MAX, [true, true]), (8, u64::MAX, [false, false]), (8, 7, [true, false])];
+    for (version, fence_revision, expected) in cases {
+        let vm = create_late_vm();
+        vm.gate.connections.save_rules(6, collect_ports(allow_port(Ingress, 40_000)), None);
+        vm.gate.connections.record_changes(ChangeSummary { covered_revision: 7, ..ChangeSummary::default() });
+        let mut next = move_table(&vm);
+        next.gate.connections.resume_changes(version, fence_revision);
+        let actual = [5000, 40_000].map(|port| next.send_packet(&create_reply(port)) == Verdict::Forward);
+        assert_eq!(actual, expected, "version {version}, fence_revision {fence_revision}");
+        next.assert_forwarded(&create_reply(50_000));
+        next.gate.connections.set_delivery_deadline(None);
+        next.assert_forwarded(&create_reply(5001));
+    }
+}
+
+#[test]
+fn another_hosts_summary_hides_no_gap() {
+    let (source, mut target) = (create_late_vm(), create_late_vm());
+    source.gate.connections.record_changes(ChangeSummary { covered_revision: 7, ..ChangeSummary::default() });
+    target.gate.connections.import_from_peer(&source.gate.connections.export_all()[0], false).unwrap();
+    target.gate.connections.resume_changes(7, u64::MAX);
+    target.assert_dropped(&create_reply(5000), ConnectionRevoked);
 }

@@ -133,16 +133,17 @@ impl DependencyGraph {
         self.list_users(dependency).next().is_some()
     }
 
+    /// Returns the policies that are or name `dependency`.
+    pub fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
+        let own_policy = if let DependencyId::Policy(policy) = dependency { Some(policy) } else { None };
+        let referrers = dependency.to_reference().and_then(|reference| self.referrers.get(&reference));
+        own_policy.into_iter().chain(referrers.into_iter().flatten())
+    }
+
     /// Returns a VM once for each of its policies that is or names `dependency`.
     pub fn list_users<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
-        let (own_policy, tenant) = match dependency {
-            DependencyId::Policy(policy) => (Some(policy), None),
-            DependencyId::Set(_) => (None, None),
-            DependencyId::Group { tenant, .. } => (None, Some(tenant)),
-        };
-        let referrers = dependency.to_reference().and_then(|reference| self.referrers.get(&reference));
-        let policies = own_policy.into_iter().chain(referrers.into_iter().flatten());
-        policies.filter_map(|policy| self.users.get(policy)).flat_map(move |tenants| {
+        let tenant = if let DependencyId::Group { tenant, .. } = dependency { Some(tenant) } else { None };
+        self.list_using_policies(dependency).filter_map(|policy| self.users.get(policy)).flat_map(move |tenants| {
             let all_tenants = tenant.is_none().then(|| tenants.values()).into_iter().flatten();
             all_tenants.chain(tenant.and_then(|tenant| tenants.get(tenant))).flatten()
         })

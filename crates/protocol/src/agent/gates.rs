@@ -24,6 +24,14 @@ impl<I: RuleIndex> HostedVm<I> {
         let gates = self.versions.take_earlier_gates();
         gates.map(|gate| AgentAction::AddEarlierRules { vm: id.clone(), gate })
     }
+
+    /// The action must precede those that give the datapath a newer version.
+    pub(super) fn take_changes(&mut self, id: &Id, now: Time) -> Option<AgentAction<I>> {
+        let predecessors = &self.grants.predecessors;
+        let staged_epoch = predecessors.staged_epoch.filter(|_| predecessors.is_migration_late(now));
+        let (start, summary) = self.versions.take_changes(staged_epoch)?;
+        Some(AgentAction::RecordChanges { vm: id.clone(), start, summary: Box::new(summary) })
+    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -85,6 +93,10 @@ impl<I: RuleIndex> Agent<I> {
                     Some(_) => self.actions.push_back(action),
                     None => self.deferred_actions.push(action),
                 }
+            }
+            match permitted_epoch {
+                Some(_) => self.actions.extend(vm.take_changes(id, now)),
+                None => self.deferred_actions.extend(vm.take_changes(id, now)),
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));

@@ -6,6 +6,7 @@
 mod body_requests;
 mod builds;
 mod cache;
+mod change_tracker;
 mod completed_releases;
 mod dependency_graph;
 mod fetches;
@@ -27,11 +28,12 @@ mod uplinks;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochwall_address_set::AddressSet;
-use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::{ChangeSummary, Id, PortBlocks, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
+pub use self::change_tracker::TrackingStart;
 pub use self::completed_releases::CompletedReleases;
 pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
@@ -51,6 +53,14 @@ pub trait RuleIndex: Clone {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self>;
     /// Whether a full build would search faster. The index is correct either way.
     fn needs_rebuild(&self) -> bool;
+    /// Returns a superset of the ports of the `allow` rules.
+    fn get_allowed_ports(&self) -> PortBlocks {
+        PortBlocks::ALL
+    }
+    /// Returns a superset of the ports of the connections that a change of the set or group `_reference` can revoke.
+    fn find_revocable_ports(&self, _reference: &Reference, _delta: &AddressDelta) -> PortBlocks {
+        PortBlocks::ALL
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -145,6 +155,13 @@ pub enum AgentAction<I> {
     SaveRules {
         vm: Id,
         gate: Gate<I>,
+    },
+    /// Keep `summary` with the VM's late table. `start` is set once, if the VM's rules had changed since the staging when
+    /// this process first saw them.
+    RecordChanges {
+        vm: Id,
+        start: Option<TrackingStart>,
+        summary: Box<ChangeSummary>,
     },
     /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
     SetGates {

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_policy::VmIdentity;
+use epochwall_policy::{ChangeSummary, PortBlocks, VmIdentity};
 
 use super::cache::{DependencyCache, Index};
+use super::change_tracker::{ChangeTracker, RuleChange, TrackingStart};
 use super::dependency_graph::{Dependencies, find_positions};
 use super::{Gate, RuleIndex, Tiers};
 use crate::state::DependencyId;
@@ -48,6 +49,17 @@ impl<I: Clone> RuleVersion<I> {
     }
 }
 
+impl<I: RuleIndex> RuleVersion<I> {
+    /// The version must be complete.
+    fn get_allowed_ports(&self) -> PortBlocks {
+        let policy_ports = self.dependencies.iter().map_while(|(_, _, index)| match index {
+            Some(Index::Rules(index)) => Some(index.get_allowed_ports()),
+            _ => None,
+        });
+        policy_ports.fold(PortBlocks::default(), PortBlocks::merge_ports)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct RuleVersions<I> {
     /// Oldest first. The gate uses the first.
@@ -61,6 +73,8 @@ pub(super) struct RuleVersions<I> {
     history_limit: Revision,
     /// The last version that [`Self::take_unsaved_gate`] has returned.
     saved_version: Option<Revision>,
+    /// Exists with `history`, from the first [`Self::set_history_kept`] on.
+    tracker: Option<Box<ChangeTracker>>,
 }
 
 impl<I> Default for RuleVersions<I> {
@@ -71,6 +85,7 @@ impl<I> Default for RuleVersions<I> {
             history: Some(VecDeque::new()),
             history_limit: Revision::MAX,
             saved_version: None,
+            tracker: None,
         }
     }
 }
@@ -78,6 +93,17 @@ impl<I> Default for RuleVersions<I> {
 impl<I> RuleVersions<I> {
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty()
+    }
+
+    pub fn is_tracking_changes(&self) -> bool {
+        self.tracker.is_some()
+    }
+
+    /// `previous_revision` is that of the view before the effect with `change`.
+    pub fn record_change(&mut self, change: RuleChange, previous_revision: Revision) {
+        if let Some(tracker) = &mut self.tracker {
+            tracker.record_change(change, previous_revision.saturating_add(1), self.history_limit);
+        }
     }
 }
 
@@ -90,6 +116,7 @@ impl<I: RuleIndex> RuleVersions<I> {
         cache: &DependencyCache<I>,
         previous_revision: Revision,
     ) {
+        self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
         let describe_dependency = |id: &DependencyId| {
             let (version, index) = cache.get_current(id);
             (id.clone(), version, index)
@@ -122,6 +149,7 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
     pub fn replace_index(&mut self, position: usize, index_version: Revision, index: Index<I>) -> Revision {
         assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
+        self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
         if let Some(history) = self.history.as_mut().filter(|_| self.versions[0].version <= self.history_limit) {
             history.push_back(self.versions[0].clone());
         }
@@ -162,8 +190,15 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     fn skip_versions(&mut self, count: usize) {
-        for version in self.versions.drain(..count).filter(RuleVersion::is_complete) {
-            if let Some(history) = self.history.as_mut().filter(|_| version.version <= self.history_limit) {
+        for version in self.versions.drain(..count) {
+            if !version.is_complete() {
+                let limit = self.history_limit;
+                self.tracker.iter_mut().for_each(|tracker| tracker.record_skipped_version(version.version, limit));
+            } else if let Some(history) = self.history.as_mut().filter(|_| version.version <= self.history_limit) {
+                if let Some(tracker) = &mut self.tracker {
+                    let is_saved = self.saved_version == Some(version.version);
+                    tracker.record_indexed_version(version.version, version.get_allowed_ports(), is_saved);
+                }
                 history.push_back(version);
                 history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
             }
@@ -208,6 +243,11 @@ impl<I: RuleIndex> RuleVersions<I> {
 
     /// Starts or continues to keep the superseded versions, or forgets them.
     pub fn set_history_kept(&mut self, is_kept: bool) {
+        // Only a new VM has a history without a tracker.
+        let first_version = self.history.as_ref().map(|_| self.get_current_version());
+        let is_lagging = self.versions.len() > 1;
+        let create_tracker = || Box::new(ChangeTracker::new(first_version, is_lagging));
+        self.tracker = is_kept.then(|| self.tracker.take().unwrap_or_else(create_tracker));
         self.history = is_kept.then(|| self.history.take().unwrap_or_default());
         // A complete table has discarded its saved versions.
         self.saved_version = self.saved_version.filter(|_| is_kept);
@@ -219,6 +259,27 @@ impl<I: RuleIndex> RuleVersions<I> {
         let gate = (self.saved_version != Some(first.version)).then(|| first.build_gate(0))??;
         self.saved_version = Some(gate.version);
         Some(gate)
+    }
+
+    /// Returns what the table has yet to record. Call this after [`Self::take_unsaved_gate`], and before the gate changes.
+    /// `staged_epoch` is `None` unless the table is late.
+    pub fn take_changes(&mut self, staged_epoch: Option<Epoch>) -> Option<(Option<TrackingStart>, ChangeSummary)> {
+        let (tracker, limit) = (self.tracker.as_mut()?, self.history_limit);
+        let Some(staged_epoch) = staged_epoch else {
+            tracker.forget_recorded_summary();
+            return None;
+        };
+        if let Some(first) = self.versions.front().filter(|first| first.is_complete()) {
+            let (version, ports) = (first.version, first.get_allowed_ports());
+            if version <= limit {
+                tracker.record_indexed_version(version, ports, self.saved_version == Some(version));
+            }
+            let covers_fence = first.superseded.is_none() && limit != Revision::MAX;
+            tracker.cover_version(version, ports, if covers_fence { version.max(limit) } else { version });
+        }
+        let summary = tracker.take_summary()?;
+        let first_version = tracker.first_version.take().filter(|&version| version > staged_epoch);
+        Some((first_version.map(|version| TrackingStart { version, fence_revision: limit }), summary))
     }
 
     /// Returns the versions that were superseded since the last call.

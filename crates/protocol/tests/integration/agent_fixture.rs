@@ -87,6 +87,8 @@ pub struct AgentFixture {
     /// The version of each open gate, and the priorities of its first policy.
     pub gates: BTreeMap<Id, (Revision, Vec<u32>)>,
     pub replacement_count: usize,
+    /// The last summary that each VM's table has got.
+    pub summaries: BTreeMap<Id, epochwall_policy::ChangeSummary>,
 }
 
 impl AgentFixture {
@@ -107,6 +109,7 @@ impl AgentFixture {
             builds: Vec::new(),
             gates: BTreeMap::new(),
             replacement_count: 0,
+            summaries: BTreeMap::new(),
         };
         fixture.poll();
         fixture
@@ -318,6 +321,7 @@ impl AgentFixture {
                     self.agent.handle_timeout(self.now);
                 }
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
+                AgentAction::RecordChanges { vm, summary, .. } => drop(self.summaries.insert(vm, *summary)),
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {
                         self.gates.remove(&vm);

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::{ChangeSummary, Id, RuleSet};
 use epochwall_protocol::agent::{
-    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TransferAdmission,
+    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TrackingStart, TransferAdmission,
 };
 use epochwall_protocol::command::SessionSecret;
 use epochwall_protocol::lease::Datagram;
@@ -46,6 +46,8 @@ struct AgentProcess {
     earlier_versions: BTreeMap<Id, Vec<Revision>>,
     /// The versions of each [`AgentAction::SaveRules`].
     saved_versions: BTreeMap<Id, Vec<Revision>>,
+    /// The fields of each [`AgentAction::RecordChanges`].
+    recorded_changes: BTreeMap<Id, Vec<(Option<TrackingStart>, ChangeSummary)>>,
 }
 
 impl Cluster {
@@ -84,9 +86,18 @@ impl Cluster {
         if let Some(position) = position {
             agent.inherit_position(position);
         }
-        let (links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions) = Default::default();
-        machine.process =
-            Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions });
+        let (links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions, recorded_changes) =
+            Default::default();
+        machine.process = Some(AgentProcess {
+            agent,
+            links,
+            datagrams,
+            handoffs,
+            early_handoffs,
+            earlier_versions,
+            saved_versions,
+            recorded_changes,
+        });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -129,6 +140,12 @@ impl Cluster {
     pub fn list_saved_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
         let process = self.agents[&node].process.as_ref();
         process.and_then(|process| process.saved_versions.get(vm)).cloned().unwrap_or_default()
+    }
+
+    /// Returns the fields of each [`AgentAction::RecordChanges`] for `vm` in the agent's current process.
+    pub fn list_recorded_changes(&self, node: NodeId, vm: &str) -> Vec<(Option<TrackingStart>, ChangeSummary)> {
+        let process = self.agents[&node].process.as_ref();
+        process.and_then(|process| process.recorded_changes.get(vm)).cloned().unwrap_or_default()
     }
 
     /// Returns whether the host has no process, and no session that a successor could resume.
@@ -287,6 +304,9 @@ impl Cluster {
             }
             AgentAction::SaveRules { vm, gate } => {
                 self.get_process(node).saved_versions.entry(vm).or_default().push(gate.version);
+            }
+            AgentAction::RecordChanges { vm, start, summary } => {
+                self.get_process(node).recorded_changes.entry(vm).or_default().push((start, *summary));
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);

@@ -166,6 +166,7 @@ impl Host {
             AgentAction::LabelTable { .. }
             | AgentAction::AddEarlierRules { .. }
             | AgentAction::SaveRules { .. }
+            | AgentAction::RecordChanges { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
-use epochwall_protocol::agent::{AgentAction, TransferAdmission};
+use epochwall_policy::{Action, PortBlocks, PortRange, Rule, RuleDelta, RuleSet, protocol};
+use epochwall_protocol::agent::TransferAdmission;
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::{Content, DependencyId, GrantState};
+use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, GrantState};
 
 use super::agent::{append_reference_edit, list_references, load_named_vms};
 use super::count_allocated_bytes;
@@ -291,27 +292,33 @@ fn handoff_opens_a_deferred_gate_in_the_same_event() {
     }
 }
 
-/// A known issue: a deferred VM gets one version for all changes since its last turn.
+/// A deferred VM gets one version for all changes since its last turn.
 #[test]
-#[should_panic(expected = "the earlier versions lack")]
 fn late_table_knows_a_version_that_a_deferred_target_skipped() {
     let mut fixture = load_staged_vms(80, false);
-    remove_reference(&mut fixture, 2);
+    let rule = Rule {
+        protocol: Some(protocol::UDP),
+        destination_ports: PortRange::single(51_820),
+        ..build_rules([2]).iter().next().unwrap()
+    };
+    let rules = RuleSet::from_rules(vec![Rule { action: Action::Allow, ..rule }]).unwrap();
+    let grant = RuleDelta { added: rules.clone(), removed: RuleSet::default() };
+    let edit_policy = |fixture: &mut AgentFixture, base, delta| {
+        let edit = Edit { base, version: fixture.revision + 1, delta: Delta::Rules(delta) };
+        fixture.announce_version(POLICY, ContentSource::Edit(std::sync::Arc::new(edit)));
+    };
+    edit_policy(&mut fixture, 10, grant.clone());
     let version = fixture.revision;
     let is_deferred = |id: &String| fixture.agent.get_staged_version(&parse_id(id), STAGED_EPOCH) < Some(version);
-    let id = (0..80).map(|index| format!("vm-{index:03}")).filter(is_deferred).nth(35).unwrap();
-    remove_reference(&mut fixture, 3);
-    let mut changes = fixture.describe_vm(&id, &[POLICY]);
-    changes.vms[0].1.grants[0].epoch = STAGED_EPOCH;
-    let effect = fixture.append_effect(EffectKind::Rules(changes));
-    fixture.agent.handle_relay_message(0, RelayToAgent::Update(vec![effect]), fixture.now);
-    let get_version = |action| match action {
-        AgentAction::AddEarlierRules { gate, .. } => Some(gate.version),
-        _ => None,
-    };
-    let versions = Vec::from_iter(std::iter::from_fn(|| fixture.agent.poll_action()).filter_map(get_version));
-    assert!(!versions.is_empty());
-    assert!(versions.contains(&version), "the earlier versions lack {version}: {versions:?}");
+    let id = parse_id(&(0..80).map(|index| format!("vm-{index:03}")).filter(is_deferred).nth(35).unwrap());
+    edit_policy(&mut fixture, version, grant.invert());
+    (0..80).for_each(|_| fixture.run_timer());
+    fixture.finish_build(&[1]);
+    finish_update(&mut fixture);
+    let summary = fixture.summaries[&id];
+    assert_eq!((summary.first_missing_version, summary.covered_revision), (0, fixture.revision));
+    assert_eq!(summary.revocable_ports, PortBlocks::default().add_rules(&rules));
+    assert_eq!(summary.allowed_ports.merge_ports(summary.revocable_ports), summary.allowed_ports);
 }
 
 /// Stages one VM of `tenant` on this host, and returns the most events for which it lacks an edit of the shared policy.

@@ -1,0 +1,17 @@
+# After unrelated edits, a late table dropped every outbound UDP query
+
+**Found by** an independent tester of [the summary of missing versions](bug-missing-rule-versions.md), a model. It was a regression of that fix.
+
+**Symptom.** A VM admitted UDP on all ports from some peers. After 32 edits, or one edit of a large policy and a reload, a target whose source had failed dropped its DNS queries for 3 minutes.
+
+**Cause.** A missing version counted for the ports of every `allow` rule, also of those that still existed. Nothing recorded whether a change could revoke anything.
+
+**Fix.** While a table is late, the agent reads each change from its announcement, and the table keeps the port blocks that one can have revoked: those of a removed `allow` or `pass` rule, of an added rule other than `allow`, and of the rules that name a set whose change has such an effect. A change of unknown content counts for all. A missing version now drops a packet only in those blocks. The record has the revision that it covers, so the next process knows whether it has missed a change.
+
+**Rejected, by reading.** The chain of deltas in an index ends at each rebuild. A digest of the UDP rules would count every added rule or group member as a revocation.
+
+**Tests.** `a_missing_version_drops_only_ports_that_a_change_can_have_revoked`, `only_a_change_that_can_revoke_has_revocable_ports`, `a_change_of_a_set_can_revoke_only_the_ports_of_the_rules_that_name_a_set`, and the simulation's `change_summaries`. Case: `unrelated_edits_drop_queries_of_late_table`, also with `--reload`, `--grants` and `--revocation`.
+
+**Open.** The blocks have no addresses. So the queries are still dropped if a version is missing and a change can have revoked every port: the removal of a member that such a rule admits, a change of the VM's policies, or a change while the target was stopped (`--restart`). For a small policy that last trigger is new, and is the cost of [counting a missed version](bug-target-misses-rule-version.md).
+
+**Cost.** One more slot in a late table. A host with such a table reads each announced edit once more, and an index build reads a policy that names sets once more. Neither was timed.
