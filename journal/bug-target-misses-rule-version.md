@@ -22,7 +22,7 @@ Only a late table drops for that. A handoff clears the summary before the gate o
 
 **Not built.** The store could keep the same summary for each open migration, and send it with the VM's view. That would close both this remainder and the dropped queries. It needs replicated state, a record that outlasts the fence, and room in a message that release 0.2 reads. The retained versions of the policies are not enough, because the store keeps no earlier list of a VM's policies.
 
-**Tests.** `late_table_knows_a_version_that_a_deferred_target_skipped`, `a_skipped_version_counts_for_what_the_next_change_can_have_removed`, `a_change_that_no_process_has_recorded_is_unknown`, `another_hosts_summary_hides_no_gap`, `new_process_reports_its_first_version_if_that_follows_the_staging`. Cases: `stopped_target_misses_rule_version`, also with `--attach`; `healthy_source_needs_no_rule_history` shows that a migration with a handoff drops nothing.
+**Tests.** `late_table_knows_a_version_that_a_deferred_target_skipped`, `late_table_knows_that_a_whole_state_has_merged_versions`, `a_skipped_version_counts_for_what_the_next_change_can_have_removed`, `a_change_that_no_process_has_recorded_is_unknown`, `another_hosts_summary_hides_no_gap`, `new_process_reports_its_first_version_if_that_follows_the_staging`. Cases: `stopped_target_misses_rule_version`, also with `--attach`; `healthy_source_needs_no_rule_history` shows that a migration with a handoff drops nothing.
 
 The first test demanded the skipped version's index, and now demands its ports. The first case took a forwarded packet from port 5001 for the open gate. That port is now dropped, so it uses 40000.
 

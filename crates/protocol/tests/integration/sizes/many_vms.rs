@@ -321,6 +321,27 @@ fn late_table_knows_a_version_that_a_deferred_target_skipped() {
     assert_eq!(summary.allowed_ports.merge_ports(summary.revocable_ports), summary.allowed_ports);
 }
 
+#[test]
+fn late_table_knows_that_a_whole_state_has_merged_versions() {
+    for (has_change, expected_version) in [(false, u64::MAX), (true, 0)] {
+        let mut fixture = AgentFixture::open_session();
+        let mut state = fixture.describe_vm("vm", &[POLICY]);
+        let grants = &mut state.vms[0].1.grants;
+        grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
+        grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+        fixture.send_changes(state.clone());
+        fixture.supply_rules(&[1]);
+        fixture.revision += 5;
+        if has_change {
+            state.dependencies[0].body.revision = fixture.revision;
+        }
+        fixture.send_state(state);
+        let summary = fixture.summaries[&parse_id("vm")];
+        assert_eq!(summary.first_missing_version, expected_version);
+        assert_eq!(summary.revocable_ports == PortBlocks::ALL, has_change);
+    }
+}
+
 /// Stages one VM of `tenant` on this host, and returns the most events for which it lacks an edit of the shared policy.
 fn count_events_until_staged_version(mut fixture: AgentFixture, tenant: &str) -> usize {
     let id = parse_id("vm-040-incoming");
