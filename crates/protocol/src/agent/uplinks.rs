@@ -256,10 +256,15 @@ impl Uplinks {
     pub fn handle_link_closed(&mut self, id: LinkId, now: Time) {
         let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
         let link = self.links.remove(index);
+        let working_count = self.links.iter().filter(|other| other.is_working(now)).count();
         // An attempt that fails while the host reaches no relay says nothing about this one.
-        if !link.is_admitted && (link.heard_at.is_some() || self.links.iter().any(|other| other.is_working(now))) {
+        if !link.is_admitted && (link.heard_at.is_some() || working_count > 0) {
             let refusal_count = self.refusal_counts.entry(link.address.clone()).or_default();
             *refusal_count = refusal_count.saturating_add(1);
+            // The missing link has had its delay, and a full relay does not restart it, unless it has refused before.
+            if link.heard_at.is_some() && *refusal_count == 1 && working_count < LINK_COUNT {
+                self.second_link_at = Some(self.next_attempt_at);
+            }
         }
         let random = self.derive_random(now);
         let (count, retry_at) = self.failures.entry(link.address).or_default();

@@ -1,6 +1,6 @@
 //! A host that the dedicated relays refuse has links to two store nodes, so that the failure of one delays no change.
 
-use epochwall_simulation::cluster::{Config, Fault};
+use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
 
 use crate::scenario::*;
@@ -35,5 +35,20 @@ fn host_that_cannot_reach_the_dedicated_relays_has_a_second_route() {
         assert!(scenario.list_stores().contains(&store));
         scenario.inject(Fault::Blocked(store, source));
         scenario.enforce_change("web", millis(100));
+    });
+}
+
+#[test]
+fn restarted_host_keeps_its_gate_if_its_store_node_hangs_while_the_relays_are_full() {
+    let (lease, build_duration) = (millis(2_000), millis(900));
+    run_scenario(Config { relay_capacity: 0, lease, build_duration, ..Config::default() }, |scenario| {
+        let source = scenario.source;
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait_for_gate(LEASE, source);
+        scenario.require_full_availability();
+        let store = scenario.find_primary_relay(source).unwrap();
+        scenario.inject(Fault::Paused(store));
+        scenario.change_policy("web", Edit::Build);
+        scenario.wait(lease * 2);
     });
 }
