@@ -7,7 +7,8 @@
 //! 2. The target is resumed only after the source was seen to have sent everything, which ends QEMU's own ability to
 //!    resume it, and after the source has confirmed `quit` or the store has recorded the cutover.
 //! 3. A source that has sent everything is resumed only after the store has recorded the abort, and never while
-//!    the target is seen to have received nothing.
+//!    the target is seen to have received nothing. After a cutover, the target's tag takes the place of the abort: it
+//!    becomes either `Resuming` before `cont`, or `Discarded` before the cutover is reverted.
 //! 4. Both are tagged with the VM and the staged epoch before the copy, and each epoch has at most one copy. A QEMU is
 //!    resumed or quit only if its tag names the migration that accounts for the VM's present placement.
 //!
@@ -25,10 +26,10 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
-use crate::firewall::{Firewall, convert_aborted_error};
-use crate::identity::{NicPort, check_identity};
+use crate::firewall::{Firewall, convert_aborted_error, convert_decided_error, is_nic_in_use};
+use crate::identity::{NicPort, VmNetwork, check_identity};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
-use crate::qemu::Qemu;
+use crate::qemu::{Qemu, is_halted};
 use crate::qmp::QmpError;
 use crate::tag::{Role, Tag};
 
@@ -65,7 +66,12 @@ impl<F: Firewall> Driver<F> {
     /// `cancellation` before the end of the copy, leaves the VM on its source.
     pub async fn migrate_vm(mut self, uri: &str, cancellation: impl Future<Output = ()>) -> Result<MigrationReport> {
         let pair = self.read_pair().await?;
-        let Pair { source, target, placement, is_source_tagged, is_target_tagged } = &pair;
+        let Pair { source, target, placement, is_source_tagged, is_target_tagged, is_reverting, .. } = &pair;
+        ensure!(
+            !is_reverting,
+            "nothing was changed: the source QEMU is paused after an incomplete rollback of the cutover; if no other \
+             copy has run the VM since, repeat this with --roll-back"
+        );
         let is_tagged = (*is_source_tagged || *source == Unreachable) && (*is_target_tagged || *target == Unreachable);
         let preparation = match (source, target, *placement) {
             (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
@@ -109,23 +115,28 @@ impl<F: Firewall> Driver<F> {
             _ => Err(anyhow!("{pair}")),
         };
         let started_at = Instant::now();
+        let is_copied = preparation.is_ok();
         let opening = async {
             let epoch = preparation?;
             // A repeat must know of the pause after the source has quit.
             if self.source.is_paused_by_owner() {
-                self.target.write_tag_with_pause(&self.create_tag(epoch, Role::Target), true).await?;
+                let role = if pair.is_target_resuming { Role::Resuming } else { Role::Target };
+                self.target.write_tag_with_pause(&self.create_tag(epoch, role), true).await?;
             }
             Ok((epoch, self.open_target(epoch).await?))
         };
         let (epoch, is_handed_off) = match opening.await {
             Ok(result) => result,
-            Err(error) => return Err(self.roll_back_after_error(error).await),
+            Err(error) => return Err(self.roll_back_after_error(error, is_copied).await),
         };
         if let Err(error) = self.raise_target_links(is_handed_off).await {
-            return Err(self.roll_back_after_error(error.into()).await);
+            return Err(self.roll_back_after_error(error.into(), is_copied).await);
         }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
+            let (tag, is_paused) = (self.create_tag(epoch, Role::Resuming), self.source.is_paused_by_owner());
+            let tagging = self.target.write_tag_with_pause(&tag, is_paused).await;
+            tagging.context("the target QEMU did not confirm its tag; repeat this command")?;
         }
         if self.source.is_paused_by_owner() {
             return self.finish_migration(epoch, None).await;
@@ -152,10 +163,13 @@ impl<F: Firewall> Driver<F> {
         let placement = self.firewall.read_placement().await?;
         let get_role =
             |tag: Option<Tag>| tag.filter(|tag| Some(tag.epoch) == placement.get_epoch()).map(|tag| tag.role);
+        let has_reverting_tag = source_tag.as_ref().is_some_and(|tag| tag.role == Role::Reverting);
         let is_source_tagged = get_role(source_tag) == Some(Role::Source);
-        let (target, is_target_tagged) = match (target, get_role(target_tag)) {
+        let target_role = get_role(target_tag);
+        let is_reverting = source == Sent && (has_reverting_tag || target_role == Some(Role::Discarded));
+        let (target, is_target_tagged) = match (target, target_role) {
             (Loaded | CopyState::Other(_), Some(Role::Resumed)) => (Running, true),
-            (state, Some(Role::Target | Role::Resumed)) => (state, true),
+            (state, Some(Role::Target | Role::Resuming | Role::Resumed)) => (state, true),
             // This process has taken the socket of the migration's target, and is left alone.
             (Deferred | Listening, _) if is_source_tagged && source != Running => (Unreachable, false),
             (state, _) => (state, false),
@@ -163,15 +177,18 @@ impl<F: Firewall> Driver<F> {
         if source == Unreachable && is_target_tagged {
             self.source.has_pause_record = self.target.has_pause_record;
         }
-        Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged })
+        let is_target_resuming = target_role == Some(Role::Resuming);
+        Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged, is_target_resuming, is_reverting })
     }
 
-    /// Every later step trusts the tags that the copy writes. Returns the VM's ports on the target.
+    /// Every later step trusts the tags that the copy writes. Returns the target's ports for the source's NICs.
     async fn check_processes(&mut self) -> Result<Vec<NicPort>> {
         let (source, target) = (self.source.read_devices().await?, self.target.read_devices().await?);
         let network = self.firewall.read_network().await?;
         check_identity(&self.vm, &network, &source, &target)?;
-        Ok(network.target_nics)
+        let VmNetwork { source_nics, mut target_nics, .. } = network;
+        target_nics.retain(|port| is_nic_in_use(port.nic.as_ref(), &source_nics));
+        Ok(target_nics)
     }
 
     /// Passes the epoch of a finished `copy` on, unless the target has lost a port meanwhile.
@@ -224,10 +241,11 @@ impl<F: Firewall> Driver<F> {
         let Self { firewall, target, .. } = self;
         target.activate_disks().await?;
         let mut handoff = pin!(firewall.hand_off(epoch));
-        // A cutover rules out the rollback, so a target that could not take the VM gets none.
+        // A cutover rules out the abort, so a target that could not take the VM gets none.
         let cutover = async {
             firewall.check_target_agent().await?;
             check_loaded(target.read_state().await?)?;
+            firewall.propose_cutover(epoch).await?;
             firewall.cut_over(epoch).await.map(|_| false)
         };
         let is_handed_off = match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
@@ -284,12 +302,14 @@ impl<F: Firewall> Driver<F> {
         Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused })
     }
 
-    async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
+    async fn roll_back_after_error(&mut self, error: anyhow::Error, is_copied: bool) -> anyhow::Error {
+        // Before the copy, the write of unknown outcome is the staging, which can commit after the rollback.
+        let convert_error = if is_copied { convert_decided_error } else { convert_aborted_error };
         match self.roll_back_migration().await {
             Ok(()) if self.source.is_paused_by_owner() => {
-                convert_aborted_error(error).context("the VM stays paused on its source")
+                convert_error(error).context("the VM stays paused on its source")
             }
-            Ok(()) => convert_aborted_error(error).context("the VM runs on its source"),
+            Ok(()) => convert_error(error).context("the VM runs on its source"),
             Err(failure) => {
                 error.context(format!("the rollback is incomplete until this command is repeated ({failure:#})"))
             }
@@ -305,7 +325,9 @@ impl<F: Firewall> Driver<F> {
         ensure!(source != Unreachable, UNREACHABLE_SOURCE);
         let placement = self.firewall.read_placement().await;
         // Without the store, a copy is still cancelled.
-        let source_epoch = source_tag.filter(|tag| tag.vm == self.vm && tag.role == Role::Source).map(|tag| tag.epoch);
+        let get_source_epoch =
+            |role| source_tag.as_ref().filter(|tag| tag.vm == self.vm && tag.role == role).map(|tag| tag.epoch);
+        let (source_epoch, reverting_epoch) = (get_source_epoch(Role::Source), get_source_epoch(Role::Reverting));
         let epoch = placement.as_ref().map_or(source_epoch, |placement| placement.get_epoch());
         let target_role = target_tag.filter(|tag| Some(tag.epoch) == epoch).map(|tag| tag.role);
         // A run state such as `io-error` migrates with the VM, so it does not show that this migration's target has run.
@@ -315,9 +337,28 @@ impl<F: Firewall> Driver<F> {
             _ => target_role == Some(Role::Resumed),
         };
         ensure!(!may_have_run, "the target QEMU is {target:?}, so it may have run the VM");
+        if let (Sent, Some(epoch)) = (&source, reverting_epoch) {
+            return self.revert_cutover(epoch).await;
+        }
         let Some(epoch) = source_epoch.filter(|_| source_epoch == epoch) else {
             return self.roll_back_staging(&source, placement?).await;
         };
+        if source == Sent
+            && target == Loaded
+            && matches!(placement, Ok(OnTarget(_)))
+            && (target_role == Some(Role::Discarded)
+                || (target_role == Some(Role::Target) && self.firewall.is_cutover_blocked().await))
+        {
+            self.target.write_tag(&self.create_tag(epoch, Role::Discarded)).await?;
+            check_loaded(self.target.read_state().await?)?;
+            let (tag, is_paused) = (self.create_tag(epoch, Role::Reverting), self.source.is_paused_by_owner());
+            self.source.write_tag_with_pause(&tag, is_paused).await?;
+            return self.revert_cutover(epoch).await;
+        }
+        // The source's `postmigrate` hides such a state, and `cont` would end it.
+        if matches!(&target, CopyState::Other(run_state) if is_halted(run_state)) {
+            self.source.keep_paused().await?;
+        }
         self.source.cancel_migration().await?;
         match self.source.wait_for_copy_end().await? {
             Unreachable => bail!(UNREACHABLE_SOURCE),
@@ -337,6 +378,16 @@ impl<F: Firewall> Driver<F> {
                     self.source.resume_vm().await?;
                 }
             }
+        }
+        Ok(self.source.announce_addresses().await?)
+    }
+
+    /// Returns the VM to a source that is tagged [`Role::Reverting`]. The store refuses that after a later migration.
+    async fn revert_cutover(&mut self, epoch: u64) -> Result<()> {
+        self.firewall.return_to_source(epoch).await.context("the source QEMU stays paused until its gate is open")?;
+        self.discard_target(epoch).await;
+        if !self.source.is_paused_by_owner() {
+            self.source.resume_vm().await?;
         }
         Ok(self.source.announce_addresses().await?)
     }
@@ -365,8 +416,8 @@ impl<F: Firewall> Driver<F> {
 
     /// Waits for the exit, which releases the disks' locks. An unreachable target stays paused.
     async fn discard_target(&mut self, epoch: u64) {
-        let expected_tag = Some(self.create_tag(epoch, Role::Target));
-        if self.target.read_state_and_tag().await.is_ok_and(|(_, tag)| tag == expected_tag)
+        let expected_tags = [Role::Target, Role::Discarded].map(|role| Some(self.create_tag(epoch, role)));
+        if self.target.read_state_and_tag().await.is_ok_and(|(_, tag)| expected_tags.contains(&tag))
             && self.target.quit_process().await.is_ok()
         {
             self.target.wait_for_exit().await;
@@ -387,6 +438,9 @@ struct Pair {
     /// Whether each process is tagged with its role in the migration of `placement`.
     is_source_tagged: bool,
     is_target_tagged: bool,
+    is_target_resuming: bool,
+    /// Whether an earlier run has begun to revert the cutover, and has not resumed the source.
+    is_reverting: bool,
 }
 
 impl fmt::Display for Pair {

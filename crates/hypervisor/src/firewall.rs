@@ -20,6 +20,10 @@ const PORT_LIST_TIMEOUT: Duration = Duration::from_millis(500);
 const CARRIER_DELAY: Duration = Duration::from_millis(1500);
 /// How long the target's gate may take to open after the source's release.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the paused VM waits for its target to confirm the present rules.
+const TARGET_VERSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Part of the leader's answer to a cutover that has timed out before it was proposed, because of the target's rules.
+const LAGGING_TARGET_DETAIL: &str = "has not confirmed version";
 
 /// The state of the VM's current migration to the target. Each variant has its staged epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +55,7 @@ pub trait Firewall {
     /// Returns the VM's ports. There are none unless the source's agent answers promptly, since the guest may be paused.
     fn list_source_ports(&self) -> impl Future<Output = Vec<NicPort>>;
     /// Describes a port of the VM that the target's agent reports as disconnected, or one of `expected` that it lacks.
+    /// Only the NICs of `expected` count, unless it is empty.
     fn find_dead_target_port(&self, expected: &[NicPort]) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
     fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
@@ -63,6 +68,10 @@ pub trait Firewall {
     fn hand_off(&self, epoch: u64) -> impl Future<Output = Result<()>>;
     /// Whether the target's gate is open at `epoch`.
     fn is_handed_off(&self, epoch: u64) -> impl Future<Output = Result<bool>>;
+    /// Fails if the target's rules delay the cutover for too long. Any other outcome is left to [`Self::cut_over`].
+    fn propose_cutover(&self, epoch: u64) -> impl Future<Output = Result<()>>;
+    /// Whether the source's agent confirms a lease, and the target's agent confirms no open gate.
+    fn is_cutover_blocked(&self) -> impl Future<Output = bool>;
     /// Records the cutover, and waits until the target's gate is open. Fails after an abort. Returns the open epoch, which
     /// is later than `epoch` after a recovery of the source.
     fn cut_over(&self, epoch: u64) -> impl Future<Output = Result<u64>>;
@@ -132,6 +141,11 @@ fn list_nic_ports(vm: &Id, ports: &[Port]) -> Vec<NicPort> {
     ports.map(|port| NicPort { nic: port.nic.clone(), backend: get_backend(port) }).collect()
 }
 
+/// A host keeps the port of a NIC that was removed while the VM was elsewhere. Without `ports`, every NIC may be in use.
+pub fn is_nic_in_use(nic: Option<&Id>, ports: &[NicPort]) -> bool {
+    ports.is_empty() || ports.iter().any(|port| port.nic.as_ref() == nic)
+}
+
 impl Firewall for ClusterFirewall {
     async fn check_hosts(&self) -> Result<()> {
         let (vm, expected_host) = (&self.vm, &self.target);
@@ -189,7 +203,7 @@ impl Firewall for ClusterFirewall {
 
     async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
         let mut ports = list_ports_promptly(&self.target_agent).await?;
-        ports.retain(|port| port.vm == self.vm);
+        ports.retain(|port| port.vm == self.vm && is_nic_in_use(port.nic.as_ref(), expected));
         let actual = list_nic_ports(&self.vm, &ports);
         let detachment = expected.iter().any(|port| !port.is_among(&actual)).then(|| "it was detached".to_owned());
         let reason = ports.into_iter().flat_map(|port| port.disconnections).chain(detachment).next()?;
@@ -264,6 +278,25 @@ impl Firewall for ClusterFirewall {
         Ok(gate.epoch == epoch && gate.is_open)
     }
 
+    async fn propose_cutover(&self, epoch: u64) -> Result<()> {
+        let client = self.client.with_timeout(TARGET_VERSION_TIMEOUT);
+        let error = client.cut_over_migration(&self.vm, epoch, &WriteOptions::without_waiting()).await.err();
+        let problem = error.as_ref().and_then(ClientError::get_problem);
+        ensure!(
+            !problem.is_some_and(|problem| problem.detail.contains(LAGGING_TARGET_DETAIL)),
+            "{} has not confirmed the present rules of VM {} within {TARGET_VERSION_TIMEOUT:?}",
+            self.target,
+            self.vm
+        );
+        Ok(())
+    }
+
+    async fn is_cutover_blocked(&self) -> bool {
+        let gate = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.get_gate(&self.vm)).await;
+        !matches!(gate, Ok(Ok(GateStatus { is_open: true, .. })))
+            && self.source_agent.get_status().await.is_ok_and(|status| status.lease_remaining_ms > 0)
+    }
+
     async fn cut_over(&self, epoch: u64) -> Result<u64> {
         let change = self
             .client
@@ -296,8 +329,16 @@ pub fn convert_late_error(error: ClientError) -> anyhow::Error {
 /// Keeps only the message of a write's timeout once its migration is aborted. As a [`ClientError`] it would say that the
 /// migration may still complete.
 pub fn convert_aborted_error(error: anyhow::Error) -> anyhow::Error {
-    let state = error.downcast_ref().and_then(ClientError::get_problem).and_then(|problem| problem.state);
-    if state == Some(ChangeState::Committed) { anyhow::anyhow!("{error:#}") } else { error }
+    if get_change_state(&error) == Some(ChangeState::Committed) { anyhow::anyhow!("{error:#}") } else { error }
+}
+
+/// Like [`convert_aborted_error`], for a cutover of any state: none takes effect after the rollback is recorded.
+pub fn convert_decided_error(error: anyhow::Error) -> anyhow::Error {
+    if get_change_state(&error).is_some() { anyhow::anyhow!("{error:#}") } else { error }
+}
+
+fn get_change_state(error: &anyhow::Error) -> Option<ChangeState> {
+    error.downcast_ref().and_then(ClientError::get_problem).and_then(|problem| problem.state)
 }
 
 fn is_unavailable(error: &ClientError) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -16,6 +16,8 @@ type Result<T> = std::result::Result<T, QmpError>;
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The run state follows the migration status without an event.
 const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a source that has paused the guest may transfer nothing before its migration is cancelled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The id of the object that holds the [`Tag`]. An `authz-simple` object that nothing refers to is only a string.
 const TAG_OBJECT_ID: &str = "epochwall-migration";
 
@@ -39,6 +41,28 @@ pub enum CopyState {
     Other(String),
 }
 
+/// Detects a last part of the copy that makes no progress.
+#[derive(Default)]
+struct StallDetector {
+    /// The count of transferred bytes, and when it was first observed.
+    progress: Option<(u64, Instant)>,
+}
+
+impl StallDetector {
+    /// `transferred_bytes` is `None` outside the last part of the copy.
+    fn detect_stall(&mut self, transferred_bytes: Option<u64>, now: Instant) -> bool {
+        if self.progress.map(|(bytes, _)| bytes) != transferred_bytes {
+            self.progress = transferred_bytes.map(|bytes| (bytes, now));
+        }
+        self.progress.is_some_and(|(_, since)| now - since >= STALL_TIMEOUT)
+    }
+}
+
+/// Whether a guest in `run_state` has stopped, and waits for its manager.
+pub fn is_halted(run_state: &str) -> bool {
+    matches!(run_state, "shutdown" | "guest-panicked" | "watchdog" | "internal-error")
+}
+
 pub struct Qemu {
     monitor: Monitor,
     /// QEMU's reason for the failure of the last migration.
@@ -47,11 +71,19 @@ pub struct Qemu {
     observed_pause: Option<bool>,
     /// Whether the tag records such a pause, for a later run.
     pub has_pause_record: bool,
+    /// The bytes transferred so far, if this source was last seen to have paused the guest for the last part of the copy.
+    final_phase_bytes: Option<u64>,
 }
 
 impl Qemu {
     pub fn new(qmp_socket: PathBuf) -> Self {
-        Self { monitor: Monitor::new(qmp_socket), last_failure: None, observed_pause: None, has_pause_record: false }
+        Self {
+            monitor: Monitor::new(qmp_socket),
+            last_failure: None,
+            observed_pause: None,
+            has_pause_record: false,
+            final_phase_bytes: None,
+        }
     }
 
     pub fn is_paused_by_owner(&self) -> bool {
@@ -103,6 +135,12 @@ impl Qemu {
         Ok(())
     }
 
+    /// Treats the guest of this source as paused by its owner, also in a later run.
+    pub async fn keep_paused(&mut self) -> Result<()> {
+        self.observed_pause = Some(true);
+        self.record_pause().await
+    }
+
     /// Makes the tag of a source follow its owner's `stop` and `cont`.
     async fn record_pause(&mut self) -> Result<()> {
         if let Some(is_paused) = self.observed_pause.filter(|is_paused| *is_paused != self.has_pause_record)
@@ -133,9 +171,12 @@ impl Qemu {
         let is_copying = !matches!(migration_status, "none" | "completed" | "failed" | "cancelled");
         let run_status = run_state["status"].as_str().unwrap_or_default();
         // QEMU's own pause for the last part of the copy is `finish-migrate`.
-        if is_copying && matches!(run_status, "paused" | "running") {
-            self.observed_pause = Some(run_status == "paused");
+        if is_copying && (matches!(run_status, "paused" | "running") || is_halted(run_status)) {
+            self.observed_pause = Some(run_status != "running");
         }
+        // In `pre-switchover`, QEMU waits for another client's `migrate-continue`.
+        let is_final_phase = run_status == "finish-migrate" && matches!(migration_status, "active" | "device");
+        self.final_phase_bytes = is_final_phase.then(|| migration["ram"]["transferred"].as_u64().unwrap_or_default());
         Ok(match (run_status, migration_status) {
             ("inmigrate", "setup") => CopyState::Listening,
             _ if is_copying => CopyState::Copying,
@@ -148,17 +189,30 @@ impl Qemu {
         })
     }
 
-    /// Returns the first state in which no copy is in progress.
+    /// Returns the first state in which no copy is in progress. A source whose target stalls while the guest is paused
+    /// would wait forever, so its migration is cancelled after [`STALL_TIMEOUT`].
     pub async fn wait_for_copy_end(&mut self) -> Result<CopyState> {
+        let (mut detector, mut has_stalled) = (StallDetector::default(), false);
         loop {
             match self.read_state().await? {
                 CopyState::Copying => {
+                    if detector.detect_stall(self.final_phase_bytes, Instant::now()) {
+                        has_stalled = true;
+                        self.cancel_migration().await?;
+                    }
                     // The next iteration repeats a failed write, or finds the process unreachable.
                     let _ = self.record_pause().await;
                     self.monitor.wait_for_event(COPY_POLL_INTERVAL).await;
                 }
                 CopyState::Finishing => self.monitor.wait_for_event(TRANSITION_POLL_INTERVAL).await,
-                state => return Ok(state),
+                state => {
+                    if has_stalled {
+                        self.last_failure = Some(format!(
+                            "the target accepted no data for {STALL_TIMEOUT:?} while the guest was paused"
+                        ));
+                    }
+                    return Ok(state);
+                }
             }
         }
     }
@@ -284,4 +338,18 @@ fn find_chardev_filename<'a>(chardevs: &'a Value, label: &str) -> Option<&'a str
 fn parse_vhost_user_line(line: &str) -> Option<(&str, &str)> {
     let (name, description) = line.trim().trim_start_matches("\\ ").split_once(": index=0,type=vhost-user,")?;
     Some((name, description.split_once(" to ")?.1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_final_phase_without_progress_is_a_stall() {
+        let (mut detector, start) = (StallDetector::default(), Instant::now());
+        let samples = [None, None, Some(1), Some(2), Some(3), None, Some(3), Some(3)];
+        let stalls =
+            (0..).zip(samples).map(|(index, bytes)| detector.detect_stall(bytes, start + STALL_TIMEOUT * index));
+        assert_eq!(stalls.collect::<Vec<_>>(), [false, false, false, false, false, false, false, true]);
+    }
 }

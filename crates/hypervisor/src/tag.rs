@@ -18,6 +18,12 @@ pub enum Role {
     Target,
     /// A target that was seen running. If it is paused now, that is its owner's doing.
     Resumed,
+    /// A target that may have received `cont` while its source had not confirmed `quit`.
+    Resuming,
+    /// A target that has never run, and that no driver resumes, although its cutover is recorded.
+    Discarded,
+    /// A source whose target has confirmed [`Role::Discarded`].
+    Reverting,
 }
 
 /// What the QEMU object holds.

@@ -32,7 +32,7 @@ pub struct QemuArgs {
     /// Where the target QEMU listens and the source connects, such as tcp:192.0.2.11:4444
     #[arg(long, required = false, value_name = "URI")]
     migration_uri: String,
-    /// Return an interrupted migration to its source, unless it was cut over
+    /// Return an interrupted migration to its source, unless the target may have run the VM
     #[arg(long)]
     roll_back: bool,
 }

@@ -27,6 +27,8 @@ mod temporary_file;
 mod traffic;
 mod vm;
 
+pub use migrate_hook::execute_hook_if_launcher;
+
 use clap::{Args, Subcommand};
 use epochwall_client::types::{Page, PageQuery};
 use epochwall_client::{ClientError, MAX_PAGE_SIZE};

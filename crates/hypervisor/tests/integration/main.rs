@@ -1,4 +1,5 @@
 mod faults;
 mod identity;
 mod mock;
+mod rollbacks;
 mod tags;

@@ -67,6 +67,13 @@ pub struct World {
     /// The epoch that the next preparation stages.
     next_epoch: u64,
     pub is_target_agent_down: bool,
+    /// The target's agent confirms a lease, but its gate does not open.
+    pub is_target_partitioned: bool,
+    /// The target lacks a rule change, so a cutover is not proposed until its timeout.
+    pub is_target_lagging: bool,
+    /// The target does not load the last part of the copy.
+    pub is_final_phase_stalled: bool,
+    reverted_epoch: Option<u64>,
     pub is_release_stalled: bool,
     pub is_target_port_dead: bool,
     /// The side whose process dies during the handoff.
@@ -132,6 +139,7 @@ impl World {
         match (source.run_state, source.migration_status) {
             (_, "active") if target.run_state == "exited" => self.end_copy("failed"),
             ("running", "active") => source.run_state = "finish-migrate",
+            ("finish-migrate", "active") if self.is_final_phase_stalled => {}
             ("finish-migrate", "active") => {
                 (source.migration_status, target.migration_status, target.run_state) =
                     ("completed", "completed", "paused");
@@ -241,6 +249,10 @@ impl Testbed {
             network: VmNetwork { macs: [MAC.parse().unwrap()].into(), ..VmNetwork::default() },
             next_epoch: EPOCH,
             is_target_agent_down: false,
+            is_target_partitioned: false,
+            is_target_lagging: false,
+            is_final_phase_stalled: false,
+            reverted_epoch: None,
             is_release_stalled: false,
             is_target_port_dead: false,
             handoff_victim: None,
@@ -411,12 +423,27 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.open_gate == Some(TARGET))).await
     }
 
+    async fn propose_cutover(&self, _epoch: u64) -> Result<()> {
+        ensure!(!self.world.lock().is_target_lagging, "the target lacks a rule change");
+        Ok(())
+    }
+
+    async fn is_cutover_blocked(&self) -> bool {
+        self.world.lock().open_gate != Some(TARGET)
+    }
+
     async fn cut_over(&self, epoch: u64) -> Result<u64> {
         self.call_firewall(true, |world| {
+            if world.is_target_lagging {
+                world.violations.push("the paused VM waited for the whole timeout of a cutover".to_owned());
+                anyhow::bail!("the cutover timed out");
+            }
             let is_accepted = [Placement::Staged(epoch), Placement::OnTarget(epoch)].contains(&world.placement);
             ensure!(is_accepted, "the migration was aborted");
-            (world.placement, world.open_gate) =
-                (Placement::OnTarget(epoch), (!world.is_target_agent_down).then_some(TARGET));
+            (world.placement, world.open_gate) = (
+                Placement::OnTarget(epoch),
+                (!world.is_target_agent_down && !world.is_target_partitioned).then_some(TARGET),
+            );
             world.open_gate.map(|_| epoch).context("the target's gate did not open")
         })
         .await
@@ -429,8 +456,10 @@ impl Firewall for Testbed {
 
     async fn return_to_source(&self, epoch: u64) -> Result<()> {
         self.call_firewall(true, |world| {
-            ensure!(world.placement.get_epoch() == Some(epoch), "epoch {epoch} is not staged");
-            let is_cut_over = world.placement == Placement::OnTarget(epoch);
+            let is_reverted = world.placement == Placement::OnSource && world.reverted_epoch == Some(epoch);
+            ensure!(is_reverted || world.placement.get_epoch() == Some(epoch), "epoch {epoch} is not staged");
+            let is_cut_over = is_reverted || world.placement == Placement::OnTarget(epoch);
+            world.reverted_epoch = is_cut_over.then_some(epoch);
             world.placement = if is_cut_over { Placement::OnSource } else { Placement::Aborted(epoch) };
             world.open_gate = Some(SOURCE);
             Ok(())

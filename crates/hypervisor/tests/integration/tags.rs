@@ -10,12 +10,12 @@ fn create_tag(vm: &str, epoch: u64, role: &str) -> Option<Value> {
     Some(json!({"vm": vm, "epoch": epoch, "role": role}).to_string().into())
 }
 
-fn get_run_states(testbed: &Testbed) -> [&'static str; 2] {
+pub fn get_run_states(testbed: &Testbed) -> [&'static str; 2] {
     testbed.world.lock().copies.each_ref().map(|copy| copy.run_state)
 }
 
 /// Both copies are paused at the end of the copy of `EPOCH`.
-fn start_after_copy() -> Testbed {
+pub fn start_after_copy() -> Testbed {
     let testbed = Testbed::start(&[]);
     {
         let mut world = testbed.world.lock();
@@ -242,7 +242,7 @@ fn repeat_rolls_back_if_the_port_of_the_target_was_detached() {
     });
 }
 
-fn create_port(nic: Option<&str>, tap: &str) -> NicPort {
+pub fn create_port(nic: Option<&str>, tap: &str) -> NicPort {
     NicPort { nic: nic.map(|nic| nic.parse().unwrap()), backend: Some(Backend::Tap(tap.to_owned())) }
 }
 

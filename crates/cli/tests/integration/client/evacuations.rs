@@ -53,6 +53,21 @@ fn hook_that_times_out_leaves_its_migration_undecided() {
 }
 
 #[test]
+fn hook_runs_in_its_own_session() {
+    let cluster = start_cluster("[ $(cut -d ' ' -f 6 /proc/$$/stat) = $$ ]");
+    cluster.get_operator().run("host evacuate host-0 --to host-1 --hook ./hook").expect(0, "open at epoch");
+}
+
+#[test]
+fn timeout_of_a_hook_ends_its_child_processes() {
+    let cluster = start_cluster("sleep 60 >/dev/null 2>&1 &\necho $! >child-id\nwait");
+    cluster.get_operator().run("host evacuate host-0 --hook ./hook --hook-timeout 5s").expect(1, "1 of 1 VMs");
+    let child_id = std::fs::read_to_string(cluster.get_directory().join("child-id")).unwrap();
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", child_id.trim())).unwrap_or_default();
+    assert!(stat.is_empty() || stat.contains(") Z ") || stat.contains(") X "), "{stat}");
+}
+
+#[test]
 fn signal_does_not_keep_a_moved_vm_from_its_cutover() {
     let cluster = start_cluster("kill -TERM $PPID");
     cluster.get_operator().run("host evacuate host-0 --to host-1 --hook ./hook").expect(0, "open at epoch");

@@ -1,0 +1,63 @@
+"""`vm migrate` commits the cutover to a target that a partition has just cut off, and both copies stay paused.
+
+Trigger: during the last lease of the copy, the target's agent is cut off from every other Epochwall node. The QEMU
+processes and the sockets that the driver uses stay reachable. With `--stall`, the lease is 20 s and the target's agent is
+stopped with SIGSTOP instead.
+Expected (E13, E14): the guest runs on its source, as it does if the partition begins one lease earlier.
+Got: both copies stay paused until the fault ends. Neither a repeat nor `--roll-back` changes that.
+`--control` begins the fault more than one lease before the end of the copy.
+"""
+
+import os
+import signal
+import sys
+import time
+
+import migration_driver as driver
+import packet_driver
+
+LEASE_MS = 20_000 if "--stall" in sys.argv else 5000
+
+
+def isolate_node(cluster, node_id):
+    address = cluster.nodes[node_id]["machine"]
+    others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
+    packet_driver.run_shell(f"""nft add table ip faults
+        nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
+        nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
+        nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
+
+
+def run_case(testbed, arguments):
+    testbed.create_vm("web", "host-0")
+    source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
+    target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
+    command = [*testbed.get_migration_arguments("web", "host-0", "host-1", source, target), "--timeout-ms", 25_000]
+    source.set_copy_rate(1 << 20)
+    client = testbed.start_client(*command)
+    source.wait_for_copy_start()
+    if arguments.stall:
+        process_id = testbed.signal_agent("host-1", signal.SIGSTOP)
+        testbed.cleanup.callback(os.kill, process_id, signal.SIGCONT)
+    else:
+        isolate_node(testbed.cluster, "host-1")
+    if arguments.control:
+        time.sleep(LEASE_MS / 1000 + 2)
+    source.set_copy_rate(1 << 30)
+    exit_codes = [testbed.finish_client(client)[0]]
+    for options in ([], ["--roll-back"]):
+        if "running" not in (source.get_run_state(), target.get_run_state()):
+            exit_codes.append(testbed.run_client(*command, *options)[0])
+    is_reachable = driver.is_guest_reachable(5)
+    return not is_reachable, (
+        f"{'OK' if is_reachable else 'BUG'}: exit codes {exit_codes}; the source QEMU is {source.get_run_state()}, and "
+        f"the target QEMU is {target.get_run_state()}; the guest answers: {is_reachable}"
+    )
+
+
+driver.run_script(
+    run_case,
+    __doc__,
+    cluster_arguments=("--lease-ms", str(LEASE_MS)),
+    add_arguments=lambda parser: parser.add_argument("--stall", action="store_true"),
+)
