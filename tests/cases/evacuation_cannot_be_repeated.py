@@ -1,8 +1,8 @@
 """An interrupted `host evacuate` cannot be repeated, and a VM that its hook has moved stays without a network.
 
 Trigger: `host evacuate --hook` gets one signal while its hooks run. With --signal TERM (the default) only the command
-gets it, so each hook finishes and its VM now runs on the target. With --signal INT the process group gets it, as with
-Ctrl-C. The operator then runs the same command again, three times. The control sends no signal.
+gets it, so each hook finishes and its VM now runs on the target. With --signal INT the command and each hook's
+process group get it. The operator then runs the same command again, three times. The control sends no signal.
 Expected (docs/cli.md: "Run it again to retry the VMs that failed"): a repeat empties the host, and leaves no migration open.
 Got: every repeat fails for each of these VMs with 409 migration-in-progress, and says "run the command again to retry".
 The migrations stay staged, so no gate opens on the targets to which the hooks have moved the VMs.
@@ -20,12 +20,16 @@ def run_case(testbed, arguments):
     for index, vm in enumerate(VMS):
         testbed.create_vm(vm, "host-0", mac=f"02:00:00:00:01:0{index}", address=f"10.0.1.{index + 1}")
     directory = testbed.directory
-    hook = testbed.write_program("hook", f"touch {directory}/$1.started; sleep 2; echo $2 > {directory}/$1.moved")
+    hook = testbed.write_program("hook", f"cd {directory}; echo $$ >$1.pid; touch $1.started; sleep 2; echo $2 >$1.moved")
     evacuation = ["host", "evacuate", "host-0", "--hook", hook]
     process = testbed.start_client(*evacuation, start_new_session=True)
     driver.wait_until(lambda: all((directory / f"{vm}.started").exists() for vm in VMS), "every hook runs")
     if not arguments.control:
-        (os.killpg if arguments.signal == "INT" else os.kill)(process.pid, signal.Signals[f"SIG{arguments.signal}"])
+        hook_groups = {os.getpgid(int((directory / f"{vm}.pid").read_text())) for vm in VMS}
+        os.kill(process.pid, signal.Signals[f"SIG{arguments.signal}"])
+        if arguments.signal == "INT":
+            for group_id in hook_groups:
+                os.killpg(group_id, signal.SIGINT)
     testbed.finish_client(process)
     exit_codes = [testbed.run_client(*evacuation)[0] for _ in range(3)]
     open_migrations = [vm for vm in VMS if testbed.get_vm(vm)["migration"]]
