@@ -20,7 +20,9 @@ def run_case(testbed, arguments):
     for index, vm in enumerate(VMS):
         testbed.create_vm(vm, "host-0", mac=f"02:00:00:00:01:0{index}", address=f"10.0.1.{index + 1}")
     directory = testbed.directory
-    hook = testbed.write_program("hook", f"cd {directory}; echo $$ >$1.pid; touch $1.started; sleep 2; echo $2 >$1.moved")
+    hook = testbed.write_program(
+        "hook", f"cd {directory}; echo $$ >$1.pid; touch $1.started; sleep 2; echo $2 >$1.moved"
+    )
     evacuation = ["host", "evacuate", "host-0", "--hook", hook]
     process = testbed.start_client(*evacuation, start_new_session=True)
     driver.wait_until(lambda: all((directory / f"{vm}.started").exists() for vm in VMS), "every hook runs")

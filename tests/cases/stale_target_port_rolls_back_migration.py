@@ -13,7 +13,9 @@ import packet_driver
 
 def run_case(testbed, arguments):
     testbed.create_vm("web", "host-1")
-    testbed.run_client("vm", "update", "web", "--nic", "storage", "--mac", "52:54:00:00:01:05", "--addresses", "10.1.0.5")
+    testbed.run_client(
+        "vm", "update", "web", "--nic", "storage", "--mac", "52:54:00:00:01:05", "--addresses", "10.1.0.5"
+    )
     packet_driver.run_shell("ip tuntap add storage0 mode tap vnet_hdr; ip link set storage0 up")
     attachment = ["port", "attach", "web", "--nic", "storage", "--tap", "storage0", "--uplink", testbed.create_uplink()]
     testbed.run_local_command("host-1", *attachment)

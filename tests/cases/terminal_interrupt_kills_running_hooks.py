@@ -30,7 +30,11 @@ def list_violations():
         terminal, subordinate = pty.openpty()
         command = cluster.build_client_command("host", "evacuate", "host-0", "--hook", hook)
         client = subprocess.Popen(
-            ["setsid", "--ctty", *command], stdin=subordinate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            ["setsid", "--ctty", *command],
+            stdin=subordinate,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
         )
         if wait_until(lambda: count_markers("started") == len(VMS), 20) is None:
             raise RuntimeError("the hooks did not start within 20 s")
