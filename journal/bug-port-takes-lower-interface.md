@@ -6,3 +6,7 @@
 - **Fix.** A new port is refused if another interface names one of its interfaces as its `link`, unless the two are peers.
 - **Test.** `an_interface_below_another_is_refused_and_a_peer_is_not`. Case: `attach_accepts_lower_interface_of_host`.
 - **Cost.** One more run of `ip` for each new port. An upper interface in another network namespace is not seen.
+
+An independent tester of this fix, a model, found two gaps and a regression, all repaired. A repeated attachment skipped the check for a recreated interface (`attach_accepts_recreated_lower_interface`, which only that case covers).
+A VXLAN interface names its lower one only in its details (`attach_accepts_lower_interface_of_vxlan`). An unrelated interface whose name or alias `ip` printed unescaped failed every new port
+(`unrelated_interface_blocks_attach`). Test: `a_listing_with_unescaped_bytes_*`. An unnumbered interface that only routes lead to is still accepted.

@@ -30,7 +30,9 @@ def check_attachment():
         driver.require(is_host_reachable(listener), "the host is unreachable before the attachment")
         local_options = ["--data-directory", cluster.nodes["host-0"]["data_directory"]]
         attachment = ["port", "attach", "web", "--tap", "tap0", "--uplink", "fabric"]
-        exit_code = subprocess.run([cluster.binary, *attachment, *local_options]).returncode
+        result = subprocess.run([cluster.binary, *attachment, *local_options], capture_output=True, text=True)
+        exit_code, reason = result.returncode, "has the host's address" if driver.IS_CONTROL else "carries the traffic"
+        driver.require(exit_code == 0 or reason in result.stderr, f"refused for another reason: {result.stderr}")
         is_reachable = is_host_reachable(listener)
         subprocess.run([cluster.binary, "port", "detach", "web", *local_options])
         return not is_reachable, (

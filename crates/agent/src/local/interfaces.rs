@@ -9,6 +9,7 @@ use std::process::Stdio;
 use anyhow::{Context, Result, ensure};
 use epochwall_datapath::KernelDevice;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -37,6 +38,9 @@ pub(super) struct Interface {
 #[derive(Clone, Default, Deserialize)]
 struct LinkInfo {
     info_kind: Option<String>,
+    /// Its fields depend on `info_kind`.
+    #[serde(default)]
+    info_data: serde_json::Value,
 }
 
 #[derive(Clone, Deserialize)]
@@ -45,16 +49,30 @@ struct Address {
     scope: String,
 }
 
-/// The fields of `ip -json link show` that relate two interfaces.
+/// The fields of `ip -json -details link show` that relate two interfaces.
 #[derive(Deserialize)]
 pub(super) struct Link {
     ifname: String,
     link: Option<String>,
+    #[serde(default)]
+    linkinfo: LinkInfo,
+}
+
+impl Link {
+    /// A VXLAN interface names its lower interface only in its details.
+    fn get_related_name(&self) -> Option<&str> {
+        self.link.as_deref().or(self.linkinfo.info_data["link"].as_str())
+    }
 }
 
 pub(super) async fn list_links() -> Result<Vec<Link>> {
-    let output = run_program("ip", &["-json", "link", "show"]).await?;
-    serde_json::from_slice(&output).context("cannot parse the output of `ip`")
+    parse_listing(&run_program("ip", &["-json", "-details", "link", "show"]).await?)
+}
+
+/// `ip` prints the bytes of a name or an alias unescaped, which must not make the other interfaces unreadable.
+fn parse_listing<T: DeserializeOwned>(output: &[u8]) -> Result<Vec<T>> {
+    let text = String::from_utf8_lossy(output).replace(|character: char| character.is_ascii_control(), " ");
+    serde_json::from_str(&text).context("cannot parse the output of `ip`")
 }
 
 /// Returns whether the kernel says that no interface has `index`.
@@ -81,7 +99,7 @@ impl Interface {
 
     async fn show_interfaces(selector: &[&str]) -> Result<Vec<Self>> {
         let output = run_program("ip", &[&["-json", "-details", "address", "show"], selector].concat()).await?;
-        serde_json::from_slice(&output).context("cannot parse the output of `ip`")
+        parse_listing(&output)
     }
 
     /// The agent is the process behind an uplink that is a TAP, so its host side is the network.
@@ -110,7 +128,7 @@ impl Interface {
     /// The ingress filter would drop the frames of a VLAN or another interface above this one. Peers name each other.
     pub fn require_no_upper_interface(&self, links: &[Link]) -> Result<()> {
         let is_upper =
-            |other: &&Link| other.link.as_ref() == Some(&self.ifname) && self.link.as_ref() != Some(&other.ifname);
+            |other: &&Link| other.get_related_name() == Some(&self.ifname) && self.link.as_ref() != Some(&other.ifname);
         match links.iter().find(is_upper) {
             Some(upper) => anyhow::bail!("interface {} carries the traffic of interface {}", self.ifname, upper.ifname),
             None => Ok(()),
@@ -223,6 +241,13 @@ mod tests {
         let interfaces = fields.map(|fields| serde_json::from_value::<Interface>(fields).unwrap());
         let results = interfaces.map(|interface| interface.require_no_upper_interface(&links).is_ok());
         assert_eq!(results, [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_listing_with_unescaped_bytes_names_the_interface_below_a_vxlan() {
+        let output = b"[{\"ifname\":\"\xff\",\"ifalias\":\"\x1b\"},{\"ifname\":\"vxlan0\",\"linkinfo\":{\"info_data\":{\"link\":\"eth0\"}}}]";
+        let links = parse_listing::<Link>(output).unwrap();
+        assert_eq!(Vec::from_iter(links.iter().map(Link::get_related_name)), [None, Some("eth0")]);
     }
 
     /// Runs itself again in a network namespace of its own.

@@ -77,10 +77,11 @@ impl PortSides {
         Ok(sides)
     }
 
-    /// Only for a new port: an upper interface or an address of link scope that appears later must not keep a port from returning.
-    pub async fn require_no_host_traffic(&self) -> Result<()> {
+    /// Skips `known_indexes`: an upper interface or an address of link scope that appears later must not keep a port from returning.
+    pub async fn require_no_host_traffic(&self, known_indexes: [Option<u32>; 2]) -> Result<()> {
         let uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
-        let filtered = Vec::from_iter(self.guest.get_interface().into_iter().chain(uplink));
+        let interfaces = self.guest.get_interface().into_iter().chain(uplink);
+        let filtered = Vec::from_iter(interfaces.filter(|interface| !known_indexes.contains(&Some(interface.ifindex))));
         let links = if filtered.is_empty() { Vec::new() } else { super::interfaces::list_links().await? };
         filtered.into_iter().try_for_each(|interface| {
             interface.require_no_ipv4_address()?;

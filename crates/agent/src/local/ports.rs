@@ -123,9 +123,12 @@ impl PortRegistry {
             Some(existing) if *existing == record && datapath.get_port_status(id).is_some() => return Ok(()),
             Some(existing) if *existing == record => {}
             // QEMU creates its TAP anew each time that it starts.
-            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id).await?,
+            Some(existing) if existing.spec == record.spec => {
+                sides.require_no_host_traffic(existing.interface_indexes).await?;
+                self.detach_port(datapath, &mut file, id).await?;
+            }
             Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
-            None => sides.require_no_host_traffic().await?,
+            None => sides.require_no_host_traffic([None; 2]).await?,
         }
         connect_sides(datapath, id, &sides).await?;
         let result = self.write_record(&mut file, id, Some(record));
