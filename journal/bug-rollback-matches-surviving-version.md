@@ -6,4 +6,7 @@
 - **Fix.** A rollback to a skipped version gets 404 `unknown-version`, unless its idempotency key has a result. The version can still be read, so its caller can check the content and apply it.
 - **Test.** cli `a_rollback_to_a_skipped_version_is_refused_unless_it_is_a_repeat`.
 - **Cost.** The rollback is also refused if no write was lost, and without `--to` if the previous version is a skipped one. That takes two writes of the resource in the skipped range.
-- **Still open.** A restore forgets the skipped ranges, and with them this refusal. Expected to fail: `restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version`.
+- **After a restore.** A restore cleared the skipped ranges, and with them this refusal. It now moves them to a second list, which only this refusal reads. The first list cannot keep them,
+  because it also tells whether a history is a restored one and which era has skipped. The cost is an appended snapshot record for each range. A restore by an earlier build has already lost its ranges.
+  Test: `restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version`, through two restores and snapshots.
+- **Rejected, by reading.** Dropping or renumbering those versions in the history: a logged `RollbackPolicy` to one would replay to a refusal.

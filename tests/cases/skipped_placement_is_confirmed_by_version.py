@@ -1,7 +1,7 @@
 """After a 410 for a placement, a wait for the VM's `version` says `enforced` although no host forwards.
 
 Trigger: the followers lose power, and the leader appends a cold move to a dead host and loses power too. All return with their disks.
-Expected: no 200 until the gate is open.
+Expected: 504 until the gate is open.
 Got: the VM shows the new host, and its `version`, which a placement does not change, is `enforced`.
 `--control` lets the move commit before the power loss, so that its own revision can be waited for.
 """
@@ -40,6 +40,7 @@ def check_promise(is_control):
         if statuses == [410]:
             statuses.append(cluster.send_request("GET", f"/v1/changes/{vm['version']}?timeout_ms=1000")[0])
         require(not cluster.is_forwarded("host-0", "web", 1000), "host-0 forwards")
+        require(statuses[-1] == 200 or statuses == [504], f"the waits get {statuses}, expected [504]")
         return statuses[-1] == 200, f"no host forwards; the waits get {statuses}"
 
 

@@ -52,7 +52,7 @@ impl Call {
         let shared_guard = lock.read().await;
         let (command, work) = self.read_local_state(|state| {
             if let Write::Rollback(version) = write
-                && state.is_skipped(version)
+                && state.is_ambiguous_version(version)
             {
                 return Err(describe_skipped_version(&C::qualify_id(id.clone()), version));
             }

@@ -150,6 +150,9 @@ pub struct Tables {
     /// The revisions that the recoveries of this history may have lost, oldest first. Empty below feature level 3.
     #[serde(skip)]
     skipped_revisions: Vector<Range<Revision>>,
+    /// The same for the histories before a restore, whose versions the policies and address sets keep.
+    #[serde(skip)]
+    inherited_skipped_revisions: Vector<Range<Revision>>,
 }
 
 impl Tables {
@@ -191,6 +194,7 @@ impl Tables {
             tenant_changes: OrdMap::new(),
             first_spec_versions: OrdMap::new(),
             skipped_revisions: Vector::new(),
+            inherited_skipped_revisions: Vector::new(),
         }
     }
 

@@ -68,7 +68,7 @@ impl Tables {
     /// Call this before the tables get their new history. Like a new cluster, that starts at this release's level.
     pub(super) fn record_restore(&mut self) {
         self.feature_level = FEATURE_LEVEL;
-        self.skipped_revisions.clear();
+        self.inherited_skipped_revisions.append(std::mem::take(&mut self.skipped_revisions));
         self.restore = Some(Restore { backup_revision: self.revision, deleted_vms: OrdSet::new() });
         let source =
             RestoreSource { history: self.history, revision: self.revision, lineage: self.lineage.copy_eras() };

@@ -58,6 +58,11 @@ impl Tables {
         self.skipped_revisions.iter().any(|range| range.contains(&revision))
     }
 
+    /// Returns whether a lost write may also have had `version`, in this history or in one before a restore.
+    pub fn is_ambiguous_version(&self, version: Revision) -> bool {
+        self.is_skipped(version) || self.inherited_skipped_revisions.iter().any(|range| range.contains(&version))
+    }
+
     /// Returns the revision to which the entry at `revision` skips.
     ///
     /// It follows the history's age, so that it also exceeds an earlier skip that was lost with the same disks.

@@ -65,6 +65,7 @@ pub(crate) enum Record {
     SkippedSequences(std::ops::Range<AuditSequence>),
     ReconciledVm(Id, VmAnswers),
     ReconciledHistory(crate::HistoryId),
+    InheritedSkippedRevisions(std::ops::Range<Revision>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -116,6 +117,7 @@ impl Tables {
             .chain(self.audit.skipped_sequences.iter().cloned().map(Record::SkippedSequences))
             .chain(self.answers.reconciled_vms.iter().map(|(id, vm)| Record::ReconciledVm(id.clone(), vm.clone())))
             .chain(self.answers.reconciled_history.map(Record::ReconciledHistory))
+            .chain(self.inherited_skipped_revisions.iter().cloned().map(Record::InheritedSkippedRevisions))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -201,6 +203,7 @@ impl Tables {
                 Record::SkippedSequences(range) => self.audit.skipped_sequences.push_back(range),
                 Record::ReconciledVm(id, answers) => _ = self.answers.reconciled_vms.insert(id, answers),
                 Record::ReconciledHistory(history) => self.answers.reconciled_history = Some(history),
+                Record::InheritedSkippedRevisions(range) => self.inherited_skipped_revisions.push_back(range),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -285,9 +285,7 @@ fn only_the_target_of_a_surviving_staging_can_repeat_it() {
     assert_eq!(apply(repeat(2, epoch)), Err(Refusal::NotStaged { vm: id.clone(), epoch }));
 }
 
-/// A known issue: the API refuses a rollback only to a version that `is_skipped`, and a restore clears those ranges.
 #[test]
-#[should_panic(expected = "a rollback to the version of a lost write is accepted")]
 fn restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version() {
     let [lost, surviving, later] = [51, 52, 53].map(|priority| put_policy("acme.web", [priority]));
     let mut state = Fixture::new().state;
@@ -301,10 +299,15 @@ fn restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version() {
     let skip = Command::SkipRevisionsAfter { era, unix_time_us, committed_revision };
     state.apply(RECOVERY_TERM, Some(skip.into())).0.unwrap();
     assert!(state.is_skipped(version));
-    let history = state.history + 10 * SECOND_US;
-    let restored = state.start_history(history);
-    let is_refused = restored.is_skipped(version) || restored.policies["acme.web"].find_content(version).is_none();
-    assert!(is_refused, "a rollback to the version of a lost write is accepted");
+    for _ in 0..2 {
+        let (history, mut bytes) = (state.history + 10 * SECOND_US, Vec::new());
+        state.start_history(history).write_snapshot(&mut bytes).unwrap();
+        state = Tables::read_snapshot(&mut &bytes[..]).unwrap().into();
+        assert!(state.is_ambiguous_version(version), "a rollback to the version of a lost write is accepted");
+        for version in [committed_revision, state.policies["acme.web"].get_version(), history] {
+            assert!(!state.is_ambiguous_version(version), "a rollback to version {version} is refused");
+        }
+    }
 }
 
 /// A known issue: the entries of an uncommitted tail keep their revisions as epochs.
