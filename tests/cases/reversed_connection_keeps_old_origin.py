@@ -7,6 +7,7 @@ Expected (B10): the peer's segments are dropped.
 Got: the old connection's record has restored the egress origin.
 --control: the link does not fail. --closed: the old connection ends on the source after the link's failure.
 --restart, --crash, --take-over: the target's agent is replaced in that way before the link returns.
+--abort: a migration back to the source is staged and aborted before the link returns, which gives the target another epoch.
 """
 
 import signal
@@ -54,6 +55,10 @@ def check_case(is_control):
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         handshake = build_handshake(PEER_ADDRESS, VM_ADDRESS, 6000, 5000)
         require(wait_until(lambda: is_forwarded("host-1", handshake), 10) is not None, "no reverse handshake")
+        if "--abort" in sys.argv:
+            status, reply = cluster.send_request("POST", "/v1/vms/vm/migration?wait=false", {"target": "host-0"})
+            require(status in (200, 202), f"the staging got {status}: {reply}")
+            cluster.call_api("POST", "/v1/vms/vm/migration/abort", {"epoch": reply["epoch"]})
         if "--take-over" in sys.argv:
             cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-1"))
         elif {"--restart", "--crash"} & set(sys.argv):

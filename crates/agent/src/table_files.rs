@@ -293,9 +293,9 @@ impl AgentCore {
             self.follow_tenant(&vm);
         }
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
-        if files.labels.get(&vm).is_some_and(|old| old.epoch != label.epoch) {
+        if let Some(old) = files.labels.get(&vm).filter(|old| old.epoch != label.epoch) {
             table.abandon_delivery();
-            if label.get_delivery_deadline().is_some() {
+            if label.get_delivery_deadline().is_some() && !label.continues_epoch(old.epoch) {
                 table.mark_entries_outdated();
             }
         }

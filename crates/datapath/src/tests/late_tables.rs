@@ -320,7 +320,7 @@ fn newer_record_reverses_a_staged_copy_an_outdated_entry_and_the_snapshot_of_a_t
     }
 }
 
-/// A known issue: at another epoch, a table cannot tell a late record from that of a host which has had the VM since.
+/// A known issue: after a release, a table cannot tell a late record from that of a host which has had the VM since.
 #[test]
 #[should_panic(expected = "ConnectionRevoked")]
 fn reversed_connection_keeps_its_origin_through_another_epoch_and_a_late_record() {

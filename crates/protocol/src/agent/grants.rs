@@ -393,6 +393,9 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(GrantView { epoch, peer: None, .. }) = successor {
             // No other host has forwarded in between, so an aborted target has no table to deliver.
             grants.predecessors.epoch = *epoch;
+            if let Some(record) = self.table_records.get_mut(id) {
+                record.record_consecutive_epochs(released_epoch, *epoch);
+            }
         }
         match successor {
             None => {}

@@ -37,6 +37,9 @@ pub struct TableLabel {
     source: Option<Peer>,
     /// The handoff of a table that lacked late entries. Its receiver gets them if they arrive before its deadline.
     relay: Option<Delivery>,
+    /// The last epoch that this process has released to its own next one, and that next epoch.
+    #[serde(skip)]
+    consecutive_epochs: Option<[Epoch; 2]>,
 }
 
 impl TableLabel {
@@ -53,6 +56,11 @@ impl TableLabel {
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
         self.predecessors.get_delivery_deadline()
+    }
+
+    /// Whether the right to forward has passed from `earlier_epoch` to `self.epoch` without leaving this host.
+    pub fn continues_epoch(&self, earlier_epoch: Epoch) -> bool {
+        self.consecutive_epochs == Some([earlier_epoch, self.epoch])
     }
 
     /// Whether this host may still deliver the table to one that forwards without it.
@@ -127,6 +135,11 @@ impl ConnectionTableRecord {
             && label.history == history
             && label.spec_version.is_some()
             && label.predecessors.undecided_target.is_none()
+    }
+
+    /// Call this before the label gets `next_epoch`.
+    pub fn record_consecutive_epochs(&mut self, released_epoch: Epoch, next_epoch: Epoch) {
+        self.state.label.consecutive_epochs = Some([released_epoch, next_epoch]);
     }
 
     pub fn has_relay(&self) -> bool {
@@ -264,6 +277,7 @@ impl<I: RuleIndex> Agent<I> {
             spec_version: Some(vm.view.spec_version),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
+            consecutive_epochs: record.state.label.consecutive_epochs,
             // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.
             relay: record
                 .state
