@@ -314,8 +314,12 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Returns whether this node leads, but has lacked a majority for so long that the others may soon replace it.
     pub fn is_isolated_leader(&self) -> bool {
-        let quorum_age = self.node.get_leading_instance().and_then(|instance| instance.get_quorum_age());
-        quorum_age.is_some_and(|age| age > self.node.config.get_election_timeout() / 2)
+        self.get_quorum_age().is_some_and(|age| age > self.node.config.get_election_timeout() / 2)
+    }
+
+    /// On the leader, returns the time since a majority last answered.
+    pub fn get_quorum_age(&self) -> Option<std::time::Duration> {
+        self.node.get_leading_instance()?.get_quorum_age()
     }
 
     /// Transfers leadership if this node leads, stops the node and releases its data directory.

@@ -21,13 +21,19 @@ const DRIFT_DIVISOR: u32 = 5000;
 pub struct ActivityReport {
     pub history: HistoryId,
     pub age: Duration,
+    /// The time since a majority last answered this node as its leader.
+    pub quorum_age: Option<Duration>,
     /// The voters at that time.
     pub voters: Vec<Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryEnd {
+    /// The history had ended by then, so a lease that lasted longer is complete.
     pub age: Duration,
+    /// The history lasted until then, so a lease that ended earlier has expired. `age` does not show that, because a node
+    /// that resumes from a pause is active until it notices that it has no majority.
+    pub quorum_age: Option<Duration>,
     /// Every last voter has reported. Otherwise the history may have continued on the others.
     pub is_proven: bool,
 }
@@ -40,7 +46,9 @@ pub fn compute_history_ends(reports: &[(Id, ActivityReport)]) -> HistoryEnds {
         let reports = || reports.iter().filter(|(_, report)| report.history == history);
         let (_, last) = reports().min_by_key(|(_, report)| report.age)?;
         let is_proven = last.voters.iter().all(|voter| reports().any(|(node, _)| node == voter));
-        Some((history, HistoryEnd { age: last.age.saturating_sub(END_MARGIN), is_proven }))
+        let quorum_age = reports().filter_map(|(_, report)| report.quorum_age).min();
+        let add_margin = |age: Duration| age.saturating_sub(END_MARGIN);
+        Some((history, HistoryEnd { age: add_margin(last.age), quorum_age: quorum_age.map(add_margin), is_proven }))
     };
     reports.iter().filter_map(|(_, report)| compute_end(report.history)).collect()
 }

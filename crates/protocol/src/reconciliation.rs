@@ -9,7 +9,7 @@ use epochwall_policy::{Id, NicIdentity};
 use smallvec::SmallVec;
 
 use crate::history_ends::HistoryEnds;
-use crate::messages::{HistoryInventory, InventoryVm};
+use crate::messages::{HistoryInventory, InventoryVm, LeaseAges};
 use crate::state::{DependencyId, NicAnswers, Restore, RestoreSource, Tables, Vm, VmAnswers, VmSpec};
 use crate::{HistoryId, HostIndex, Revision};
 
@@ -154,7 +154,7 @@ impl<'a> Comparison<'a> {
             let inventory = inventories.iter().find(|inventory| inventory.position.history == history);
             let ages = inventory.and_then(|inventory| inventory.lease_ages).filter(|ages| !ages.spans_reboot);
             let end = self.history_ends.get(&history).filter(|end| end.is_proven);
-            ages.zip(end).is_some_and(|(ages, end)| ages.end <= end.age)
+            ages.zip(end).is_some_and(|(ages, end)| ages.end.saturating_add(ages.query_duration) <= end.age)
         };
         let is_proven = |inventories| histories.iter().all(|&history| has_kept_lease(inventories, history));
         self.inventories.iter().filter(|(_, inventories)| !is_proven(inventories)).map(|(&host, _)| host).collect()
@@ -171,8 +171,10 @@ impl<'a> Comparison<'a> {
         let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
         let end = self.history_ends.get(&history);
         // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
-        let midpoints = leases().map(|(_, ages)| ages.midpoint).filter(|_| end.is_none_or(|end| !end.is_proven));
-        let history_age = midpoints.chain(end.map(|end| end.age)).min();
+        // That holds against a proven end too, whose records may be on machines that the voters had left.
+        let is_evidence = |ages: &LeaseAges| !ages.spans_reboot || end.is_none_or(|end| !end.is_proven);
+        let midpoints = leases().map(|(_, ages)| ages).filter(is_evidence).map(|ages| ages.midpoint);
+        let history_age = midpoints.chain(end.and_then(|end| end.quorum_age)).min();
         leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
     }
 

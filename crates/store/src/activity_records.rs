@@ -34,6 +34,8 @@ type Records = BTreeMap<HistoryId, Record>;
 struct Record {
     lease_time: Duration,
     unix_time: Duration,
+    /// On the lease clock, when a majority last answered this node as its leader.
+    quorum_time: Option<Duration>,
     voters: Vec<Id>,
 }
 
@@ -54,9 +56,13 @@ impl ActivityRecords {
         Self { path, clock_id, records: Mutex::new(records.unwrap_or_default()) }
     }
 
-    fn write_record(&self, history: HistoryId, voters: Vec<Id>) -> anyhow::Result<()> {
+    fn write_record(&self, history: HistoryId, voters: Vec<Id>, quorum_time: Option<Duration>) -> anyhow::Result<()> {
         let mut records = self.records.lock();
-        records.insert(history, Record { lease_time: read_lease_clock(), unix_time: read_unix_time(), voters });
+        let quorum_time = quorum_time.max(records.get(&history).and_then(|record| record.quorum_time));
+        records.insert(
+            history,
+            Record { lease_time: read_lease_clock(), unix_time: read_unix_time(), quorum_time, voters },
+        );
         // Later histories are those of another cluster that had this address.
         records.retain(|&other, _| other <= history);
         while records.len() > HISTORY_LIMIT {
@@ -74,7 +80,8 @@ impl ActivityRecords {
             let lease_age = read_lease_clock().saturating_sub(record.lease_time);
             let unix_age = read_unix_time().saturating_sub(record.unix_time);
             let age = if has_wall_clock_stepped(lease_age, unix_age) { lease_age } else { unix_age };
-            ActivityReport { history, age, voters: record.voters.clone() }
+            let quorum_age = record.quorum_time.map(|time| age + record.lease_time.saturating_sub(time));
+            ActivityReport { history, age, quorum_age, voters: record.voters.clone() }
         };
         self.records.lock().iter().map(build_report).collect()
     }
@@ -92,8 +99,11 @@ impl Store {
                 self.read_state(|state| (state.lineage.continuity == Continuity::Verified).then_some(state.history));
             let Some(history) = history.flatten().filter(|_| status.leader.is_some()) else { continue };
             let voters = status.members.into_iter().filter(|member| member.is_voter).map(|member| member.id).collect();
+            let now = read_lease_clock();
+            let quorum_time = self.0.consensus.get_quorum_age().map(|age| now.saturating_sub(age));
             let store = self.clone();
-            let Ok(result) = spawn_blocking(move || store.0.activity_records.write_record(history, voters)).await
+            let Ok(result) =
+                spawn_blocking(move || store.0.activity_records.write_record(history, voters, quorum_time)).await
             else {
                 return;
             };
@@ -141,11 +151,11 @@ mod tests {
         let open_records = || ActivityRecords::open(directory.path().join("activity"));
         let list_histories = || Vec::from_iter(open_records().build_reports().iter().map(|report| report.history));
         for history in [1, 1, 5] {
-            open_records().write_record(history, Vec::new()).unwrap();
+            open_records().write_record(history, Vec::new(), None).unwrap();
         }
         assert_eq!(list_histories(), [1, 5]);
         let other_boot = ActivityRecords { clock_id: (b"other".into(), None), ..open_records() };
-        other_boot.write_record(5, Vec::new()).unwrap();
+        other_boot.write_record(5, Vec::new(), None).unwrap();
         assert_eq!(list_histories(), [0; 0]);
     }
 }

@@ -4,6 +4,7 @@ pub mod apply;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::http::StatusCode;
@@ -74,7 +75,8 @@ pub fn require_restore(tables: &Tables) -> Result<&Restore> {
 /// The ages count back from `origin`, which is in the past.
 async fn collect_history_ends(call: &Call, origin: Instant) -> HistoryEnds {
     let reports = call.api.store.collect_activity_reports().await.into_iter().map(|(node, report, received_at)| {
-        (node, ActivityReport { age: report.age.saturating_sub(received_at - origin), ..report })
+        let shift_age = |age: Duration| age.saturating_sub(received_at - origin);
+        (node, ActivityReport { age: shift_age(report.age), quorum_age: report.quorum_age.map(shift_age), ..report })
     });
     compute_history_ends(&Vec::from_iter(reports))
 }
@@ -113,10 +115,12 @@ async fn collect_inventories(
     }
     let (now, mut inventories) = (Instant::now(), BTreeMap::new());
     for (index, mut host_inventories, (sent_at, received_at)) in answered_hosts {
-        // All ages count back from `now`. The bounds are chosen so that a slow answer makes no host look outdated.
+        // All ages count back from `now`. The bounds are chosen so that a slow answer makes no host look outdated,
+        // and `query_duration` keeps it from proving a lease.
         for ages in host_inventories.iter_mut().filter_map(|inventory| inventory.lease_ages.as_mut()) {
             ages.end = ages.end.saturating_add(now - received_at);
             ages.midpoint = ages.midpoint.saturating_add(now - sent_at);
+            ages.query_duration = received_at - sent_at;
         }
         inventories.insert(index, host_inventories);
     }

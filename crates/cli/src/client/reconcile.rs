@@ -46,15 +46,17 @@ impl ReconcileArgs {
             plan.differences.into_iter().partition(|difference| difference.blocked_reason.is_none());
         let mut total = ReconciliationResult::default();
         for differences in differences.chunks(DIFFERENCES_PER_REQUEST) {
-            let request = Reconciliation { history_id: plan.history_id, differences: differences.to_vec() };
+            let request = Reconciliation {
+                history_id: plan.history_id,
+                differences: differences.to_vec(),
+                are_hosts_checked: false,
+            };
             let result = context.client.apply_reconciliation(&request).await?;
             total.enforced_count += result.enforced_count;
             total.failures.extend(result.failures);
         }
         if plan.unreported_hosts.is_empty() || self.ignore_unreported_hosts {
-            // Otherwise the next restore's reconciliation names the hosts of this one too.
-            let request = Reconciliation { history_id: plan.history_id, differences: Vec::new() };
-            context.client.apply_reconciliation(&request).await?;
+            finish_reconciliation(context, plan.history_id, !plan.unreported_hosts.is_empty()).await?;
         }
         context.print(&total, |total| {
             let failures = total.failures.iter().map(|failure| format!("{}: {}", failure.vm, failure.detail));
@@ -69,6 +71,18 @@ impl ReconcileArgs {
         ensure!(remainders.is_empty(), "{}; see --dry-run", remainders.join("; "));
         Ok(())
     }
+}
+
+/// Without this request, the next restore's reconciliation names the hosts of this one too.
+async fn finish_reconciliation(context: &Context, history_id: u64, has_unreported_hosts: bool) -> Result<()> {
+    let request = Reconciliation { history_id, differences: Vec::new(), are_hosts_checked: true };
+    let Err(error) = context.client.apply_reconciliation(&request).await else { return Ok(()) };
+    // A store of release 0.2 keeps no such record.
+    let is_unsupported =
+        error.get_problem().is_some_and(|problem| problem.detail.contains("unknown field `are_hosts_checked`"));
+    // A read-only token suffices if the operator has nothing to state.
+    let is_optional = error.get_status() == Some(403) && !has_unreported_hosts;
+    if is_unsupported || is_optional { Ok(()) } else { Err(error.into()) }
 }
 
 /// Describes what `plan` names but cannot apply, apart from blocked VMs.

@@ -73,10 +73,12 @@ pub enum DifferenceKind {
 pub struct Reconciliation {
     /// That of the plan.
     pub history_id: u64,
-    /// If empty, the request states that the plan's unreported hosts have been checked.
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_DIFFERENCE_COUNT>")]
     #[schema(max_items = 10000)]
     pub differences: Vec<VmDifference>,
+    /// States that the plan's unreported hosts have been checked, so that a later restore does not name them again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_hosts_checked: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

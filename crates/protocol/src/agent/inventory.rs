@@ -119,6 +119,7 @@ impl FinalView {
             end: time.saturating_sub(deadline),
             midpoint: (time + self.lease_duration / 2).saturating_sub(deadline),
             spans_reboot: self.lease_deadline.is_none(),
+            query_duration: Duration::ZERO,
         };
         let unix_ages = compute_ages(unix_time, self.unix_deadline?);
         let has_stepped = |ages: &LeaseAges| has_wall_clock_stepped(ages.midpoint, unix_ages.midpoint);

@@ -170,12 +170,10 @@ impl Fencing {
         }
     }
 
-    /// The store's record lags while the host reaches no store node. It counts only without a statement, as for release 0.2.
+    /// Both the store's record and the host's statement can be outdated, so neither overrides a revocation of the other.
     fn is_host_revoked(&self, state: &State, host: HostIndex, session: SessionId) -> bool {
-        match self.fencer.get_stated_serial(host, session) {
-            Some(digest) => self.revoked_digests.binary_search(&digest).is_ok(),
-            None => state.is_host_revoked(host),
-        }
+        let digest = self.fencer.get_stated_serial(host, session);
+        state.is_host_revoked(host) || digest.is_some_and(|digest| self.revoked_digests.binary_search(&digest).is_ok())
     }
 
     /// Returns `None` if nothing waits on the host.

@@ -23,7 +23,7 @@ pub enum WitnessToStore {
     ApprovalAges(ApprovalAges),
     /// The hosts that have stated a long round trip to the witnesses within the last lease.
     RoundTrips(Vec<(HostIndex, Duration)>),
-    /// The newest statement of each queried host that has made one in `history`.
+    /// The newest statement of each queried host that has made one in `history`, unless it has expired.
     Serials {
         history: HistoryId,
         statements: Vec<(HostIndex, SerialStatement)>,

@@ -43,6 +43,9 @@ pub struct WitnessCounters {
     pub ignored: u64,
 }
 
+/// A statement of a certificate expires after this many leases. A host repeats it sooner at the witnesses that it still asks.
+const SERIAL_STATEMENT_LEASES: u32 = 3;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct HostRecord {
     terms: HostTerms,
@@ -54,7 +57,8 @@ struct HostRecord {
     approvals_end_at: Time,
     /// The last tentative floor, and when it ends.
     tentative_floor: (Floor, Time),
-    serial: Option<SerialStatement>,
+    /// The newest statement of the certificate, and when it expires.
+    serial: Option<(SerialStatement, Time)>,
 }
 
 impl HostRecord {
@@ -153,7 +157,10 @@ impl Witness {
             }
             StoreToWitness::QuerySerials(hosts) => {
                 let history = self.get_active_table()?.history;
-                let find_statement = |&host: &HostIndex| Some((host, self.hosts.get(host as usize)?.serial?));
+                let find_statement = |&host: &HostIndex| {
+                    let (statement, expires_at) = self.hosts.get(host as usize)?.serial?;
+                    (now < expires_at).then_some((host, statement))
+                };
                 let statements = Vec::from_iter(hosts.iter().filter_map(find_statement));
                 (!statements.is_empty()).then_some(WitnessToStore::Serials { history, statements })
             }
@@ -244,7 +251,10 @@ impl Witness {
         let minimum_lease = stated_round_trip.map_or(Duration::ZERO, |(time, _)| *time * ROUND_TRIPS_PER_LEASE);
         let record = self.get_record_mut(host)?;
         if let Some(digest) = serial {
-            record.serial = record.serial.max(Some(SerialStatement { session: claim.session, sent_at, digest }));
+            let statement = SerialStatement { session: claim.session, sent_at, digest };
+            if record.serial.is_none_or(|(newest, _)| statement > newest) {
+                record.serial = Some((statement, now + minimum_lease.max(lease) * SERIAL_STATEMENT_LEASES));
+            }
             return Some(None);
         }
         // A replay must not make a host seem alive, or prolong the wait for it.

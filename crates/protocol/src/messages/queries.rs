@@ -46,6 +46,9 @@ pub struct LeaseAges {
     pub midpoint: Duration,
     /// The host has rebooted since, so only its wall clock gives the ages, and that may have stepped.
     pub spans_reboot: bool,
+    /// The receiver sets it. The lease may have ended this much earlier than `end` says.
+    #[serde(skip)]
+    pub query_duration: Duration,
 }
 
 /// The form of a [`HistoryInventory`] in release 0.2.

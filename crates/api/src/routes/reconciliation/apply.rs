@@ -21,13 +21,11 @@ use crate::write::{Attempt, Completion};
 const CONCURRENT_WRITE_LIMIT: usize = 64;
 
 /// Creates, moves, changes and deletes the given VMs, each by itself. It overrides no change since the restore.
-///
-/// An empty list finishes the reconciliation: it states that the plan's unreported hosts have been checked.
 #[utoipa::path(post, path = "/v1/reconciliation", tag = "cluster", request_body = Reconciliation,
     responses((status = 200, description = "Each difference is enforced or has failed.", body = ReconciliationResult)))]
 pub async fn apply_reconciliation(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let Reconciliation { history_id, differences } = call.parse_body().await?;
+    let Reconciliation { history_id, differences, are_hosts_checked } = call.parse_body().await?;
     differences.iter().try_for_each(check_difference)?;
     let history = call.read_state(|state| require_restore(state).map(|_| state.history)).await?;
     if history != history_id {
@@ -36,7 +34,7 @@ pub async fn apply_reconciliation(Extension(call): CallExtension) -> Result<Resp
     }
     let attempt = call.begin_attempt().await?;
     // A restore by release 0.2 has no sources.
-    if differences.is_empty() && call.read_local_state(|state| Ok(!state.restore_sources.is_empty()))? {
+    if are_hosts_checked && call.read_local_state(|state| Ok(!state.restore_sources.is_empty()))? {
         attempt.finish(attempt.run_until_deadline(attempt.submit(Command::FinishReconciliation)).await?)?;
     }
     let commit_difference = |index| Reconciler { call: &call, attempt: &attempt, index }.commit(&differences[index]);

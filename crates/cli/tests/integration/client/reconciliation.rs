@@ -239,6 +239,10 @@ fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_ch
     // The resumed agent may have read the change from its socket, which would leave a blocked difference.
     operator.run("vm update web --serves-dhcp true").expect(0, "");
     assert_contains(&operator.run("cluster reconcile").expect(1, "some hosts did not report").stderr, "had no lease");
+    let history_id = &operator.get("/v1/reconciliation")["history_id"];
+    operator.send("POST /v1/reconciliation", json!({"history_id": history_id, "differences": []})).expect(200);
+    let reader = cluster.create_user(json!({"id": "reader", "role": "read_only"}));
+    reader.run("cluster reconcile --ignore-unreported-hosts").expect(5, "token reader is read-only");
     operator.run("cluster backup backup").expect(0, "wrote");
     replace_store(&cluster);
     wait_for_gate();
@@ -247,6 +251,7 @@ fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_ch
     operator.run("cluster backup backup").expect(0, "wrote");
     replace_store(&cluster);
     wait_for_gate();
+    reader.run("cluster reconcile").expect(0, "reconciled 0 VMs");
     operator.run("cluster reconcile").expect(0, "reconciled 0 VMs");
 }
 

@@ -209,6 +209,7 @@ impl Fencer {
             blame.steady_since = now;
         }
         self.blame = input.can_blame_hosts.then_some(blame);
+        self.stated_serials.expire_statements(table.get_lease(), now);
         let input = &FencerInput { late_hosts: &self.round_trips.adjust_waits(input.late_hosts), ..*input };
         self.update_tags(table);
         let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
@@ -269,7 +270,7 @@ impl Fencer {
             WitnessToStore::RoundTrips(round_trips) => self.round_trips.record_report(round_trips, now),
             WitnessToStore::Serials { history, statements } => {
                 if *history == table.get_history() {
-                    self.stated_serials.record_statements(statements);
+                    self.stated_serials.record_statements(statements, now);
                 }
             }
             WitnessToStore::Answer(answer) => {

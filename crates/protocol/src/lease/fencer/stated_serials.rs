@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::floors::get_query_interval;
 use crate::lease::datagram::SerialDigest;
@@ -10,21 +11,28 @@ use crate::{HostIndex, SessionId, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct StatedSerials {
-    statements: BTreeMap<HostIndex, SerialStatement>,
+    /// Each with the time of the last answer that contained it.
+    statements: BTreeMap<HostIndex, (SerialStatement, Time)>,
     query_at: Time,
 }
 
 impl StatedSerials {
     /// A witness that the host no longer asks keeps an earlier statement.
-    pub fn record_statements(&mut self, statements: &[(HostIndex, SerialStatement)]) {
+    pub fn record_statements(&mut self, statements: &[(HostIndex, SerialStatement)], now: Time) {
         for &(host, statement) in statements {
-            let newest = self.statements.entry(host).or_insert(statement);
-            *newest = statement.max(*newest);
+            let newest = self.statements.entry(host).or_insert((statement, now));
+            *newest = (statement, now).max(*newest);
         }
     }
 
+    /// Drops each statement that no witness has repeated within `timeout`.
+    pub fn expire_statements(&mut self, timeout: Duration, now: Time) {
+        self.statements.retain(|_, (_, received_at)| now < *received_at + timeout);
+    }
+
     pub fn get_digest(&self, host: HostIndex, session: SessionId) -> Option<SerialDigest> {
-        self.statements.get(&host).filter(|statement| statement.session == session).map(|statement| statement.digest)
+        let (statement, _) = self.statements.get(&host)?;
+        (statement.session == session).then_some(statement.digest)
     }
 
     pub fn poll_query(&mut self, hosts: Vec<HostIndex>, is_urgent: bool, now: Time) -> Option<StoreToWitness> {

@@ -350,7 +350,8 @@ fn host_whose_lease_ended_before_the_history_is_outdated() {
     for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
         for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
             let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-            inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+            inventory.lease_ages =
+                Some(LeaseAges { end, midpoint, spans_reboot: false, query_duration: Duration::ZERO });
         }
         let expected_obstacle = expected_hosts.first().map(|_| Obstacle::OutdatedHost);
         assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
@@ -440,7 +441,8 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
             for (&index, inventories) in &mut fleet.0 {
                 let end_age = if is_expired && index > 0 { 910 } else { 900 };
                 let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+                inventories.last_mut().unwrap().lease_ages =
+                    Some(LeaseAges { end, midpoint, spans_reboot: false, query_duration: Duration::ZERO });
             }
             fixture = restore_state(&backup, restore_count * HISTORY);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);

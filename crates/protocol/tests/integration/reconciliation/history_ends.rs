@@ -21,7 +21,7 @@ fn build_ends(histories: &[(HistoryId, &[u64])]) -> HistoryEnds {
     for &(history, ages) in histories {
         for (voter, &age) in VOTERS.into_iter().zip(ages) {
             let (age, voters) = (Duration::from_secs(age), VOTERS.map(parse_id).into());
-            reports.push((parse_id(voter), ActivityReport { history, age, voters }));
+            reports.push((parse_id(voter), ActivityReport { history, age, quorum_age: Some(age), voters }));
         }
     }
     compute_history_ends(&reports)
@@ -31,7 +31,8 @@ fn build_ends(histories: &[(HistoryId, &[u64])]) -> HistoryEnds {
 fn set_lease_ages(fleet: &mut Fleet, end_ages: [u64; 3]) {
     for (inventories, end_age) in fleet.0.values_mut().zip(end_ages) {
         let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-        inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+        inventories.last_mut().unwrap().lease_ages =
+            Some(LeaseAges { end, midpoint, spans_reboot: false, query_duration: Duration::ZERO });
     }
 }
 
@@ -89,4 +90,42 @@ fn history_in_which_no_host_had_a_session_names_every_host() {
     assert_eq!(list_unproven_hosts(&fleet, &fixture, &build_ends(&[(FIRST_HISTORY, &[905; 3])])), [0; 0]);
     let history_ends = &build_ends(&[(FIRST_HISTORY, &[905; 3]), (HISTORY, &[105; 3])]);
     assert_eq!(list_unproven_hosts(&fleet, &fixture, history_ends), [0, 1, 2]);
+}
+
+#[test]
+fn lease_of_another_host_contradicts_the_records_on_former_machines() {
+    let (mut fleet, fixture) = lose_commands([]);
+    set_lease_ages(&mut fleet, [910, 900, 900]);
+    let history_ends = &build_ends(&[(FIRST_HISTORY, &[2000; 3])]);
+    assert_eq!(Vec::from_iter(Comparison { history_ends, ..fleet.compare(&fixture) }.list_outdated_hosts()), [0]);
+}
+
+#[test]
+fn slow_inventory_neither_proves_a_lease_nor_blocks_a_difference() {
+    let (mut fleet, fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    set_lease_ages(&mut fleet, [900; 3]);
+    for (host, seconds) in [(0, 1), (1, 2)] {
+        fleet.0.get_mut(&host).unwrap()[0].lease_ages.as_mut().unwrap().query_duration = Duration::from_secs(seconds);
+    }
+    let history_ends = &build_ends(&[(FIRST_HISTORY, &[902; 3])]);
+    assert_eq!(list_unproven_hosts(&fleet, &fixture, history_ends), [1]);
+    assert_eq!(Comparison { history_ends, ..fleet.compare(&fixture) }.list_differences()[0].obstacle, None);
+}
+
+#[test]
+fn activity_without_a_majority_names_the_hosts_but_blocks_no_difference() {
+    let (mut fleet, fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    set_lease_ages(&mut fleet, [900; 3]);
+    // The first voter led until a pause, and has resumed alone.
+    let ages = [(800, Some(907)), (905, Some(905)), (905, None)];
+    let reports = VOTERS.into_iter().zip(ages).map(|(voter, (age, quorum_age))| {
+        let (age, quorum_age) = (Duration::from_secs(age), quorum_age.map(Duration::from_secs));
+        (
+            parse_id(voter),
+            ActivityReport { history: FIRST_HISTORY, age, quorum_age, voters: VOTERS.map(parse_id).into() },
+        )
+    });
+    let history_ends = &compute_history_ends(&Vec::from_iter(reports));
+    assert_eq!(list_unproven_hosts(&fleet, &fixture, history_ends), [0, 1, 2]);
+    assert_eq!(Comparison { history_ends, ..fleet.compare(&fixture) }.list_differences()[0].obstacle, None);
 }
