@@ -79,6 +79,8 @@ pub(super) struct Uplinks {
     failures: BTreeMap<String, (u32, Time)>,
     /// For each address, the attempts that ended without admission since the host last had [`LINK_COUNT`] working links.
     refusal_counts: BTreeMap<String, u32>,
+    /// The last attempt skipped a better relay because of `refusal_counts`, so the next one follows the ranking alone.
+    is_rank_order_next: bool,
     /// Without a working link, the next attempt waits until this time.
     next_attempt_at: Time,
     /// With one, when the link that is missing will be opened.
@@ -112,6 +114,7 @@ impl Uplinks {
             next_link: 0,
             failures: BTreeMap::new(),
             refusal_counts: BTreeMap::new(),
+            is_rank_order_next: false,
             next_attempt_at: Time::ZERO,
             second_link_at: None,
             active_link: None,
@@ -264,6 +267,7 @@ impl Uplinks {
             // The missing link has had its delay, and a full relay does not restart it, unless it has refused before.
             if link.heard_at.is_some() && *refusal_count == 1 && working_count < LINK_COUNT {
                 self.second_link_at = Some(self.next_attempt_at);
+                self.is_rank_order_next = false;
             }
         }
         let random = self.derive_random(now);
@@ -451,6 +455,7 @@ impl Uplinks {
         self.next_attempt_at =
             now + add_jitter(CONNECT_INTERVAL, self.derive_random(now)) * (1 + 4 * failure_count.min(3)) / 4;
         self.second_link_at = None;
+        self.is_rank_order_next = has_working_link && self.choose_second_address(true, now) != Some(&address);
         self.inherited_addresses.retain(|other| *other != address);
         actions.push_back(AgentAction::Connect { link: self.next_link, address: address.clone() });
         self.links.push(Uplink {
@@ -471,20 +476,44 @@ impl Uplinks {
         Some(self.next_attempt_at)
     }
 
+    fn find_link(&self, address: &str) -> Option<&Uplink> {
+        self.links.iter().find(|link| link.address == address)
+    }
+
+    fn is_available(&self, address: &str, now: Time) -> bool {
+        self.failures.get(address).is_none_or(|&(_, time)| now >= time)
+    }
+
+    /// Returns one of the first [`LINK_COUNT`] usable relays that has no link. Unless `is_rank_order`, the relays with
+    /// the lowest `refusal_counts` come first.
+    fn choose_second_address(&self, is_rank_order: bool, now: Time) -> Option<&String> {
+        let is_usable = |address: &&String| match self.find_link(address) {
+            Some(link) => link.is_working(now) || link.heard_at.is_none(),
+            None => self.is_available(address, now),
+        };
+        let listed_count = self.directory.relays.len();
+        let listed = &self.ranking[..if listed_count == 0 { self.ranking.len() } else { listed_count }];
+        let mut usable = Vec::from_iter(listed.iter().filter(is_usable));
+        if !is_rank_order {
+            // A pending attempt keeps its count, so that retries in rank order do not hold up the other relays.
+            let is_established = |address| self.find_link(address).is_some_and(|link| link.heard_at.is_some());
+            usable.sort_by_key(|&address| self.refusal_counts.get(address).filter(|_| !is_established(address)));
+        }
+        usable.into_iter().take(LINK_COUNT).find(|address| self.find_link(address).is_none())
+    }
+
     fn choose_address(&self, has_working_link: bool, now: Time) -> Option<&String> {
-        let find_link = |address: &String| self.links.iter().find(|link| link.address == *address);
-        let is_available = |address: &String| self.failures.get(address).is_none_or(|&(_, time)| now >= time);
+        let find_link = |address: &String| self.find_link(address);
+        let is_available = |address: &String| self.is_available(address, now);
         let listed_count = self.directory.relays.len();
         if has_working_link {
-            let is_usable = |address: &&String| match find_link(address) {
-                Some(link) => link.is_working(now) || link.heard_at.is_none(),
-                None => is_available(address),
-            };
-            let listed = &self.ranking[..if listed_count == 0 { self.ranking.len() } else { listed_count }];
-            let mut usable = Vec::from_iter(listed.iter().filter(is_usable));
-            // The backoff of a relay ends while others are tried, so the best ones would take turns for as long as they refuse.
-            usable.sort_by_key(|&address| self.refusal_counts.get(address).filter(|_| find_link(address).is_none()));
-            return usable.into_iter().take(LINK_COUNT).find(|address| find_link(address).is_none());
+            if self.links.iter().filter(|link| link.is_working(now)).count() >= LINK_COUNT {
+                return self.choose_second_address(false, now);
+            }
+            // The two orders alternate. By rank alone, the best relays take turns for as long as they refuse, because a
+            // backoff ends while others are tried. By refusals alone, a restarted relay waits for every unreachable one.
+            let orders = [self.is_rank_order_next, !self.is_rank_order_next];
+            return orders.into_iter().find_map(|is_rank_order| self.choose_second_address(is_rank_order, now));
         }
         if let Some(address) = self.inherited_addresses.iter().find(|address| find_link(address).is_none()) {
             return Some(address);

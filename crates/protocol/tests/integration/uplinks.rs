@@ -204,3 +204,103 @@ fn host_with_one_link_does_not_try_the_unlisted_store_nodes() {
         assert!(attempts.len() > 8 && attempts[1..].iter().all(|&relay| relay < FIRST_UNLISTED_INDEX), "{attempts:?}");
     }
 }
+
+/// How a relay responds to an attempt to connect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum RelayResponse {
+    Admission,
+    Full,
+    Reset,
+    Timeout,
+}
+
+/// Runs an agent until `end`. Each relay responds as `get_response` returns for its index and the time, and closes its
+/// links once that is no longer `Admission`. Returns the time and the relay of each admission.
+fn list_admissions(
+    host_number: usize,
+    directory: &Arc<Directory>,
+    end: Time,
+    get_response: impl Fn(usize, Time) -> RelayResponse,
+) -> Vec<(Time, usize)> {
+    const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+    let host = parse_id(&format!("host-{host_number}"));
+    let config = AgentConfig { host, seed_addresses: vec!["0".to_owned()], ..create_config() };
+    let mut now = Time::from_secs(1);
+    let mut agent = Agent::<PriorityIndex>::new(config, Vec::new(), now);
+    let (mut links, mut admissions) = (BTreeMap::new(), Vec::new());
+    while now < end {
+        links.retain(|&link, &mut (relay, response, opened_at)| {
+            let is_open = match response {
+                RelayResponse::Admission => get_response(relay, now) == response,
+                RelayResponse::Timeout => now < opened_at + HANDSHAKE_TIMEOUT,
+                RelayResponse::Full | RelayResponse::Reset => false,
+            };
+            if !is_open {
+                agent.handle_link_closed(link, now);
+            }
+            is_open
+        });
+        agent.handle_timeout(now);
+        while let Some(action) = agent.poll_action() {
+            match action {
+                AgentAction::Connect { link, address } => {
+                    let relay = address.parse::<usize>().unwrap();
+                    let response = get_response(relay, now);
+                    links.insert(link, (relay, response, now));
+                    admissions.extend((response == RelayResponse::Admission).then_some((now, relay)));
+                    if matches!(response, RelayResponse::Admission | RelayResponse::Full) {
+                        agent.handle_relay_message(link, RelayToAgent::Directory(directory.clone()), now);
+                    }
+                }
+                AgentAction::Send(link, AgentToRelay::Ping) if links[&link].1 == RelayResponse::Admission => {
+                    agent.handle_relay_message(link, RelayToAgent::Pong, now);
+                }
+                AgentAction::Disconnect(link) => drop(links.remove(&link)),
+                _ => {}
+            }
+        }
+        now += Duration::from_millis(50);
+    }
+    admissions
+}
+
+#[test]
+fn host_returns_to_its_restarted_relay_before_it_has_tried_every_other() {
+    use RelayResponse::{Admission, Full, Reset, Timeout};
+    let mut directory = build_directory(22);
+    Arc::make_mut(&mut directory).relays[2..].iter_mut().for_each(|relay| relay.is_preferred = false);
+    let stopped_at = Time::from_secs(20);
+    // The limits cover the longest backoff and two delays of the second link, and the timeout of a pending attempt.
+    for (outage_response, limit_seconds) in [(Reset, 10), (Full, 10), (Timeout, 15)] {
+        for (other_response, outage_seconds) in [Timeout, Reset, Full].into_iter().flat_map(|r| [(r, 4), (r, 30)]) {
+            let started_at = stopped_at + Duration::from_secs(outage_seconds);
+            let get_response = |relay, now| match relay {
+                0 if (stopped_at..started_at).contains(&now) => outage_response,
+                0 | 1 => Admission,
+                _ => other_response,
+            };
+            for host_number in 0..20 {
+                let end = started_at + Duration::from_secs(limit_seconds);
+                let admissions = list_admissions(host_number, &directory, end, get_response);
+                assert!(
+                    matches!(admissions[..], [(_, 0), (_, 1), (time, 0)] if time >= started_at),
+                    "{outage_response:?} for {outage_seconds} s, others {other_response:?}, host_number {host_number}: {admissions:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn retries_of_the_best_relays_do_not_keep_a_host_from_the_others() {
+    let mut directory = build_directory(8);
+    Arc::make_mut(&mut directory).relays[..2].iter_mut().for_each(|relay| relay.is_preferred = false);
+    for response in [RelayResponse::Timeout, RelayResponse::Reset, RelayResponse::Full] {
+        let get_response = |relay, _| if relay < 2 { RelayResponse::Admission } else { response };
+        for host_number in 0..20 {
+            // Six relays, each with a handshake timeout and two delays of the second link.
+            let admissions = list_admissions(host_number, &directory, Time::from_secs(50), get_response);
+            assert_eq!(admissions.len(), 2, "{response:?}, host_number {host_number}: {admissions:?}");
+        }
+    }
+}
