@@ -29,8 +29,9 @@ impl AgentNode {
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }
-        if !core.tables.is_empty() {
-            core.table_files.losses.clear_directory_loss();
+        // Before the first view, a VM whose file is lost has no table, although another VM may have a restored one.
+        if core.agent.has_session() && !core.tables.is_empty() {
+            core.table_files.clear_directory_loss();
         }
         let deadline = core.agent.get_next_deadline();
         if core.deadline.replace(deadline) != Some(deadline) {

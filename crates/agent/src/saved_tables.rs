@@ -70,6 +70,8 @@ impl AgentNode {
             core.table_files.list_table_files().into_iter().map(|(vm, label, path)| (vm, label, Source::File(path)));
         let newest_copies =
             select_newest_copies(released_copies.chain(file_copies).filter(|(vm, ..)| !core.tables.contains_key(vm)));
+        let loss_time = core.table_files.detected_loss_time;
+        core.inherit_rule_files(|vm| loss_time.is_none() && newest_copies.contains_key(vm));
         let imports: Vec<_> = newest_copies
             .iter()
             .map(|(vm, (label, sources))| {
@@ -78,13 +80,16 @@ impl AgentNode {
                 (vm, table, &sources[..])
             })
             .collect();
-        core.inherit_rule_files();
         drop(core);
-        run_imports(imports);
+        run_imports(imports.clone());
+        if let Some(time) = loss_time {
+            imports.into_iter().for_each(|(_, table, _)| table.record_loss(time));
+        }
         for (vm, (label, _)) in newest_copies {
             self.update(|agent, now| agent.inherit_table(vm, label, now));
         }
-        let core = self.core.lock();
+        let mut core = self.core.lock();
+        core.write_table_marker();
         core.table_files.replace_earlier_directories(&self.data_directory);
         core.remove_unused_table_files();
         let _ = fs::remove_file(released_path);
@@ -92,12 +97,13 @@ impl AgentNode {
 }
 
 impl AgentCore {
-    /// Call this once every inherited table exists. A VM whose table is lost may be absent from the first view, as the source
+    /// Call this before the restored tables are created. A VM whose table is lost may be absent from the first view, as the source
     /// of a staged migration is, so its loss must outlast that of the directory.
-    fn inherit_rule_files(&mut self) {
+    fn inherit_rule_files(&mut self, has_complete_copy: impl Fn(&Id) -> bool) {
         let Self { rule_files, table_files, tables, .. } = self;
-        rule_files.inherit_files(table_files.losses.get_directory_loss_time(), |vm| tables.contains_key(vm));
-        for (vm, time) in rule_files.list_losses().filter(|(vm, _)| !tables.contains_key(*vm)) {
+        let has_table = |vm: &Id| tables.contains_key(vm) || has_complete_copy(vm);
+        rule_files.inherit_files(table_files.losses.get_directory_loss_time(), has_table);
+        for (vm, time) in rule_files.list_losses().filter(|(vm, _)| !has_table(vm)) {
             table_files.losses.add_loss(Some(vm.clone()), time);
         }
     }

@@ -16,12 +16,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use az::WrappingAs;
-use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION, read_clock};
+use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION, TABLE_MARKER_NAME, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::HistoryId;
 use epochwall_protocol::agent::TableLabel;
 
-use crate::table_losses::TableLosses;
+use crate::table_losses::{self, TableLosses};
 use crate::{AgentCore, AgentNode, lock};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -33,8 +33,6 @@ const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// The file in the data directory that names the boot in which a process has tables that it has not saved.
 const UNSAVED_RECORD_NAME: &str = "unsaved-tables";
-/// An empty file that tells a kept runtime directory without tables from a lost one.
-const MARKER_NAME: &str = "in-use";
 /// Change it with the encoding of [`TableLabel`].
 const LABEL_EXTENSION: &str = "label3";
 
@@ -48,15 +46,16 @@ pub(crate) struct TableFiles {
     /// True after [`AgentCore::save_tables`].
     pub is_saved: bool,
     pub losses: TableLosses,
+    /// When this process found unsaved tables without a marker. Any file of [`Self::list_table_files`] can then lack entries.
+    pub detected_loss_time: Option<Duration>,
+    /// Whether a label or the time of a loss could not be written.
+    has_write_failed: bool,
 }
 
 impl TableFiles {
     /// The agent works without the runtime directory, so an error is only logged.
     /// `has_session` is set after a takeover, which has passed on every table of that session.
     pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str, has_session: bool) -> Self {
-        // A process that finds a loss creates the directory empty, and writes its marker only after the record of that loss.
-        let has_kept_directory = find_directory(runtime_directory, data_directory, |_| Ok(()))
-            .is_ok_and(|directory| list_paths(&directory).next().is_some());
         let directory =
             find_directory(runtime_directory, data_directory, create_private_directory).inspect_err(|error| {
                 tracing::warn!(
@@ -76,9 +75,12 @@ impl TableFiles {
         earlier_directories.dedup();
         let record = fs::read_to_string(data_directory.join(UNSAVED_RECORD_NAME));
         let has_crashed = record.is_ok_and(|name| name == get_file_name(&saved_directory));
+        let has_marker =
+            runtime_directory.iter().chain(&earlier_directories).any(|path| path.join(TABLE_MARKER_NAME).exists());
+        let detected_loss_time = (has_crashed && !has_session && !has_marker).then(read_clock);
         let mut losses = TableLosses::default();
-        if has_crashed && !has_session && !has_kept_directory && earlier_directories.is_empty() {
-            losses.add_loss(None, read_clock());
+        if let Some(time) = detected_loss_time {
+            losses.add_loss(None, time);
         }
         let mut files = Self {
             runtime_directory,
@@ -87,6 +89,8 @@ impl TableFiles {
             labels: BTreeMap::new(),
             is_saved: false,
             losses,
+            detected_loss_time,
+            has_write_failed: false,
         };
         let records =
             files.list_inherited_paths().filter_map(|path| TableLosses::parse_file_name(get_file_name(&path)));
@@ -113,8 +117,25 @@ impl TableFiles {
     pub fn record_drop(&mut self, vm: &Id, history: HistoryId) {
         if self.labels.get(vm).is_some_and(|label| ![0, history].contains(&label.history)) {
             let name = self.losses.add_loss(Some(vm.clone()), read_clock());
-            self.write_loss_files([name]);
+            if !self.write_loss_files([name]) {
+                self.record_write_failure();
+            }
         }
+    }
+
+    /// Call this once the VMs of the first view have tables, which then carry the loss. A later process must not repeat it.
+    pub fn clear_directory_loss(&mut self) {
+        if let Some(time) = self.losses.get_directory_loss_time() {
+            self.losses.clear_directory_loss();
+            let directory = self.runtime_directory.as_ref().unwrap_or(&self.saved_directory);
+            let _ = fs::remove_file(directory.join(table_losses::format_file_name(None, time)));
+        }
+    }
+
+    /// Makes a crash of this process count as the loss of its tables.
+    fn record_write_failure(&mut self) {
+        self.has_write_failed = true;
+        self.runtime_directory.iter().for_each(|directory| drop(fs::remove_file(directory.join(TABLE_MARKER_NAME))));
     }
 
     /// Returns false after an error. Without a runtime directory, the files are with the saved tables.
@@ -154,14 +175,8 @@ impl TableFiles {
             .flat_map(|path| list_paths(path))
     }
 
-    /// Call this once the tables of [`Self::list_table_files`] have their labels, and so their own files.
+    /// Call this after [`AgentCore::write_table_marker`].
     pub fn replace_earlier_directories(&self, data_directory: &Path) {
-        if let Some(directory) = &self.runtime_directory
-            && self.write_loss_files(self.losses.list_file_names())
-            && let Err(error) = create_private_file(&directory.join(MARKER_NAME))
-        {
-            tracing::warn!(%error, "cannot write {MARKER_NAME}; a crash without tables will count as their loss");
-        }
         if let Some(parent) = self.runtime_directory.as_deref().and_then(Path::parent)
             && let Err(error) = fs::write(data_directory.join(RUNTIME_RECORD_NAME), parent.as_os_str().as_bytes())
         {
@@ -306,6 +321,7 @@ impl AgentCore {
         let Some(path) = files.get_labeled_path(&vm) else { return };
         if let Err(error) = write_label(&path, &files.labels[&vm]) {
             tracing::warn!(%vm, %error, "cannot label the connection table; a crash during a migration will lose it");
+            files.record_write_failure();
         }
         if old_path.as_ref() != Some(&path) {
             table.set_file_path(Some(path));
@@ -313,9 +329,29 @@ impl AgentCore {
         }
     }
 
-    /// For an agent that stops, and whose ports are closed. A table that cannot be saved stays in the runtime directory.
+    /// Writes the times of the losses, and then the marker, unless the runtime directory lacks anything.
+    /// Call this once the tables of [`TableFiles::list_table_files`] have their labels, and so their own files.
+    pub(crate) fn write_table_marker(&mut self) {
+        let Self { table_files: files, tables, .. } = self;
+        let Some(path) = files.runtime_directory.as_ref().map(|directory| directory.join(TABLE_MARKER_NAME)) else {
+            return;
+        };
+        let are_tables_in_files = || !tables.values().any(|table| table.uses_private_memory());
+        let is_complete =
+            files.write_loss_files(files.losses.list_file_names()) && !files.has_write_failed && are_tables_in_files();
+        if is_complete && let Err(error) = create_private_file(&path) {
+            tracing::warn!(%error, "cannot write {TABLE_MARKER_NAME}; a crash will count as the loss of all tables");
+        }
+        // After a takeover, a worker can fall back to private memory between the first check and the write.
+        if !is_complete || !are_tables_in_files() {
+            files.record_write_failure();
+        }
+    }
+
+    /// For an agent that stops, and whose ports are closed. A table that cannot be saved stays in the runtime directory,
+    /// and the next process then checks the marker as after a crash.
     pub(crate) fn save_tables(&mut self) {
-        let files = &mut self.table_files;
+        let (files, mut are_all_saved) = (&mut self.table_files, true);
         for (vm, label) in &files.labels {
             let table = &self.tables[vm];
             match files.save_table(vm, label, table) {
@@ -323,15 +359,18 @@ impl AgentCore {
                     table.set_file_path(None);
                     files.get_labeled_path(vm).into_iter().for_each(remove_label);
                 }
-                Err(error) => tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory"),
+                Err(error) => {
+                    tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory");
+                    are_all_saved = false;
+                }
             }
         }
         files.is_saved = true;
         let runtime_directory = files.runtime_directory.take();
-        if files.write_loss_files(files.losses.list_file_names()) {
+        if files.write_loss_files(files.losses.list_file_names()) && are_all_saved {
             let _ = fs::remove_file(files.saved_directory.with_file_name(UNSAVED_RECORD_NAME));
             let paths = runtime_directory.iter().flat_map(|directory| list_paths(directory));
-            let is_record = |name: &str| name == MARKER_NAME || TableLosses::parse_file_name(name).is_some();
+            let is_record = |name: &str| name == TABLE_MARKER_NAME || TableLosses::parse_file_name(name).is_some();
             paths.filter(|path| is_record(get_file_name(path))).for_each(|path| drop(fs::remove_file(path)));
         }
         if files.saved_directory.is_dir()
@@ -357,7 +396,7 @@ impl AgentCore {
         let paths =
             self.tables.keys().filter_map(|vm| files.get_labeled_path(vm).or_else(|| files.get_temporary_path(vm)));
         let mut used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
-        let names = files.losses.list_file_names().chain([MARKER_NAME.to_owned()]);
+        let names = files.losses.list_file_names().chain([TABLE_MARKER_NAME.to_owned()]);
         used_paths.extend(names.filter_map(|name| Some(files.runtime_directory.as_ref()?.join(name))));
         let paths = files.runtime_directory.iter().flat_map(|directory| list_paths(directory));
         paths.filter(|path| !used_paths.contains(path)).for_each(|path| drop(fs::remove_file(path)));

@@ -10,7 +10,7 @@ use epochwall_policy::Id;
 /// Follows the VM's id, which is empty for the loss of all tables, and precedes the milliseconds of the clock.
 const NAME_SEPARATOR: &str = "@lost-";
 
-/// The key `None` stands for every VM: a crash has lost the runtime directory.
+/// The key `None` stands for every VM: a crash has lost the runtime directory, or a table that was not in it.
 #[derive(Default)]
 pub(crate) struct TableLosses(BTreeMap<Option<Id>, Duration>);
 
@@ -61,7 +61,7 @@ mod tests {
     use std::fs;
     use std::path::PathBuf;
 
-    use epochwall_datapath::{Datapath, DatapathConfig, read_clock};
+    use epochwall_datapath::{Datapath, DatapathConfig, TABLE_MARKER_NAME, read_clock};
     use epochwall_protocol::agent::TableLabel;
     use tempfile::TempDir;
 
@@ -69,7 +69,7 @@ mod tests {
     use crate::AgentCore;
     use crate::memory_tests::create_agent;
     use crate::rule_files::RuleFiles;
-    use crate::table_files::TableFiles;
+    use crate::table_files::{TableFiles, list_paths};
 
     #[derive(Clone, Copy, Debug)]
     enum Restart {
@@ -109,8 +109,9 @@ mod tests {
 
     fn start_core(directory: &TempDir, has_session: bool) -> AgentCore {
         let files = TableFiles::open(Some(&directory.path().join("runtime")), directory.path(), "boot", has_session);
-        files.replace_earlier_directories(directory.path());
-        let core = AgentCore::new(create_agent(), files, RuleFiles::open(directory.path(), "boot", Duration::ZERO));
+        let mut core = AgentCore::new(create_agent(), files, RuleFiles::open(directory.path(), "boot", Duration::ZERO));
+        core.write_table_marker();
+        core.table_files.replace_earlier_directories(directory.path());
         core.remove_unused_table_files();
         core
     }
@@ -122,6 +123,52 @@ mod tests {
             host.restart_agent(restart);
             assert_eq!(host.take_loss_time("vm"), None, "{restart:?}");
         }
+    }
+
+    #[test]
+    fn crash_counts_as_a_loss_only_if_a_file_of_a_table_could_not_be_written() {
+        let (datapath, vm) = (Datapath::start(&DatapathConfig::default()).unwrap(), "vm".parse::<Id>().unwrap());
+        for blocked_name in [None, Some("vm@1-1.v1"), Some("vm@1-1.label3")] {
+            let mut host = Host::start();
+            // A file cannot be created in place of a directory.
+            let directory = list_paths(&host.runtime_directory).next().unwrap();
+            blocked_name.into_iter().for_each(|name| fs::create_dir(directory.join(name)).unwrap());
+            let table = host.core.create_table(&datapath, &vm);
+            host.core.label_table(vm.clone(), TableLabel::new(1, 1));
+            table.set_delivery_deadline(Some(Duration::MAX));
+            let marker_path = directory.join(TABLE_MARKER_NAME);
+            assert_eq!(marker_path.exists(), blocked_name.is_none(), "{blocked_name:?}");
+            host.core.write_table_marker();
+            host.restart_agent(Restart::Crash);
+            assert_eq!(host.take_loss_time("vm").is_some(), blocked_name.is_some(), "{blocked_name:?}");
+        }
+    }
+
+    #[test]
+    fn table_that_a_stop_could_not_save_is_lost_only_with_the_runtime_directory() {
+        let (datapath, vm) = (Datapath::start(&DatapathConfig::default()).unwrap(), "vm".parse::<Id>().unwrap());
+        for is_directory_lost in [false, true] {
+            let mut host = Host::start();
+            host.core.start_vm_state(&datapath, vm.clone());
+            host.core.label_table(vm.clone(), TableLabel::new(1, 1));
+            fs::create_dir_all(host.directory.path().join("tables-boot/vm@1-1.v1")).unwrap();
+            host.core.save_tables();
+            if is_directory_lost {
+                fs::remove_dir_all(&host.runtime_directory).unwrap();
+            }
+            host.core = start_core(&host.directory, false);
+            assert_eq!(host.take_loss_time("vm").is_some(), is_directory_lost);
+        }
+    }
+
+    #[test]
+    fn cleared_loss_of_the_runtime_directory_does_not_return_after_a_crash() {
+        let mut host = Host::start();
+        fs::remove_dir_all(&host.runtime_directory).unwrap();
+        host.restart_agent(Restart::Crash);
+        host.core.table_files.clear_directory_loss();
+        host.restart_agent(Restart::Crash);
+        assert_eq!(host.take_loss_time("vm"), None);
     }
 
     #[test]

@@ -29,7 +29,9 @@ mod worker;
 
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
-pub use connections::{ConnectionTable, ImportError, TABLE_FILE_VERSION, decode_notice, encode_notice};
+pub use connections::{
+    ConnectionTable, ImportError, TABLE_FILE_VERSION, TABLE_MARKER_NAME, decode_notice, encode_notice,
+};
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{

@@ -16,6 +16,7 @@ use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
+use super::TABLE_MARKER_NAME;
 use super::entry::Entry;
 use crate::memory::HUGE_PAGE_SIZE;
 
@@ -35,6 +36,8 @@ pub(super) struct EntryArray {
     prepared_size: usize,
     /// Absent once it could not grow.
     file: Option<File>,
+    /// The [`TABLE_MARKER_NAME`] in the directory of `file`.
+    marker_path: Option<Box<Path>>,
 }
 
 // SAFETY: `start` points into `reservation`, which the array owns.
@@ -53,10 +56,25 @@ impl EntryArray {
         let _ = reservation.advise(Advice::NoHugePage);
         let start = reservation.as_mut_ptr().map_addr(|address| address.next_multiple_of(HUGE_PAGE_SIZE));
         let start = NonNull::new(start.cast()).expect("a mapping is not at address 0");
-        let file = path.and_then(|path| create_file(path).inspect_err(log_file_error).ok());
-        let mut array = Self { reservation, start, length, prepared_size: 0, file };
+        let marker_path = path.map(|path| path.with_file_name(TABLE_MARKER_NAME).into());
+        let mut array = Self { reservation, start, length, prepared_size: 0, file: None, marker_path };
+        match path.map(create_file).transpose() {
+            Ok(file) => array.file = file,
+            Err(error) => array.handle_file_error(&error),
+        }
         array.grow_to(1);
         array
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// Removes the marker before any entry is written to private memory.
+    fn handle_file_error(&mut self, error: &io::Error) {
+        self.file = None;
+        self.marker_path.iter().for_each(|path| drop(fs::remove_file(path)));
+        tracing::warn!(%error, "cannot keep a connection table in --runtime-directory; a crash will lose its connections");
     }
 
     /// Empties the file if a directory still has it. No entry may be accessed afterwards.
@@ -81,8 +99,7 @@ impl EntryArray {
         let range = self.prepared_size..self.prepared_size + step;
         self.prepared_size = range.end;
         if let Some(Err(error)) = self.file.as_ref().map(|file| self.map_file_range(file, range.clone())) {
-            log_file_error(&error);
-            self.file = None;
+            self.handle_file_error(&error);
         }
         if range.end >= HUGE_PAGE_SIZE {
             let page_address = self.start.addr().get() + range.end - HUGE_PAGE_SIZE;
@@ -109,10 +126,6 @@ impl EntryArray {
 fn create_file(path: &Path) -> io::Result<File> {
     let _ = fs::remove_file(path);
     File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
-}
-
-fn log_file_error(error: &io::Error) {
-    tracing::warn!(%error, "cannot keep a connection table in --runtime-directory; a crash will lose its connections");
 }
 
 /// Moves the memory at `address` into one huge page, which makes random accesses much faster. The kernel waits for

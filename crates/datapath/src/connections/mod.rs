@@ -40,6 +40,9 @@ use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
 /// Raise this with any change after which [`ConnectionTable::import_file`] would misread an earlier release's file.
 pub const TABLE_FILE_VERSION: u32 = 1;
+/// An empty file which says that its directory has every entry of every table. A table that falls back to private memory
+/// removes it, which needs no free space.
+pub const TABLE_MARKER_NAME: &str = "in-use";
 /// The entries that [`ConnectionTable::import_file`] merges under one lock.
 const FILE_CHUNK_LENGTH: usize = 2048;
 
@@ -290,6 +293,11 @@ impl ConnectionTable {
             tracing::warn!(path = ?current_path, %error, "cannot rename or remove the file of a connection table");
         }
         *current_path = path;
+    }
+
+    /// Whether the table has, or can get, entries that are not in its file.
+    pub fn uses_private_memory(&self) -> bool {
+        self.access_state(|state| !state.connections.entries.has_file()).unwrap_or(false)
     }
 
     /// Writes what [`Self::import_file`] reads. No worker may use the table meanwhile.
