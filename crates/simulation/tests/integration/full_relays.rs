@@ -38,17 +38,31 @@ fn host_that_cannot_reach_the_dedicated_relays_has_a_second_route() {
     });
 }
 
+fn create_restart_config() -> Config {
+    Config { relay_capacity: 0, lease: millis(2_000), build_duration: millis(900), ..Config::default() }
+}
+
+fn pause_store_node_after_restart(scenario: &mut Scenario) {
+    let source = scenario.source;
+    scenario.restart_node(source, Exit::Crash);
+    scenario.wait_for_gate(LEASE, source);
+    scenario.require_full_availability();
+    let store = scenario.find_primary_relay(source).unwrap();
+    scenario.inject(Fault::Paused(store));
+    scenario.change_policy("web", Edit::Build);
+    scenario.wait(create_restart_config().lease * 2);
+}
+
 #[test]
 fn restarted_host_keeps_its_gate_if_its_store_node_hangs_while_the_relays_are_full() {
-    let (lease, build_duration) = (millis(2_000), millis(900));
-    run_scenario(Config { relay_capacity: 0, lease, build_duration, ..Config::default() }, |scenario| {
-        let source = scenario.source;
-        scenario.restart_node(source, Exit::Crash);
-        scenario.wait_for_gate(LEASE, source);
-        scenario.require_full_availability();
-        let store = scenario.find_primary_relay(source).unwrap();
-        scenario.inject(Fault::Paused(store));
-        scenario.change_policy("web", Edit::Build);
-        scenario.wait(lease * 2);
-    });
+    run_scenario(create_restart_config(), pause_store_node_after_restart);
+}
+
+/// A known issue. It needs a long `SECOND_LINK_DELAY` jitter and a renewal just before the pause, so few seeds show it.
+#[test]
+#[should_panic(expected = "P6: the healthy host-0 closed the gate")]
+fn host_keeps_its_gate_if_its_relay_hangs_before_its_second_link_opens() {
+    for seed in 0..1000 {
+        run_scenario_once(create_restart_config(), seed, pause_store_node_after_restart);
+    }
 }
