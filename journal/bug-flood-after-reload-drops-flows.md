@@ -15,3 +15,6 @@
 **Open.** A detachment still counts as a change that matches every flow (`--detach`), and so does a change between a table's last packet and its import. No attempt was made: the datapath does not know the protocols of a policy's rules.
 
 **Cost.** One slot in a table, 94 bytes in its transfer, and two comparisons for a new flow, which were not timed.
+
+**Still open** (an independent tester of this fix, a model; no attempt). A table that has judged a packet takes each imported chunk without the version's slot for an unknown change, and only one chunk has that slot.
+Expected to fail: `flood_after_abort_drops_flows`. Left to try: export the slot first, and count a chunk without one only if the peer has stated no version.

@@ -10,3 +10,5 @@
 An independent tester of this fix, a model, found two gaps and a regression, all repaired. A repeated attachment skipped the check for a recreated interface (`attach_accepts_recreated_lower_interface`, which only that case covers).
 A VXLAN interface names its lower one only in its details (`attach_accepts_lower_interface_of_vxlan`). An unrelated interface whose name or alias `ip` printed unescaped failed every new port
 (`unrelated_interface_blocks_attach`). Test: `a_listing_with_unescaped_bytes_*`. An unnumbered interface that only routes lead to is still accepted.
+
+A second tester, a model, found that a VXLAN interface from another network namespace then blocked an unrelated port with its lower interface's index (`foreign_vxlan_blocks_attach`). Such an interface is now skipped.

@@ -26,4 +26,8 @@ Only a late table drops for that. A handoff clears the summary before the gate o
 
 The first test demanded the skipped version's index, and now demands its ports. The first case took a forwarded packet from port 5001 for the open gate. That port is now dropped, so it uses 40000.
 
-**Cost.** Availability, for at most 180 s after the source's fence and only while the table is late. In the last two rows, a new flow whose reverse direction the rules deny is dropped if it is from a port below 32,768 (NTP, some resolvers), of a protocol without ports, or from a block that an `allow` rule names. A target that is reloaded from release 0.2 after a change is in the last row.
+**Cost.** Availability, for at most 180 s after the source's fence, or 600 s for a protocol without ports, and only while the table is late. In the last two rows, a new flow whose reverse direction the rules deny is dropped if it is from a port below 32,768 (NTP, some resolvers), of a protocol without ports, or from a block that an `allow` rule names. A target that is reloaded from release 0.2 after a change is in the last row.
+
+**Found by** an independent tester of this fix, a model, and open. The cost applies to any VM and to both directions (`gap_drops_flows_of_any_vm`, expected to fail); the fix stays, because the old bug forwarded a revoked flow.
+The fix's author had moved the case's gate probe from port 5001 to 40000, which hid those drops. A late table that moves on from the unreleased build 895b4a73 is read as having no revocation, so a revoked flow can reopen.
+Release 0.2 exports no summary and is not affected. That find has no case here, because it needs that build.

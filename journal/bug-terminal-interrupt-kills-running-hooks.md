@@ -7,3 +7,6 @@
 - **Tests.** `hook_runs_in_its_own_session`, `timeout_of_a_hook_ends_its_child_processes`.
 - **Case.** `terminal_interrupt_kills_running_hooks`.
 - **Cost.** A hook cannot open `/dev/tty`, so a password prompt fails; the command's error says so. A hook that cannot be executed is reported with exit status 127. Hooks need `/proc`.
+
+**Still open** (an independent tester of this fix, a model; no attempt). SIGKILL to the command's process group no longer reaches the hook: `killed_command_leaves_hook_running`, expected to fail.
+SIGKILL to the command alone never did. The fix stays, because Ctrl-C is the more common signal.

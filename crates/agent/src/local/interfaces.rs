@@ -54,14 +54,15 @@ struct Address {
 pub(super) struct Link {
     ifname: String,
     link: Option<String>,
+    link_netnsid: Option<i64>,
     #[serde(default)]
     linkinfo: LinkInfo,
 }
 
 impl Link {
-    /// A VXLAN interface names its lower interface only in its details.
+    /// A VXLAN interface names its lower interface only in its details, where `ip` ignores that one's network namespace.
     fn get_related_name(&self) -> Option<&str> {
-        self.link.as_deref().or(self.linkinfo.info_data["link"].as_str())
+        self.link.as_deref().or(self.linkinfo.info_data["link"].as_str().filter(|_| self.link_netnsid.is_none()))
     }
 }
 
@@ -248,6 +249,8 @@ mod tests {
         let output = b"[{\"ifname\":\"\xff\",\"ifalias\":\"\x1b\"},{\"ifname\":\"vxlan0\",\"linkinfo\":{\"info_data\":{\"link\":\"eth0\"}}}]";
         let links = parse_listing::<Link>(output).unwrap();
         assert_eq!(Vec::from_iter(links.iter().map(Link::get_related_name)), [None, Some("eth0")]);
+        let moved = br#"[{"ifname":"vxlan0","link_netnsid":0,"linkinfo":{"info_data":{"link":"eth0"}}}]"#;
+        assert_eq!(parse_listing::<Link>(moved).unwrap()[0].get_related_name(), None);
     }
 
     /// Runs itself again in a network namespace of its own.

@@ -8,6 +8,24 @@ use serde_json::{Value, json};
 
 use super::fixture::{TestCluster, User, assert_contains, create_rule, list_fields, wait_until};
 
+/// A host is named unless its lease outlasts the store by the margin of the activity record and the duration of its query.
+const PROVABLE_LEASE_MS: u64 = 5000;
+
+/// Waits until the store has recorded its activity in the history that it now serves.
+fn wait_for_activity_record(cluster: &TestCluster) {
+    let directory = cluster.get_manifest().runtime_directory.as_ref().unwrap().join("store-0");
+    let read_record = || {
+        let mut entries = fs::read_dir(&directory).unwrap().flatten();
+        let entry = entries.find(|entry| entry.file_name().to_string_lossy().starts_with("activity-"))?;
+        fs::read(entry.path()).ok()
+    };
+    // The first new record may have been begun before this call.
+    for _ in 0..2 {
+        let old_record = read_record();
+        wait_until("the activity record is replaced", || read_record().is_some_and(|new| Some(new) != old_record));
+    }
+}
+
 /// Starts the store from the file `backup`.
 fn replace_store(cluster: &TestCluster) {
     cluster.kill_node("store-0").unwrap();
@@ -45,7 +63,8 @@ fn load_vms(operator: &User, vms: &[(&str, &str)], policy: &str) {
 
 #[test]
 fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(PROVABLE_LEASE_MS));
+    wait_for_activity_record(&cluster);
     let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
     load_vms(
         &operator,
@@ -123,7 +142,8 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
 
 #[test]
 fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(PROVABLE_LEASE_MS));
+    wait_for_activity_record(&cluster);
     let operator = cluster.get_operator();
     load_vms(&operator, &[("a", "host-0"), ("b", "host-0"), ("c", "host-0"), ("d", "host-2")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
@@ -166,7 +186,8 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
 
 #[test]
 fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
+    wait_for_activity_record(&cluster);
     let operator = cluster.get_operator();
     load_vms(&operator, &[("a", "host-0"), ("b", "host-0")], "acme.web");
     operator.send("PUT /v1/policies/guard", json!({"rules": []})).expect(200);
@@ -178,6 +199,7 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
     restore_backup(&cluster, 1);
     // A live session may not have its first lease yet, and its host would be named.
     wait_until("the gate is open", || cluster.is_forwarded("host-0", "a", 80));
+    wait_for_activity_record(&cluster);
     restore_backup(&cluster, 1);
     operator.send("PATCH /v1/vms/b", json!({"operator_policies": []})).expect(200);
     operator.send("DELETE /v1/vms/d", Value::Null).expect(404);
@@ -194,7 +216,8 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
 
 #[test]
 fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_end_of_a_history() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
+    wait_for_activity_record(&cluster);
     let operator = cluster.get_operator();
     load_vms(&operator, &[("web", "host-0")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
@@ -223,7 +246,8 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
 
 #[test]
 fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_checked_it() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
+    wait_for_activity_record(&cluster);
     let operator = cluster.get_operator();
     load_vms(&operator, &[("web", "host-0")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
@@ -234,6 +258,7 @@ fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_ch
     let wait_for_gate = || {
         crate::history::wait_for_restore(&cluster);
         wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
+        wait_for_activity_record(&cluster);
     };
     wait_for_gate();
     // The resumed agent may have read the change from its socket, which would leave a blocked difference.

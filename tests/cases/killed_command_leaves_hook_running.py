@@ -1,0 +1,42 @@
+"""A hook outlives a command whose process group is killed, ignores `--hook-timeout`, and runs beside the repeat's hook.
+
+Trigger: SIGKILL goes to the process group of `vm migrate --hook`, as from `timeout -s KILL` or a job runner. The
+operator repeats the command.
+Expected (docs/cli.md): the repeat "runs the hook again", and a hook ends at `--hook-timeout`.
+Got: two hooks run at once for one VM and epoch, and nothing ever ends the first.
+`--control` sends no signal, and repeats the command after its hook's timeout.
+"""
+
+import os
+import signal
+import subprocess
+
+import migration_driver as driver
+
+
+def run_case(testbed, arguments):
+    testbed.create_vm("web", "host-0")
+    id_file = testbed.directory / "hook-ids"
+    hook = testbed.write_program("hook", f"echo $$ >>{id_file}; exec sleep 30")
+    list_hook_ids = lambda: list(map(int, id_file.read_text().split())) if id_file.exists() else []
+    count_running_hooks = lambda: sum(not driver.has_exited(hook_id) for hook_id in list_hook_ids())
+    command = testbed.get_client_command(
+        "vm", "migrate", "web", "--to", "host-1", "--hook", hook, "--hook-timeout", "3s"
+    )
+    client = testbed.start_process(command, start_new_session=True, stdout=subprocess.DEVNULL)
+    driver.wait_until(lambda: len(list_hook_ids()) == 1, "the hook runs")
+    if not arguments.control:
+        os.killpg(client.pid, signal.SIGKILL)
+    client.wait(30)
+    repeat = testbed.start_process(command, stdout=subprocess.DEVNULL)
+    driver.wait_until(lambda: len(list_hook_ids()) == 2, "the repeat's hook runs")
+    concurrent_count = count_running_hooks()
+    repeat.wait(30)
+    has_bug = concurrent_count > 1
+    return has_bug, (
+        f"{'BUG' if has_bug else 'OK'}: {concurrent_count} hooks ran at once; {count_running_hooks()} still run after "
+        "--hook-timeout"
+    )
+
+
+driver.run_script(run_case, __doc__, needs_qemu=False)
