@@ -138,7 +138,8 @@ class Cluster:
     def __exit__(self, *_):
         self.stop_nodes(*self.processes)
         if self.is_temporary:
-            shutil.rmtree(self.directory)
+            # The successor of a reloaded agent is not in `self.processes`, and can still write.
+            shutil.rmtree(self.directory, ignore_errors=True)
 
     def run_command(self, *arguments, check=True, prefix=()):
         result = subprocess.run([*prefix, self.binary, *map(str, arguments)], capture_output=True, text=True)

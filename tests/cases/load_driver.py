@@ -247,7 +247,7 @@ class Cluster:
 
 @contextlib.contextmanager
 def start_cluster(host_count=4, relay_count=3, arguments=()):
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         try:
             subprocess.run(
                 [

@@ -162,7 +162,7 @@ class Cluster:
 @contextlib.contextmanager
 def start_cluster(host_count=4, relay_count=2):
     binary = build_binary()
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         subprocess.run(
             [
                 binary,
@@ -208,7 +208,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 def start_configured_cluster(*arguments, host_count=2, relay_count=2):
     """Like start_cluster, and appends `arguments` to `epochwall dev up`."""
     binary = build_binary()
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         subprocess.run(
             [
                 binary,

@@ -69,7 +69,10 @@ impl AgentNode {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
-            AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
+            AgentAction::CreateTable(vm) => {
+                core.remove_rules_of_other_vms(&vm);
+                core.start_vm_state(&self.datapath, vm);
+            }
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
             AgentAction::AddEarlierRules { vm, gate } => {
@@ -87,7 +90,7 @@ impl AgentNode {
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
-                core.gate_rules.set_gates(&gates, &core.rule_files);
+                core.gate_rules.set_gates(&gates, &core.agent, &core.rule_files);
                 // A handoff's label follows its gate, and no packet in between may count as one of a missing version.
                 let opened_vms = gates.iter().filter(|(vm, gate)| gate.is_some() && core.agent.has_complete_table(vm));
                 opened_vms.for_each(|(vm, _)| core.tables[vm].clear_saved_rules());
@@ -161,6 +164,18 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 }
 
 impl AgentCore {
+    /// Removes the recorded versions of earlier VMs with the id `vm`. Call this before `vm` gets a new table.
+    fn remove_rules_of_other_vms(&mut self, vm: &Id) {
+        let is_other_vm = |label: &_| !self.agent.may_be_same_vm(vm, label);
+        let paths = self.rule_files.remove_matching_records(vm, is_other_vm);
+        if self.table_files.get_label(vm).is_some_and(is_other_vm) {
+            self.rule_files.remove_versions(vm);
+        }
+        if !paths.is_empty() {
+            tokio::task::spawn_blocking(|| paths.into_iter().for_each(|path| drop(std::fs::remove_file(path))));
+        }
+    }
+
     pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
         // A table of another history is not inherited, although its guest may still run.
         let loss_time = self.tables.contains_key(&vm).then(read_clock).or(self.table_files.losses.take_loss_time(&vm));

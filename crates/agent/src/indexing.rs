@@ -1,9 +1,9 @@
 //! Builds policy indexes, never on a packet worker.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_datapath::MAX_SAVED_ITEM_COUNT;
+use epochwall_datapath::{MAX_SAVED_ITEM_COUNT, RuleVersion};
 use epochwall_policy::{Action, AddressDelta, PortBlocks, Reference, RuleDelta, RuleSet};
 use epochwall_protocol::agent::{BuildPriority, EditJob, RuleIndex};
 use tokio::sync::oneshot;
@@ -18,8 +18,9 @@ const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
 const REBUILD_NICE_INCREMENT: i32 = 10;
 
 /// The index, and what a late table saves of it: its rules if they are few enough, and supersets of their ports.
+/// The last field caches [`Self::get_flow_rules`] for all VMs that share the index.
 #[derive(Clone)]
-pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>, RulePorts);
+pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>, RulePorts, Arc<OnceLock<Option<RuleSet>>>);
 
 #[derive(Clone, Copy, Default)]
 struct RulePorts {
@@ -52,7 +53,13 @@ impl Index {
             Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))),
             saved_rules,
             RulePorts::default().add_rules(rules),
+            Arc::default(),
         )
+    }
+
+    /// Returns the rules other than TCP's, or `None` if the index has not kept its rules.
+    pub(crate) fn get_flow_rules(&self) -> Option<RuleSet> {
+        self.3.get_or_init(|| RuleVersion::select_flow_rules(self.1.as_ref()?)).clone()
     }
 }
 
@@ -64,6 +71,7 @@ impl RuleIndex for Index {
             Arc::new(index),
             rules.filter(|rules| rules.len() <= MAX_SAVED_ITEM_COUNT),
             self.2.add_rules(&delta.added),
+            Arc::default(),
         ))
     }
 

@@ -193,6 +193,10 @@ impl TableFiles {
         }
     }
 
+    pub fn get_label(&self, vm: &Id) -> Option<&TableLabel> {
+        self.labels.get(vm)
+    }
+
     fn get_labeled_path(&self, vm: &Id) -> Option<PathBuf> {
         Some(self.runtime_directory.as_ref()?.join(format_file_name(vm, self.labels.get(vm)?)))
     }

@@ -29,6 +29,7 @@ mod worker;
 
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
+pub use connections::lost_rules::LostVersion;
 pub use connections::{
     ConnectionTable, ImportError, TABLE_FILE_VERSION, TABLE_MARKER_NAME, decode_notice, encode_notice,
 };

@@ -1,8 +1,10 @@
 //! The rule versions under which a table that is now lost had flows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::Direction;
+use parking_lot::Mutex;
 
 use super::entry::Timeouts;
 use super::{ConnectionStore, ConnectionTable};
@@ -10,19 +12,25 @@ use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{EarlierRules, RuleVersion};
 use crate::flow::FlowKey;
 
+/// An indexed version, which tables can share. It is locked after a table's own locks.
+#[derive(Clone)]
+pub struct LostVersion(Arc<Mutex<EarlierRules>>);
+
 /// Each version, and the time in milliseconds of the clock after which it forwarded nothing.
-pub(super) type LostRules = Vec<(EarlierRules, u64)>;
+pub(super) type LostRules = Vec<(LostVersion, u64)>;
 
 impl ConnectionTable {
-    /// Adds `bytes` from [`RuleVersion::encode_flow_rules`], which were in force until `end_time` for the table of
-    /// [`Self::record_loss`]. Until its entries would have expired, a packet is dropped if it may be a reply in a flow that
-    /// they allowed and that is now denied.
-    pub fn add_lost_rules(&self, bytes: &[u8], end_time: Duration) {
-        if let Some(gate) = RuleVersion::decode_gate(bytes, Self::new(self.config)) {
-            let mut rules = EarlierRules::default();
-            rules.add_version(gate);
-            self.lost_rules.lock().push((rules, to_milliseconds(end_time)));
-        }
+    /// Indexes `bytes` from [`RuleVersion::encode_flow_rules`]. Returns `None` if they are malformed.
+    pub fn decode_lost_version(&self, bytes: &[u8]) -> Option<LostVersion> {
+        let mut rules = EarlierRules::default();
+        rules.add_version(RuleVersion::decode_gate(bytes, Self::new(self.config))?);
+        Some(LostVersion(Arc::new(Mutex::new(rules))))
+    }
+
+    /// Adds `version`, which was in force until `end_time` for the table of [`Self::record_loss`]. Until its entries would
+    /// have expired, a packet is dropped if it may be a reply in a flow that `version` allowed and that is now denied.
+    pub fn add_lost_rules(&self, version: LostVersion, end_time: Duration) {
+        self.lost_rules.lock().push((version, to_milliseconds(end_time)));
     }
 
     /// Frees the versions of [`Self::add_lost_rules`] whose flows have expired.
@@ -44,7 +52,7 @@ impl ConnectionTable {
             self.lost_rules
                 .lock()
                 .iter()
-                .any(|(rules, end_time)| now < end_time + lifetime && rules.has_allowed(key, origin))
+                .any(|(version, end_time)| now < end_time + lifetime && version.0.lock().has_allowed(key, origin))
         }
     }
 }

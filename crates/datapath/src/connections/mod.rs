@@ -6,7 +6,7 @@ mod entry;
 mod entry_array;
 mod evicted;
 mod index;
-mod lost_rules;
+pub(crate) mod lost_rules;
 mod revocations;
 mod saved_rules;
 mod store;

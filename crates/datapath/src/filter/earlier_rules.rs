@@ -37,14 +37,15 @@ impl RuleVersion {
             .filter(|bytes| bytes.len() <= MAX_ENCODED_LENGTH)
     }
 
-    /// Encodes the rules that can match a flow other than TCP, with their sets, for [`ConnectionTable::add_lost_rules`].
-    /// Returns `None` if they are too large.
+    /// Returns those of `rules` that can match a flow other than TCP.
+    pub fn select_flow_rules(rules: &RuleSet) -> Option<RuleSet> {
+        RuleSet::from_rules(rules.iter().filter(|rule| rule.protocol != Some(protocol::TCP)).collect()).ok()
+    }
+
+    /// Encodes policies from [`Self::select_flow_rules`] and the sets that they name, for
+    /// [`ConnectionTable::decode_lost_version`]. Returns `None` if they are too large.
     pub fn encode_flow_rules(self) -> Option<Vec<u8>> {
         let Self { mut policies, mut sets } = self;
-        for (_, rules) in &mut policies {
-            *rules =
-                RuleSet::from_rules(rules.iter().filter(|rule| rule.protocol != Some(protocol::TCP)).collect()).ok()?;
-        }
         policies.retain(|(_, rules)| !rules.is_empty());
         let rules = Vec::from_iter(policies.iter().flat_map(|(_, rules)| rules.iter_rules_with_references()));
         let references = BTreeSet::from_iter(rules.iter().flat_map(|rule| rule.iter_references()));

@@ -20,7 +20,8 @@ fn possible_reply_in_a_revoked_flow_of_a_lost_table_is_dropped_until_its_entry_w
     let policies = vec![(Tier::Tenant, RuleSet::from_rules(rules.to_vec()).unwrap())];
     let bytes = RuleVersion { policies, sets: Vec::new() }.encode_flow_rules().unwrap();
     vm.gate.connections.record_loss(vm.pipeline.now);
-    vm.gate.connections.add_lost_rules(&bytes, vm.pipeline.now - std::time::Duration::from_secs(30));
+    let version = vm.gate.connections.decode_lost_version(&bytes).unwrap();
+    vm.gate.connections.add_lost_rules(version, vm.pipeline.now - std::time::Duration::from_secs(30));
     vm.assert_forwarded(&other_reply);
     vm.set_rules(&rules[1..]);
     vm.assert_dropped(&reply, ConnectionRevoked);

@@ -48,6 +48,11 @@ impl TableLabel {
         Self { history, epoch, ..Self::default() }
     }
 
+    /// Returns a label with only the fields that [`Agent::may_be_same_vm`] reads.
+    pub fn to_identity(&self) -> Self {
+        Self { tenant: self.tenant.clone(), spec_version: self.spec_version, ..Self::new(self.history, self.epoch) }
+    }
+
     fn is_same_vm(&self, view: &VmView) -> bool {
         let existed_since = view.modified.min(view.spec_version);
         self.spec_version.is_some_and(|version| existed_since <= version.max(self.epoch))
@@ -160,6 +165,14 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
         self.table_records.get(vm).map(|record| &record.state.label)
+    }
+
+    /// Whether `label` may be that of the VM that now has the id `vm`. Within one tenant, a view does not distinguish a
+    /// recreated VM from one whose specification and grant have both changed.
+    pub fn may_be_same_vm(&self, vm: &Id, label: &TableLabel) -> bool {
+        self.vms.get(vm).zip(label.tenant.as_ref()).is_none_or(|(vm, tenant)| {
+            vm.view.tenant == *tenant || self.get_current_history() == Some(label.history) && label.is_same_vm(&vm.view)
+        })
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
