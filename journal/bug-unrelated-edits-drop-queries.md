@@ -15,3 +15,8 @@
 **Open.** The blocks have no addresses. So the queries are still dropped if a version is missing and a change can have revoked every port: the removal of a member that such a rule admits, a change of the VM's policies, or a change while the target was stopped (`--restart`). For a small policy that last trigger is new, and is the cost of [counting a missed version](bug-target-misses-rule-version.md).
 
 **Cost.** One more slot in a late table. A host with such a table reads each announced edit once more, and an index build reads a policy that names sets once more. Neither was timed.
+
+**Open regressions.** An independent tester of this fix, a model, found two. There was no time to attempt either repair. The fix stays, because an undo reopens a revoked flow.
+
+- `staged_edits_delay_other_tenant`. With 800 staged VMs and about 450 edits a second, the tester measured 0.4 to 6.2 s for another tenant's slowest edit, against under 0.1 s before. So `staged_edits_stall_host` can fail again too. One run with 1,100 VMs on a loaded machine also had 1.0 s of drops at the other VM. By the profile, the added work for each staged VM and edit makes index builds trail, and `update_report` then sorts every pending version of every VM at each event. Untried repair: skip a VM whose dependencies and pending versions equal those of one already listed.
+- `saved_version_counts_as_missing`. The staged version of a VM with over 64 policies and sets is saved only at the cutover, so it is first recorded as missing, and `first_missing_version` never rises. After a revocation and a reload or migration, DNS queries are dropped. Untried repair: do not record the current version as missing before the fence.

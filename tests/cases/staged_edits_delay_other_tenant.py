@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""One tenant's edits of the policy of its staged VMs stall the target host's agent.
+
+Trigger: 1,100 VMs with one policy of 900 rules are staged on host-1. Their tenant edits it with `wait=false` for 15 s, in 4 threads.
+Expected (B7, D11): another VM on host-1 keeps forwarding, and an edit of its policy takes under 1 s.
+Got: that edit takes seconds: the agent falls behind, and each report then sorts every pending version of every VM.
+--control: the VMs run on host-1, and are not staged.
+"""
+
+import concurrent.futures
+import itertools
+import time
+
+from fault_driver import build_rule
+from known_driver import ALLOW_RULE, Cluster
+from store_driver import run_case
+
+VM_COUNT, RULE_COUNT, WRITER_COUNT, DURATION_SECONDS = 1100, 900, 4, 15
+
+
+def check_case(is_control):
+    with Cluster(relay_count=0, has_witnesses=False) as cluster, concurrent.futures.ThreadPoolExecutor(8) as pool:
+
+        def create_vm(vm):
+            cluster.call_api("PUT", f"/v1/vms/{vm}", {"tenant": "acme", "policies": ["acme.shared"]})
+            cluster.call_api("POST", f"/v1/vms/{vm}/place", {"host": "host-1" if is_control else "host-0"})
+            if not is_control:
+                cluster.call_api("POST", f"/v1/vms/{vm}/migration", {"target": "host-1"})
+
+        def edit_policy(path, writer, interval_seconds):
+            """Returns the latency of each edit."""
+            latencies = []
+            for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+                added, removed = [build_rule(f"w{writer}-{index}", 100 + index)], [f"w{writer}-{index - 1}"][:index]
+                start = time.monotonic()
+                cluster.send_request("PATCH", path, {"add": added, "remove": removed})
+                latencies.append(time.monotonic() - start)
+                time.sleep(interval_seconds)
+            return latencies
+
+        cluster.call_api("PUT", "/v1/policies/other.web", {"rules": [ALLOW_RULE]})
+        cluster.call_api("PUT", "/v1/vms/web", {"tenant": "other", "policies": ["other.web"]})
+        cluster.call_api("POST", "/v1/vms/web/place", {"host": "host-1"})
+        rules = [{**build_rule(f"r{index}", 2000 + index), "source": "198.18.0.0/24"} for index in range(RULE_COUNT)]
+        cluster.call_api("PUT", "/v1/policies/acme.shared", {"rules": rules})
+        list(pool.map(create_vm, [f"vm-{index}" for index in range(VM_COUNT)]))
+        deadline = time.monotonic() + DURATION_SECONDS
+        path = "/v1/policies/acme.shared?wait=false"
+        writers = [pool.submit(edit_policy, path, writer, 0.005) for writer in range(WRITER_COUNT)]
+        neighbor = pool.submit(edit_policy, "/v1/policies/other.web", 0, 0.3)
+        dropped_seconds = cluster.measure_drops("host-1", "web", DURATION_SECONDS + 3)
+        edit_count, latency = sum(len(writer.result()) for writer in writers), max(neighbor.result())
+        message = f"during {edit_count} edits, the other VM had {dropped_seconds:.1f} s of drops"
+        return dropped_seconds > 0 or latency > 1, f"{message}, and its slowest edit took {latency:.2f} s"
+
+
+run_case(check_case)
