@@ -12,3 +12,5 @@ The last case now takes 3% of a core. The disk writes under UDP edits, and the m
 
 **Cost.** Under continual edits a VM's file lags by up to about 10 s, and a flow that only the unwritten versions allowed can reopen after a loss. By reading, a VM that its own tenant recreates
 under the same id keeps the lost rules for 180 s, because a host cannot tell it from an edited one.
+
+**Open** (an independent tester of these repairs, a model; no attempt). One burst of small edits uses up the write budget, since each write counts as 4 KiB: `write_budget_loses_revoked_rule`, expected to fail.

@@ -10,3 +10,6 @@
 
 **Still open** (an independent tester of this fix, a model; no attempt). SIGKILL to the command's process group no longer reaches the hook: `killed_command_leaves_hook_running`, expected to fail.
 SIGKILL to the command alone never did. The fix stays, because Ctrl-C is the more common signal.
+
+That tester also found that a hook whose terminal had closed moved the VM, failed on its next output, and so aborted the migration (`hangup_aborts_migration_of_moved_vm`, which alone covers the repair).
+A hook's failure after a signal to the command now leaves the migration undecided.

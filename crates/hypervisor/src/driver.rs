@@ -385,6 +385,8 @@ impl<F: Firewall> Driver<F> {
     /// Returns the VM to a source that is tagged [`Role::Reverting`]. The store refuses that after a later migration.
     async fn revert_cutover(&mut self, epoch: u64) -> Result<()> {
         self.firewall.return_to_source(epoch).await.context("the source QEMU stays paused until its gate is open")?;
+        // The source may have died during that wait, which leaves the only copy in the target.
+        ensure!(self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
         self.discard_target(epoch).await;
         if !self.source.is_paused_by_owner() {
             self.source.resume_vm().await?;

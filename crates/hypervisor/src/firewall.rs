@@ -293,6 +293,12 @@ impl Firewall for ClusterFirewall {
 
     async fn is_cutover_blocked(&self) -> bool {
         let gate = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.get_gate(&self.vm)).await;
+        // A pending target that has a lease is healthy, and waits for the fence of its source.
+        if matches!(gate, Ok(Ok(GateStatus { grant: GrantState::Pending, .. })))
+            && self.target_agent.get_status().await.is_ok_and(|status| status.lease_remaining_ms > 0)
+        {
+            return false;
+        }
         !matches!(gate, Ok(Ok(GateStatus { is_open: true, .. })))
             && self.source_agent.get_status().await.is_ok_and(|status| status.lease_remaining_ms > 0)
     }

@@ -68,7 +68,10 @@ impl Hook<'_> {
         match status.code() {
             Some(0) => Ok(()),
             // A shell reports a command that a signal has ended as 128 plus the signal's number, and ssh a lost link as 255.
-            Some(..=128) => Err(HookError::Failed(anyhow!("hook {name} failed with {status}{note}"))),
+            // After a signal, the hook's output may be closed, so it can fail although it has moved the VM.
+            Some(..=128) if !*self.interruption.borrow() => {
+                Err(HookError::Failed(anyhow!("hook {name} failed with {status}{note}")))
+            }
             _ => Err(HookError::Interrupted(anyhow!("hook {name} was interrupted with {status}{note}"))),
         }
     }

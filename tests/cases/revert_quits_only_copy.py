@@ -1,0 +1,52 @@
+"""`vm migrate` quits the only copy of a VM, if the source QEMU dies while the cutover is reverted.
+
+Trigger: the target's agent is cut off at the end of the copy, so the driver reverts the cutover. The source QEMU is killed
+while the revert waits for the target's lease.
+Expected (docs/hypervisor.md): "If the source dies first, the driver resumes neither copy", so the target keeps the VM's state.
+Got: the driver quits the target without looking at the source again, and then fails to resume the source.
+`--control` leaves the source alone.
+"""
+
+import json
+
+import migration_driver as driver
+import packet_driver
+
+LEASE_MS, TIMEOUT_MS = 10_000, 7000
+
+
+def isolate_node(cluster, node_id):
+    address = cluster.nodes[node_id]["machine"]
+    others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
+    packet_driver.run_shell(f"""nft add table ip faults
+        nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
+        nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
+        nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
+
+
+def get_role(copy):
+    arguments = {"path": "/objects/epochwall-migration", "property": "identity"}
+    return json.loads(copy.execute_command("qom-get", arguments))["role"]
+
+
+def run_case(testbed, arguments):
+    testbed.create_vm("web", "host-0")
+    source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
+    target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
+    command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
+    source.set_copy_rate(1 << 20)
+    client = testbed.start_client(*command, "--timeout-ms", TIMEOUT_MS)
+    source.wait_for_copy_start()
+    isolate_node(testbed.cluster, "host-1")
+    source.set_copy_rate(1 << 30)
+    driver.wait_until(lambda: client.poll() is not None or get_role(source) == "reverting", "the revert has begun")
+    if not arguments.control:
+        driver.require_condition(target.get_run_state() == "paused", "the revert ended before the source was killed")
+        source.process.kill()
+    exit_code, _ = testbed.finish_client(client)
+    run_states = [source.get_run_state(), target.get_run_state()]
+    has_bug = run_states == ["absent", "absent"]
+    return has_bug, f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the source and target QEMU are {run_states}"
+
+
+driver.run_script(run_case, __doc__, cluster_arguments=("--lease-ms", str(LEASE_MS)))
