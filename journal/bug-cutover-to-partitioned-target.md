@@ -9,6 +9,6 @@
 - **Cost.** One more QMP command when the source does not confirm `quit`. The guest is still paused for the cutover's `--timeout-ms`, because a cutover from a dead source agent needs a lease.
 - **Rejected.** Quitting the target first: a failed revert would then leave no proof, and no copy that may be resumed.
 
-An independent tester of this fix, a model, found three regressions. The revert quit the target although the source had died meanwhile (`revert_quits_only_copy`); it now reads the source again first. By reading, an abort has the
-same order, as it had before. With `--timeout-ms` below the lease, it reverted to a source that was cut off (`revert_to_partitioned_source`); a pending target with a lease now counts as healthy. Only those cases cover the two repairs.
+An independent tester of this fix, a model, found three regressions. The revert quit the target although the source had died meanwhile (`revert_quits_only_copy`); it now reads the source again first. By reading, an abort had the
+same order, and got the same check, which no test covers. With `--timeout-ms` below the lease, it reverted to a source that was cut off (`revert_to_partitioned_source`); a pending target with a lease now counts as healthy. Only those cases cover the two repairs.
 The third is not repaired: the driver of the unreleased build 895b4a73 writes no tag before it resumes a target, so after several faults this driver can take that target for one that never ran. Release 0.2 writes no tags. It has no case here, because it needs that build.

@@ -7,4 +7,4 @@
 - **Rejected:** letting a statement clear a revoked record if it is recent, or names a later issuance. Either can be outdated, and a revoked host would then forward for longer than without statements.
 - **Tests:** `statement_of_another_certificate_does_not_override_a_revoked_record` and `statement_that_a_host_no_longer_repeats_expires`, with 25-revoked-hosts.toml.
 - **Cases:** `stale_serial_statement_overrides_record`, also with `--replaced` and `--restart`.
-- **Cost:** `unreported_revoked_host_forwards_in_relay_outage --replaced` is a known issue again, and its half of the simulation's test is gone. A host stops likewise if its old serial is revoked before its statement has expired, and no witness holds the new one.
+- **Cost:** `unreported_revoked_host_forwards_in_relay_outage --replaced` is a known issue again, and its half of the simulation's test is gone; the other half's timing changed. A host stops likewise if its old serial is revoked before its statement has expired, and no witness holds the new one.

@@ -373,6 +373,8 @@ impl<F: Firewall> Driver<F> {
                 }
                 let abort = self.firewall.abort_migration(epoch).await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
+                // As in a revert, the target may now hold the only copy.
+                ensure!(source != Sent || self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
                 self.discard_target(epoch).await;
                 if source == Sent && !self.source.is_paused_by_owner() {
                     self.source.resume_vm().await?;

@@ -131,13 +131,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = &mut self.session else { return false };
         let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
         let outdated = outdated.filter(|range| !range.is_empty());
-        // VMs that share their rules have equal ranges, which need not be sorted once for each.
-        let mut previous_versions = None;
-        let distinct_vms = self.vms.list_unsettled().filter(|&(_, vm)| {
-            let previous = previous_versions.replace(&vm.versions);
-            !previous.is_some_and(|previous| previous.list_lagging_ranges().eq(vm.versions.list_lagging_ranges()))
-        });
-        let lagging = distinct_vms.flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
+        let lagging = self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
         let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
         let mut statuses: Vec<_> = if has_lease {
