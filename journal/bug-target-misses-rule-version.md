@@ -31,3 +31,7 @@ The first test demanded the skipped version's index, and now demands its ports. 
 **Found by** an independent tester of this fix, a model, and open. The cost applies to any VM and to both directions (`gap_drops_flows_of_any_vm`, expected to fail); the fix stays, because the old bug forwarded a revoked flow.
 The fix's author had moved the case's gate probe from port 5001 to 40000, which hid those drops. A late table that moves on from the unreleased build 895b4a73 is read as having no revocation, so a revoked flow can reopen.
 Release 0.2 exports no summary and is not affected. That find has no case here, because it needs that build.
+
+**The record check at 01548517 fails.** An independent tester's checker, which was clean at 895b4a73, judged random loads under faults. Its first four records had 487 permitted UDP probes from port 4000 dropped, in the samples
+after faults of the VM's host, and 13 answers of `explain` that named such a drop, some for TCP. By reading, this fix's cost explains them, and a SYN still passes; none was traced. One more report, a staging that was
+confirmed while its source was stopped, was not traced either. Those records had no lost write, false acknowledgement of a rule change, second forwarder or wrongly allowed packet.
