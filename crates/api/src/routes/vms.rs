@@ -35,42 +35,7 @@ pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Resul
     if call.caller.get_tenant().is_some() {
         return edit_vm(&call, id, edit).await;
     }
-    check_omitted_fields(&call, &id, &edit).await?;
     edit_vm(&call, id, add_defaults(edit)).await
-}
-
-/// A client of release 0.1 edits a VM by reading it and putting it back with `If-Match`, without the fields that it does
-/// not know. The log refuses every other version than the one that is checked here, or finds the request to be a repeat.
-async fn check_omitted_fields(call: &Call, id: &Id, edit: &VmEdit) -> Result<()> {
-    let omits_later_fields = matches!(
-        edit,
-        VmEdit {
-            additional_macs: None,
-            dhcp_servers: None,
-            serves_dhcp: None,
-            advertises_routers: None,
-            additional_nics: None,
-            ..
-        }
-    );
-    let expected_version = call.parameters.expected_version.as_ref().map(|version| version.0);
-    let Some(expected_version) = expected_version.filter(|&version| omits_later_fields && version != 0) else {
-        return Ok(());
-    };
-    let has_later_fields = |vm: &state::Vm| {
-        let nic = &vm.spec.identity.primary_nic;
-        let (mac, addresses, source_check) = (nic.mac, nic.addresses.clone(), nic.source_check);
-        !vm.spec.identity.additional_nics.is_empty()
-            || *nic != NicIdentity { mac, addresses, source_check, ..NicIdentity::default() }
-    };
-    call.read_state(|state| match state.get_vm(id.as_str()) {
-        Some(vm) if state.get_vm_version(vm) == expected_version && has_later_fields(vm) => Err(ApiError::invalid(format!(
-            "the request omits additional_macs, dhcp_servers, serves_dhcp, advertises_routers and additional_nics, and VM \
-             {id} has one of them; upgrade the client, or give at least one of these fields to reset the others"
-        ))),
-        _ => Ok(()),
-    })
-    .await
 }
 
 /// Changes only the given fields of an existing VM.
@@ -91,6 +56,11 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
         return Err(ApiError::invalid("patch cannot have additional_nics; use nic and remove, or patch the VM"));
     }
     check_operator_policies(&call, &fields)?;
+    if let Some((nic, field)) = nic.as_ref().zip(find_field_of_all_nics(&fields)) {
+        return Err(ApiError::invalid(format!(
+            "patch.{field} would apply to every NIC of VM {id}, not only to nic {nic}; change it in a request without nic"
+        )));
+    }
     // A new leader may not have applied the entry that raised the level.
     if !call.is_level_3() && call.read_state(|state| Ok(state.feature_level)).await? < LEVEL_3 {
         let detail = format!("this operation needs feature level {LEVEL_3}; patch the VM's additional_nics instead");
@@ -110,6 +80,15 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
         }
         result => call.await_completion(result?, Completion::Acknowledged).await,
     }
+}
+
+fn find_field_of_all_nics(edit: &VmEdit) -> Option<&'static str> {
+    let fields = [
+        ("tenant", edit.tenant.is_some()),
+        ("policies", edit.policies.is_some()),
+        ("operator_policies", edit.operator_policies.is_some()),
+    ];
+    fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field))
 }
 
 /// Only the log may refuse the edit for the VM's state, because only the log knows whether it is a repeat.
@@ -332,6 +311,7 @@ pub(super) fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
 }
 
 /// Turns an edit into an operator's PUT. Omitting `operator_policies` must not lift a restriction, so it has no default.
+/// Neither may a new field get one: a client that does not know the field would reset it.
 pub(super) fn add_defaults(edit: VmEdit) -> VmEdit {
     let default = NicIdentity::default();
     VmEdit {

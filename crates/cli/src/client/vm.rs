@@ -1,7 +1,6 @@
 //! `epochwall vm`.
 
 use std::net::IpAddr;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -16,10 +15,7 @@ use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 use super::exit_code::UnconfirmedChange;
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::progress::{
-    WaitArgs, describe_partial_failure, describe_skipped_writes, format_change, retry_while_limited,
-    wait_until_enforced,
-};
+use super::progress::{WaitArgs, describe_partial_failure, describe_skipped_writes, format_change};
 use super::rules::format_rule;
 use super::{Context, PageArgs};
 
@@ -85,16 +81,17 @@ pub enum VmCommand {
     Drops { vm: Id },
 }
 
-#[derive(Args, Clone)]
+#[derive(Args)]
 pub struct SpecArgs {
-    /// The tenant's policies in evaluation order; the flag without a value detaches all
+    /// The tenant's policies for all NICs, in evaluation order; the flag without a value detaches all
     #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
     policies: Option<Vec<Id>>,
     /// The policies that are evaluated before the tenant's
     #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
     operator_policies: Option<Vec<Id>>,
-    /// Apply --mac and the flags after it to this additional NIC, which is added if it is missing
-    #[arg(long, value_name = "ID")]
+    /// Change this additional NIC instead of the primary one, and add it if it is missing. Policies apply to all NICs, so
+    /// set them in a command without --nic
+    #[arg(long, value_name = "ID", conflicts_with_all = ["policies", "operator_policies"])]
     nic: Option<Id>,
     /// Remove these additional NICs
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
@@ -122,34 +119,30 @@ pub struct SpecArgs {
 }
 
 impl SpecArgs {
-    /// `nics` are the VM's additional NICs. They are needed only with `--nic` or `--remove-nics`.
-    fn build_patch(mut self, mut nics: Option<Vec<Nic>>) -> Result<VmPatch> {
-        // An omitted list keeps its value, and an orchestrator token may not send `operator_policies`.
-        let (policies, operator_policies) = (self.policies.take(), self.operator_policies.take());
-        let patch = VmPatch { policies, operator_policies, ..VmPatch::default() };
-        for id in &self.remove_nics {
-            let nics = nics.get_or_insert_default();
-            ensure!(nics.iter().any(|nic| nic.id == *id), "--remove-nics {id}: the VM has no such additional NIC");
-            nics.retain(|nic| nic.id != *id);
-        }
-        let Some(id) = self.nic.take() else {
-            return Ok(self.apply_to_primary_nic(VmPatch { additional_nics: nics, ..patch }));
+    /// An omitted field keeps its value, and an orchestrator token may not send `operator_policies`.
+    fn build_nic_patch(self) -> NicPatch {
+        let patch = VmPatch {
+            tenant: None,
+            policies: self.policies,
+            operator_policies: self.operator_policies,
+            mac: self.mac.map(Some),
+            addresses: self.addresses,
+            source_check: self.source_check,
+            additional_macs: self.additional_macs,
+            dhcp_servers: self.dhcp_servers,
+            serves_dhcp: self.serves_dhcp,
+            advertises_routers: self.advertises_routers,
+            additional_nics: None,
         };
-        let mut nics = nics.unwrap_or_default();
-        match nics.iter_mut().find(|nic| nic.id == id) {
-            Some(nic) => *nic = self.apply_to_additional_nic(nic.clone()),
-            None => nics.push(self.apply_to_additional_nic((id, NicIdentity::default()).into())),
-        }
-        Ok(VmPatch { additional_nics: Some(nics), ..patch })
-    }
-
-    fn build_nic_patch(mut self) -> Result<NicPatch> {
-        let (remove, nic) = (std::mem::take(&mut self.remove_nics), self.nic.take());
-        Ok(NicPatch { remove, nic, patch: self.build_patch(None)? })
+        NicPatch { remove: self.remove_nics, nic: self.nic, patch }
     }
 
     fn build_spec(self, tenant: Id) -> Result<VmSpec> {
-        let patch = self.build_patch(None)?;
+        let NicPatch { remove, nic, patch } = self.build_nic_patch();
+        ensure!(remove.is_empty(), "--remove-nics: a new VM has no additional NIC");
+        if let Some(id) = nic {
+            return Ok(VmSpec { additional_nics: Some(vec![build_nic(id, patch)]), ..VmSpec::new(tenant, Vec::new()) });
+        }
         Ok(VmSpec {
             tenant,
             policies: patch.policies.unwrap_or_default(),
@@ -164,31 +157,19 @@ impl SpecArgs {
             additional_nics: patch.additional_nics,
         })
     }
+}
 
-    fn apply_to_primary_nic(self, patch: VmPatch) -> VmPatch {
-        VmPatch {
-            mac: self.mac.map(Some),
-            addresses: self.addresses,
-            source_check: self.source_check,
-            additional_macs: self.additional_macs,
-            dhcp_servers: self.dhcp_servers,
-            serves_dhcp: self.serves_dhcp,
-            advertises_routers: self.advertises_routers,
-            ..patch
-        }
-    }
-
-    fn apply_to_additional_nic(self, nic: Nic) -> Nic {
-        Nic {
-            id: nic.id,
-            mac: self.mac.or(nic.mac),
-            addresses: self.addresses.unwrap_or(nic.addresses),
-            source_check: self.source_check.unwrap_or(nic.source_check),
-            additional_macs: self.additional_macs.unwrap_or(nic.additional_macs),
-            dhcp_servers: self.dhcp_servers.unwrap_or(nic.dhcp_servers),
-            serves_dhcp: self.serves_dhcp.unwrap_or(nic.serves_dhcp),
-            advertises_routers: self.advertises_routers.unwrap_or(nic.advertises_routers),
-        }
+fn build_nic(id: Id, patch: VmPatch) -> Nic {
+    let default = NicIdentity::default();
+    Nic {
+        id,
+        mac: patch.mac.flatten(),
+        addresses: patch.addresses.unwrap_or(default.addresses),
+        source_check: patch.source_check.unwrap_or(default.source_check),
+        additional_macs: patch.additional_macs.unwrap_or(default.additional_macs),
+        dhcp_servers: patch.dhcp_servers.unwrap_or(default.dhcp_servers),
+        serves_dhcp: patch.serves_dhcp.unwrap_or(default.serves_dhcp),
+        advertises_routers: patch.advertises_routers.unwrap_or(default.advertises_routers),
     }
 }
 
@@ -314,59 +295,19 @@ async fn check_host(context: &Context, host: &Id) -> Result<(), ClientError> {
 /// Sends only the given fields, which needs no condition.
 async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
     let client = &context.client;
-    if fields.nic.is_none() && fields.remove_nics.is_empty() {
-        let patch = fields.build_patch(None)?;
-        return wait.submit(context, None, async |options| client.patch_vm(vm, &patch, options).await).await;
+    let patch = fields.build_nic_patch();
+    if patch.nic.is_none() && patch.remove.is_empty() {
+        return wait.submit(context, None, async |options| client.patch_vm(vm, &patch.patch, options).await).await;
     }
-    let patch = fields.clone().build_nic_patch()?;
     let result = wait.submit(context, None, async |options| client.patch_nics(vm, &patch, options).await).await;
     let error = result.as_ref().err().filter(|error| !error.is::<UnconfirmedChange>());
     let problem = error.and_then(|error| error.downcast_ref::<ClientError>()?.get_problem());
     match problem.map(|problem| (problem.get_code(), problem)) {
-        // A store below level 3 has no such operation, so no attempt can have taken effect.
-        Some(("feature-level", _)) => replace_nics(context, vm, fields, wait).await,
-        Some(("not-found", problem)) if problem.state.is_none() => replace_nics(context, vm, fields, wait).await,
         Some(("unknown-nic" | "change-pending", problem)) if problem.state.is_none() => {
             anyhow::bail!("--remove-nics: {}; this command wrote nothing", problem.detail)
         }
         _ => result,
     }
-}
-
-/// Reads the list of additional NICs, and writes it back under a condition.
-async fn replace_nics(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
-    let (client, deadline) = (&context.client, Instant::now() + context.timeout);
-    loop {
-        let Vm { version, additional_nics, .. } =
-            retry_while_limited(context, async || client.get_vm(vm).await).await?;
-        let patch = fields.clone().build_patch(Some(additional_nics));
-        // An earlier run may have removed the NIC, which is gone only once that write is enforced. An empty patch returns it.
-        if let Err(error) = &patch {
-            let (empty, options) = (VmPatch::default(), WriteOptions::without_waiting());
-            let version =
-                retry_while_limited(context, async || client.patch_vm(vm, &empty, &options).await).await?.revision;
-            if let Err(cause) = wait_until_enforced(context, version).await {
-                anyhow::bail!(
-                    "{error} at version {version}, but its host has not confirmed that version ({cause}); this command \
-                     wrote nothing, so repeat it"
-                );
-            }
-        }
-        let patch = patch?;
-        let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;
-        match wait.submit(context, Some(version), write).await {
-            // A change to an attached policy also advances the version.
-            Err(error) if is_version_mismatch(&error) && Instant::now() < deadline => {}
-            Err(error) if is_version_mismatch(&error) => {
-                return Err(error.context(format!("VM {vm} or its policies kept changing until the timeout")));
-            }
-            result => return result,
-        }
-    }
-}
-
-fn is_version_mismatch(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<ClientError>().is_some_and(|error| error.get_status() == Some(412))
 }
 
 async fn place_vm(context: &Context, vm: &Id, placement: Placement) -> Result<()> {

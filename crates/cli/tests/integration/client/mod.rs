@@ -23,7 +23,6 @@ mod pipelining;
 mod placements;
 mod readiness;
 mod reconciliation;
-mod released_clients;
 mod released_data;
 mod repeats;
 mod requests;

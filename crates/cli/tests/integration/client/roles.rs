@@ -144,7 +144,8 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
         check_bulk(json!({"vm_patches": [{"id": "loader-vm", "patch": {name: value}}]}), is_permitted);
         if name != "additional_nics" {
             let reply = orchestrator.send("PATCH /v1/vms/loader-vm/nics", json!({"nic": "a", "patch": {name: value}}));
-            reply.expect(if is_permitted { 200 } else { 403 });
+            let status = if matches!(name, "tenant" | "policies") { 400 } else { 200 };
+            reply.expect(if is_permitted { status } else { 403 });
         }
     }
 }

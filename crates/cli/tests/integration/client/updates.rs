@@ -41,7 +41,15 @@ fn vm_update_sends_only_the_given_fields() {
     assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"serves_dhcp":true}"#);
     operator.run("vm update partial-vm --nic a --source-check false").expect(0, "enforced");
     assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"nic":"a","patch":{"source_check":false}}"#);
-    operator.run("vm update partial-vm --remove-nics a --nic b --policies").expect(0, "enforced");
+    for option in ["--policies", "--operator-policies"] {
+        operator.run(&format!("vm update partial-vm --nic a {option}")).expect(2, "cannot be used with");
+    }
+    for patch in [json!({"policies": []}), json!({"operator_policies": []}), json!({"tenant": "other"})] {
+        let reply = operator.send("PATCH /v1/vms/partial-vm/nics", json!({"nic": "a", "patch": patch}));
+        reply.expect_problem(400, "would apply to every NIC");
+    }
+    operator.run("vm update partial-vm --remove-nics a --nic b").expect(0, "enforced");
+    operator.run("vm update partial-vm --policies").expect(0, "enforced");
     let vm = operator.get("/v1/vms/partial-vm");
     assert_eq!(list_fields(&vm["additional_nics"], "id"), ["b"]);
     assert_eq!(json!([vm["policies"], vm["source_check"]]), json!([[], true]));

@@ -48,7 +48,7 @@ pub struct NicPatch {
     /// The additional NIC that `patch` changes instead of the primary one. It is added if it is missing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nic: Option<Id>,
-    /// Without `additional_nics`.
+    /// Without `additional_nics`. With `nic`, also without `tenant`, `policies` and `operator_policies`, which all NICs share.
     #[serde(default)]
     pub patch: VmPatch,
 }
