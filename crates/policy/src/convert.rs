@@ -7,6 +7,7 @@ mod classbench;
 mod group;
 mod neutron;
 mod openstack_cli;
+mod owners;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 pub use group::Members;
 use serde::Serialize;
@@ -58,6 +59,9 @@ pub struct ConvertArgs {
     /// Name each policy and address set TENANT.ID
     #[arg(long)]
     tenant: Option<Id>,
+    /// Convert only the groups of this Neutron project or AWS account
+    #[arg(long, value_name = "ID")]
+    owner: Option<String>,
     /// Replace the references to these groups and prefix lists with one rule for each address: {"sg-1": ["10.0.0.5"]}
     #[arg(long, value_name = "FILE")]
     members: Option<PathBuf>,
@@ -81,6 +85,8 @@ pub struct Options {
     pub is_id_explicit: bool,
     /// The owner of every policy and address set.
     pub tenant: Option<Id>,
+    /// The project or account whose groups are converted.
+    pub owner: Option<String>,
     pub members: Members,
     pub is_stateless: bool,
     pub ambiguous_icmp: Option<Reading>,
@@ -93,11 +99,25 @@ impl Options {
             default_id,
             is_id_explicit: false,
             tenant: None,
+            owner: None,
             members: Members::default(),
             is_stateless: false,
             ambiguous_icmp: None,
             ambiguous_protocol: None,
         }
+    }
+
+    /// An option that `source` ignored would leave the result wider than the user meant.
+    fn check_applicability(&self, source: Source) -> Result<()> {
+        let has_groups = matches!(source, Source::Aws | Source::Neutron);
+        ensure!(has_groups || self.owner.is_none(), "--owner applies only to --from aws and --from neutron");
+        ensure!(source == Source::Neutron || !self.is_stateless, "--stateless applies only to --from neutron");
+        if let Some(tenant) = &self.tenant
+            && let Some((prefix, _)) = tenant.as_str().split_once('.')
+        {
+            bail!("--tenant {tenant}: a tenant id may not contain '.'; these policies would belong to tenant {prefix}");
+        }
+        Ok(())
     }
 
     fn qualify_id(&self, id: &Id) -> Result<Id, IdError> {
@@ -132,6 +152,7 @@ pub struct Conversion {
 
 pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Conversion> {
     ensure!(!text.trim().is_empty(), "the file is empty");
+    options.check_applicability(source)?;
     let name_policy = |(rules, warnings)| Conversion {
         policies: [(options.default_id.clone(), rules)].into(),
         warnings,
@@ -192,13 +213,15 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         address_sets: Vec<NamedSet>,
     }
-    let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp, ambiguous_protocol } = arguments;
+    let ConvertArgs { from, file, id, tenant, owner, members, stateless, ambiguous_icmp, ambiguous_protocol } =
+        arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
     let derived_id = derive_id(&file);
     let options = Options {
         is_id_explicit: id.is_some(),
         tenant,
+        owner,
         default_id: id.or(derived_id.clone()).unwrap_or_else(|| Id::from_validated("imported")),
         members: members.map(read_members).transpose()?.unwrap_or_default(),
         is_stateless: stateless,
@@ -208,9 +231,9 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     let mut conversion =
         convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;
     let is_named_by_file = |id: &Id| conversion.policies.contains_key(id) || conversion.address_sets.contains_key(id);
-    if !options.is_id_explicit
-        && let Some(id) = options.qualify_id(&options.default_id).ok().filter(is_named_by_file)
-    {
+    let used_default_id = options.qualify_id(&options.default_id).ok().filter(is_named_by_file);
+    let is_default_id_used = used_default_id.is_some();
+    if let Some(id) = used_default_id.filter(|_| !options.is_id_explicit) {
         // An import replaces what has the same id, so two files must not share one unnoticed.
         let path = files::format_path(&file);
         ensure!(derived_id.is_some(), "{path}: no id can be derived from this name; give one with --id");
@@ -221,6 +244,12 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
                 .warnings
                 .push(format!("{path} is named {id}, as other file names could be; choose an id with --id"));
         }
+    }
+    if options.is_id_explicit && !is_default_id_used {
+        let id = &options.default_id;
+        conversion
+            .warnings
+            .push(format!("--id {id} selects nothing: the export has ids of its own, and all are converted"));
     }
     let document = Document {
         policies: conversion.policies.into_iter().map(|(id, rules)| Policy { id, rules }).collect(),

@@ -6,6 +6,7 @@ use serde::{Deserialize, de::IgnoredAny};
 use super::{
     Conversion, Options,
     group::{GroupConverter, Template, convert_description, convert_icmp_value, convert_port, create_rule},
+    owners::Owners,
 };
 use crate::{
     Action, Direction, Id, PortRange, Reference, Rule, error::quote, fields::parse_decimal, files::parse_json_document,
@@ -24,6 +25,7 @@ struct Export {
 #[serde(rename_all = "PascalCase")]
 struct Group {
     group_id: Id,
+    owner_id: Option<String>,
     ip_permissions: Vec<Permission>,
     ip_permissions_egress: Vec<Permission>,
 }
@@ -74,8 +76,7 @@ struct GroupRule {
     prefix_list_id: Option<String>,
     referenced_group_info: Option<Remote>,
     description: Option<String>,
-    #[serde(rename = "GroupOwnerId")]
-    _owner: Option<IgnoredAny>,
+    group_owner_id: Option<String>,
     #[serde(rename = "SecurityGroupRuleArn")]
     _resource_name: Option<IgnoredAny>,
     #[serde(rename = "Tags")]
@@ -91,6 +92,10 @@ const EXPECTED_INPUT: &str =
     "expected the JSON output of `aws ec2 describe-security-groups` or `describe-security-group-rules`";
 
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
+    ensure!(
+        !text.trim_start().starts_with('['),
+        "{EXPECTED_INPUT}, which is an object, but the file is an array; export again without --query"
+    );
     let export: Export = parse_json_document(text).context(EXPECTED_INPUT)?;
     ensure!(
         export.next_token.is_none_or(|token| token.is_empty()),
@@ -107,7 +112,11 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
 
 fn add_groups(converter: &mut GroupConverter, groups: &[Group]) -> Result<()> {
     ensure!(!groups.is_empty(), "SecurityGroups: the export has no group");
-    for Group { group_id, ip_permissions, ip_permissions_egress } in groups {
+    let mut owners = Owners::default();
+    groups.iter().for_each(|group| owners.add_group(&group.group_id, group.owner_id.as_deref()));
+    let selected_groups = owners.select_groups("account", converter.options, &mut converter.warnings)?;
+    for group in groups.iter().filter(|group| selected_groups.contains(&group.group_id)) {
+        let Group { group_id, ip_permissions, ip_permissions_egress, .. } = group;
         converter.add_policy(group_id);
         for (field, direction, permissions) in [
             ("IpPermissions", Direction::Ingress, ip_permissions),
@@ -129,7 +138,10 @@ fn add_group_rules(converter: &mut GroupConverter, rules: Vec<GroupRule>) -> Res
          describe-security-groups to include them"
             .to_owned(),
     );
-    for rule in rules {
+    let mut owners = Owners::default();
+    rules.iter().for_each(|rule| owners.add_group(&rule.group_id, rule.group_owner_id.as_deref()));
+    let selected_groups = owners.select_groups("account", converter.options, &mut converter.warnings)?;
+    for rule in rules.into_iter().filter(|rule| selected_groups.contains(&rule.group_id)) {
         let entry = format!("group {}: rule {}", rule.group_id, rule.security_group_rule_id);
         let group = rule.referenced_group_info.map(|group| group.value);
         let remotes = [rule.cidr_ipv4.map(Some), rule.cidr_ipv6.map(Some), rule.prefix_list_id.map(Some), group];

@@ -115,7 +115,7 @@ struct PolicyDraft {
 }
 
 pub(super) struct GroupConverter<'a> {
-    options: &'a Options,
+    pub options: &'a Options,
     policies: BTreeMap<Id, PolicyDraft>,
     /// The members of all references so far, including repeated ones and those of the other address family.
     expanded_member_count: usize,

@@ -11,6 +11,7 @@ use super::{
         GroupConverter, Template, convert_description, convert_icmp_value, convert_port, create_rule, get_whole_family,
     },
     openstack_cli,
+    owners::Owners,
 };
 use crate::{
     Action, AddressSet, Direction, Id, PortRange, Reference,
@@ -45,7 +46,7 @@ const PROTOCOL_NAMES: [(&str, u8); 20] = [
 ];
 
 /// The fields of groups and rules that have no effect on what passes.
-const METADATA_FIELDS: [&str; 14] = [
+const METADATA_FIELDS: [&str; 12] = [
     "belongs_to_default_sg",
     "created_at",
     "description",
@@ -53,12 +54,10 @@ const METADATA_FIELDS: [&str; 14] = [
     "logging",
     "name",
     "normalized_cidr",
-    "project_id",
     "revision_number",
     "shared",
     "standard_attr_id",
     "tags",
-    "tenant_id",
     "updated_at",
 ];
 
@@ -100,6 +99,8 @@ struct AddressGroup {
     id: Id,
     #[serde(with = "crate::address_array")]
     addresses: AddressSet,
+    project_id: Option<String>,
+    tenant_id: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -115,6 +116,9 @@ struct Group {
     /// From the NSX plugin: the group's rules block traffic.
     provider: Option<bool>,
     security_group_rules: Option<Vec<NeutronRule>>,
+    project_id: Option<String>,
+    /// The former name of `project_id`.
+    tenant_id: Option<String>,
     #[serde(flatten, deserialize_with = "refuse_unknown_fields")]
     _other_fields: (),
 }
@@ -139,6 +143,8 @@ pub(super) struct NeutronRule {
     #[serde(default, deserialize_with = "deserialize_present")]
     pub remote_address_group_id: Option<Option<String>>,
     pub description: Option<String>,
+    pub project_id: Option<String>,
+    pub tenant_id: Option<String>,
     #[serde(flatten, deserialize_with = "refuse_unknown_fields")]
     pub _other_fields: (),
 }
@@ -148,11 +154,21 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
     let mut is_group_stateful = HashMap::new();
     let mut address_sets = BTreeMap::new();
     let is_api_response = text.trim_start().starts_with('{');
-    let rules = if is_api_response {
-        read_api_response(text, &mut is_group_stateful, &mut address_sets)?
+    let mut owners = Owners::default();
+    let mut rules = if is_api_response {
+        read_api_response(text, &mut is_group_stateful, &mut address_sets, &mut owners)?
     } else {
         openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
     };
+    let get_group = |rule: &NeutronRule| rule.security_group_id.as_ref().unwrap_or(&options.default_id).clone();
+    // A rule names the project that created it, which counts only if the export lacks its group.
+    for rule in rules.iter().filter(|rule| !is_group_stateful.contains_key(&get_group(rule))) {
+        owners.add_group(&get_group(rule), rule.project_id.as_deref().or(rule.tenant_id.as_deref()));
+    }
+    let selected_groups = owners.select_groups("project", options, &mut converter.warnings)?;
+    rules.retain(|rule| selected_groups.contains(&get_group(rule)));
+    is_group_stateful.retain(|group, _| selected_groups.contains(group));
+    address_sets.retain(|group, _| selected_groups.contains(group));
     is_group_stateful.keys().for_each(|group| converter.add_policy(group));
     if is_group_stateful.is_empty() && rules.is_empty() && address_sets.is_empty() {
         // The API's rules name their group, so an earlier import did not use the file's name.
@@ -199,6 +215,7 @@ fn read_api_response(
     text: &str,
     is_group_stateful: &mut HashMap<Id, Option<bool>>,
     address_sets: &mut BTreeMap<Id, AddressSet>,
+    owners: &mut Owners,
 ) -> Result<Vec<NeutronRule>> {
     let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
     for (field, links) in [
@@ -216,7 +233,8 @@ fn read_api_response(
             || export.address_groups.is_some(),
         "expected security_groups, security_group_rules or address_groups at the top level"
     );
-    for AddressGroup { id, addresses } in export.address_groups.into_iter().flatten() {
+    for AddressGroup { id, addresses, project_id, tenant_id } in export.address_groups.into_iter().flatten() {
+        owners.add_group(&id, project_id.or(tenant_id).as_deref());
         ensure!(address_sets.insert(id.clone(), addresses).is_none(), "address group {id} appears more than once");
     }
     let mut rules = export.security_group_rules.unwrap_or_default();
@@ -231,6 +249,7 @@ fn read_api_response(
             "group {}: provider: its rules block traffic; write them as deny rules",
             group.id
         );
+        owners.add_group(&group.id, group.project_id.or(group.tenant_id).as_deref());
         let group_rules = group.security_group_rules.into_iter().flatten();
         rules.extend(group_rules.map(|rule| NeutronRule { security_group_id: Some(group.id.clone()), ..rule }));
         is_group_stateful.insert(group.id, group.stateful);

@@ -161,6 +161,8 @@ fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<Str
         remote_group_id,
         remote_address_group_id: Some(address_group),
         description: None,
+        project_id: None,
+        tenant_id: None,
         _other_fields: (),
     })
 }

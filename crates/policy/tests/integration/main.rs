@@ -2,6 +2,7 @@ mod addresses;
 mod convert;
 mod files;
 mod limits;
+mod owners;
 mod partial_input;
 mod references;
 mod rule_set;
