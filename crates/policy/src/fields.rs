@@ -171,8 +171,8 @@ impl RuleFields {
             self.parse_required(Field::Action, parse_action)?,
         );
         rule.protocol = self.parse_optional(Field::Protocol, parse_protocol)?.flatten();
-        rule.source = self.parse_optional(Field::Source, parse_prefix_value)?;
-        rule.destination = self.parse_optional(Field::Destination, parse_prefix_value)?;
+        rule.source = self.parse_optional(Field::Source, parse_rule_prefix)?;
+        rule.destination = self.parse_optional(Field::Destination, parse_rule_prefix)?;
         rule.source_ports = self.parse_transport(rule.protocol, Field::SourcePorts, Field::IcmpType)?;
         rule.destination_ports = self.parse_transport(rule.protocol, Field::DestinationPorts, Field::IcmpCode)?;
         rule.source_reference = self.parse_reference(Field::SOURCES)?;
@@ -257,6 +257,17 @@ impl RuleFields {
             Some(_) => self.parse_required(field, parse).map(Some),
         }
     }
+}
+
+/// Refuses a rule that would not match what it seems to. Stored rules are not checked, because they must stay readable.
+pub(crate) fn check_input_rule(rule: &Rule) -> Result<(), RuleError> {
+    for (field, prefix) in [(Field::Source, rule.source), (Field::Destination, rule.destination)] {
+        if let Some(Err(reason)) = prefix.map(check_address_family) {
+            let value = prefix.map(|prefix| quote(&prefix.to_string()));
+            return Err(RuleError::invalid_field(field.get_name(), value, reason).with_rule(Some(rule.id.clone())));
+        }
+    }
+    check_protocol_can_match(rule)
 }
 
 /// Refuses a protocol that stands for an IPv6 extension header, which no packet matches. Stored rules are not checked.
@@ -363,6 +374,37 @@ pub(crate) fn parse_prefix_value(value: &Value) -> Result<IpNet, String> {
     parse_prefix(value.as_text().ok_or(PREFIX_SYNTAX)?)
 }
 
+/// Other firewalls read the unspecified address without a length as any address.
+fn parse_rule_prefix(value: &Value) -> Result<IpNet, String> {
+    let prefix = parse_prefix_value(value)?;
+    if prefix.addr().is_unspecified() && !value.as_text().is_some_and(|text| text.contains('/')) {
+        return Err(format!("use {}/0 for any address, or {prefix} for only this one", prefix.addr()));
+    }
+    Ok(prefix)
+}
+
+/// Refuses an IPv4 address or prefix in IPv6 notation, as a dual-stack socket prints it. No IPv4 packet would match it.
+///
+/// Lists of unroutable IPv6 ranges have `::ffff:0:0/96` and ranges within `::/96`, which mean IPv6 and are accepted.
+///
+/// # Errors
+/// The cause and the fix.
+pub fn check_address_family(prefix: IpNet) -> Result<(), String> {
+    const IPV4_OFFSET_BITS: u8 = 96;
+    let IpNet::V6(prefix) = prefix else { return Ok(()) };
+    let address = match (prefix.addr(), prefix.prefix_len()) {
+        // The deprecated form `::192.0.2.7`, which must not take in `::1`.
+        (address, 128) if address.to_ipv4_mapped().is_none() => address.to_ipv4().filter(|ipv4| ipv4.octets()[0] != 0),
+        (address, length) => {
+            address.to_ipv4_mapped().filter(|ipv4| length > IPV4_OFFSET_BITS || !ipv4.is_unspecified())
+        }
+    };
+    address.map_or(Ok(()), |address| {
+        let length = prefix.prefix_len().checked_sub(IPV4_OFFSET_BITS).unwrap_or(prefix.prefix_len()).min(32);
+        Err(format!("this is IPv4 in IPv6 notation, which no IPv4 packet matches; use {address}/{length}"))
+    })
+}
+
 /// Parses a prefix, or an address as a full-length prefix. The error gives the cause and the fix.
 ///
 /// # Errors
@@ -370,6 +412,7 @@ pub(crate) fn parse_prefix_value(value: &Value) -> Result<IpNet, String> {
 pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
     let prefix = parse_prefix_with_host_bits(text)?;
     if prefix.trunc() != prefix {
+        check_address_family(prefix)?;
         let (network, host) = (prefix.trunc(), IpNet::from(prefix.addr()));
         return Err(format!("host bits are set; use {network} for the network or {host} for the single address"));
     }

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use crate::{
     RuleError, RuleSet,
     error::quote,
-    fields::{RuleFields, check_protocol_can_match},
+    fields::{RuleFields, check_input_rule},
     rule_set::RuleCollector,
 };
 
@@ -166,7 +166,7 @@ impl FileCollector {
     ) -> Result<(), ParseError> {
         self.rule_lines.push(line);
         let result = fields.validate().and_then(|rule| {
-            check_protocol_can_match(&rule)?;
+            check_input_rule(&rule)?;
             self.collector.push_rule(&rule)
         });
         result.map_err(|error| {

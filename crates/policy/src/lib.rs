@@ -35,7 +35,7 @@ pub use change_summary::ChangeSummary;
 pub use description::Description;
 pub use epochwall_address_set::{AddressDelta, AddressSet};
 pub use error::{RuleError, RuleErrorKind};
-pub use fields::parse_prefix;
+pub use fields::{check_address_family, parse_prefix};
 pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, NicIdentity, VmIdentity};
 pub use ipnet;

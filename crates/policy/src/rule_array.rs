@@ -9,7 +9,7 @@ use serde::{
 
 use crate::{
     Rule, RuleError, RuleSet,
-    fields::{RuleFields, check_protocol_can_match},
+    fields::{RuleFields, check_input_rule},
     rule_set::RuleCollector,
 };
 
@@ -26,7 +26,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet
 /// Like [`deserialize`], for rules that are about to be written: also refuses a rule that no packet can match. A stored
 /// policy may hold such a rule, and must stay readable.
 pub fn deserialize_input<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
-    deserializer.deserialize_seq(ArrayVisitor { check_rule: check_protocol_can_match })
+    deserializer.deserialize_seq(ArrayVisitor { check_rule: check_input_rule })
 }
 
 struct ArrayVisitor {

@@ -14,6 +14,7 @@ use epochwall_protocol::state::{Host, State, Tables};
 use tokio::time::{Instant, timeout_at};
 
 use self::matches::Matcher;
+use super::vms::check_address;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{PathId, parse_query};
@@ -177,6 +178,7 @@ fn build_header(packet: &PacketQuery) -> Result<PacketHeader> {
     let number = protocol::get_number(&name.to_ascii_lowercase()).or_else(|| name.parse().ok());
     let number = number
         .ok_or_else(|| ApiError::invalid(format!("protocol {name:.80?}: use tcp, udp, sctp, icmp, icmpv6 or 0-255")))?;
+    check_address("source", (*source).into()).and(check_address("destination", (*destination).into()))?;
     if source.is_ipv6() != destination.is_ipv6() {
         return Err(ApiError::invalid(format!(
             "source {source} and destination {destination} are of different address families"

@@ -8,7 +8,8 @@ use epochwall_client::types::{
     BulkLoad, Cutover, ItemVersion, Migration, MigrationDecision, MigrationRecord, MigrationState, Nic, NicPatch, Page,
     PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
-use epochwall_policy::{Id, NicIdentity};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, NicIdentity, check_address_family};
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
 use epochwall_protocol::leader::Condition;
@@ -292,7 +293,29 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm, version: Revision) -> V
     }
 }
 
-pub(super) fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
+/// A stored VM may have such an address, so the types that responses share cannot refuse it.
+fn check_address_families(patch: &VmPatch) -> Result<()> {
+    let primary_nic = (patch.addresses.as_deref(), patch.dhcp_servers.as_deref());
+    let additional_nics = patch.additional_nics.iter().flatten();
+    let lists = additional_nics.map(|nic| (Some(&nic.addresses[..]), Some(&nic.dhcp_servers[..]))).chain([primary_nic]);
+    for (addresses, dhcp_servers) in lists {
+        addresses.into_iter().flatten().try_for_each(|&prefix| check_address("addresses", prefix))?;
+        dhcp_servers.into_iter().flatten().try_for_each(|&address| check_address("dhcp_servers", address.into()))?;
+    }
+    Ok(())
+}
+
+pub(super) fn check_address(field: &str, prefix: IpNet) -> Result<()> {
+    check_address_family(prefix).map_err(|reason| ApiError::invalid(format!("{field} {prefix}: {reason}")))
+}
+
+fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
+    check_address_families(&patch)?;
+    convert_stored_patch(patch)
+}
+
+/// Accepts the addresses that an earlier release has stored.
+pub(super) fn convert_stored_patch(patch: VmPatch) -> Result<VmEdit> {
     patch.tenant.iter().try_for_each(check_tenant_id)?;
     Ok(VmEdit {
         can_create: false,

@@ -25,7 +25,8 @@ pub struct AddressSetPatch {
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     pub add: Vec<IpNet>,
     /// Each must be a member itself, not only be covered by one.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "address_array::deserialize_prefixes")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "address_array::deserialize_stored_prefixes")]
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     pub remove: Vec<IpNet>,
 }
@@ -44,7 +45,7 @@ pub struct NamedAddressSet {
     pub host_count: usize,
     /// IPv4 before IPv6, each in address order.
     #[schema(value_type = Vec<String>)]
-    #[serde(with = "address_array")]
+    #[serde(serialize_with = "address_array::serialize", deserialize_with = "address_array::deserialize_stored")]
     pub addresses: AddressSet,
 }
 

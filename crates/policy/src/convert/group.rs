@@ -11,7 +11,7 @@ use super::{Conversion, Options};
 use crate::{
     Action, Description, Direction, Id, PortRange, Reference, Rule,
     error::quote,
-    fields::{check_protocol_can_match, parse_prefix, parse_prefix_with_host_bits},
+    fields::{check_address_family, check_protocol_can_match, parse_prefix, parse_prefix_with_host_bits},
     files::{MAX_FILE_ENTRIES, parse_json_document},
     protocol,
     record::encode_rule,
@@ -36,7 +36,8 @@ impl Members {
             parse_json_document(json).context(r#"expected members as {"sg-1": ["10.0.0.5", "10.0.1.0/24"]}"#)?;
         let parse_group = |(name, addresses): (String, Vec<String>)| {
             let parse_address = |text: &String| {
-                parse_prefix(text).map_err(|reason| anyhow!("group {}: member {}: {reason}", quote(&name), quote(text)))
+                let result = parse_prefix(text).and_then(|prefix| check_address_family(prefix).map(|()| prefix));
+                result.map_err(|reason| anyhow!("group {}: member {}: {reason}", quote(&name), quote(text)))
             };
             let prefixes = addresses.iter().map(parse_address).collect::<Result<_>>()?;
             Ok((name, prefixes))
@@ -88,6 +89,17 @@ pub(super) fn convert_description(text: Option<&str>) -> Result<Option<Descripti
     Description::parse(text.unwrap_or_default()).map_err(|reason| anyhow!("description: {reason}"))
 }
 
+/// Both systems match a prefix with host bits as its network. `entry` and `field` name `text` in messages.
+pub(super) fn parse_network(entry: &str, field: &str, text: &str, warnings: &mut Vec<String>) -> Result<IpNet> {
+    let result = parse_prefix_with_host_bits(text).and_then(|prefix| check_address_family(prefix).map(|()| prefix));
+    let prefix = result.map_err(|reason| anyhow!("{field} {}: {reason}", quote(text)))?;
+    let network = prefix.trunc();
+    if prefix != network {
+        warnings.push(format!("{entry}: {field} {prefix} has host bits set; converted as the network {network}"));
+    }
+    Ok(network)
+}
+
 pub(super) fn get_whole_family(is_ipv6: bool) -> IpNet {
     if is_ipv6 { Ipv6Net::default().into() } else { Ipv4Net::default().into() }
 }
@@ -132,19 +144,12 @@ impl<'a> GroupConverter<'a> {
         self.policies.entry(id.clone()).or_default();
     }
 
-    /// Both systems match a prefix with host bits as its network.
     pub fn parse_remote_prefix(&mut self, template: &Template, field: &str, text: &str) -> Result<IpNet> {
-        let prefix =
-            parse_prefix_with_host_bits(text).map_err(|reason| anyhow!("{field} {}: {reason}", quote(text)))?;
+        let prefix = parse_network(template.entry, field, text, &mut self.warnings)?;
         if template.is_ipv6.is_some_and(|is_ipv6| is_ipv6 != prefix.addr().is_ipv6()) {
             bail!("{field} {}: the address is not in the rule's address family", quote(text));
         }
-        if prefix != prefix.trunc() {
-            let (entry, network) = (template.entry, prefix.trunc());
-            self.warnings
-                .push(format!("{entry}: {field} {prefix} has host bits set; converted as the network {network}"));
-        }
-        Ok(prefix.trunc())
+        Ok(prefix)
     }
 
     pub fn add_prefix_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {

@@ -9,12 +9,13 @@ use super::{
     Conversion, Options, Reading,
     group::{
         GroupConverter, Template, convert_description, convert_icmp_value, convert_port, create_rule, get_whole_family,
+        parse_network,
     },
     openstack_cli,
     owners::Owners,
 };
 use crate::{
-    Action, AddressSet, Direction, Id, PortRange, Reference,
+    Action, AddressSet, Direction, Id, MAX_ADDRESSES_PER_SET, PortRange, Reference,
     error::quote,
     fields::{Value, parse_decimal},
     files::parse_json_document,
@@ -97,8 +98,7 @@ struct Export {
 #[derive(Deserialize)]
 struct AddressGroup {
     id: Id,
-    #[serde(with = "crate::address_array")]
-    addresses: AddressSet,
+    addresses: Vec<String>,
     project_id: Option<String>,
     tenant_id: Option<String>,
 }
@@ -152,11 +152,11 @@ pub(super) struct NeutronRule {
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
     let mut converter = GroupConverter::new(options);
     let mut is_group_stateful = HashMap::new();
-    let mut address_sets = BTreeMap::new();
+    let mut address_groups = BTreeMap::new();
     let is_api_response = text.trim_start().starts_with('{');
     let mut owners = Owners::default();
     let mut rules = if is_api_response {
-        read_api_response(text, &mut is_group_stateful, &mut address_sets, &mut owners)?
+        read_api_response(text, &mut is_group_stateful, &mut address_groups, &mut owners)?
     } else {
         openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
     };
@@ -168,7 +168,11 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
     let selected_groups = owners.select_groups("project", options, &mut converter.warnings)?;
     rules.retain(|rule| selected_groups.contains(&get_group(rule)));
     is_group_stateful.retain(|group, _| selected_groups.contains(group));
-    address_sets.retain(|group, _| selected_groups.contains(group));
+    let mut address_sets = BTreeMap::new();
+    for (id, addresses) in address_groups.into_iter().filter(|(id, _)| selected_groups.contains(id)) {
+        let entry = format!("address group {id}");
+        address_sets.insert(id, convert_addresses(&entry, &addresses, &mut converter.warnings).context(entry)?);
+    }
     is_group_stateful.keys().for_each(|group| converter.add_policy(group));
     if is_group_stateful.is_empty() && rules.is_empty() && address_sets.is_empty() {
         // The API's rules name their group, so an earlier import did not use the file's name.
@@ -211,10 +215,18 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
     Ok(Conversion { address_sets, ..converter.finish()? })
 }
 
+fn convert_addresses(entry: &str, addresses: &[String], warnings: &mut Vec<String>) -> Result<AddressSet> {
+    ensure!(
+        addresses.len() <= MAX_ADDRESSES_PER_SET,
+        "too many addresses: the limit is {MAX_ADDRESSES_PER_SET} per set"
+    );
+    addresses.iter().map(|text| parse_network(entry, "address", text, warnings)).collect()
+}
+
 fn read_api_response(
     text: &str,
     is_group_stateful: &mut HashMap<Id, Option<bool>>,
-    address_sets: &mut BTreeMap<Id, AddressSet>,
+    address_groups: &mut BTreeMap<Id, Vec<String>>,
     owners: &mut Owners,
 ) -> Result<Vec<NeutronRule>> {
     let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
@@ -235,7 +247,7 @@ fn read_api_response(
     );
     for AddressGroup { id, addresses, project_id, tenant_id } in export.address_groups.into_iter().flatten() {
         owners.add_group(&id, project_id.or(tenant_id).as_deref());
-        ensure!(address_sets.insert(id.clone(), addresses).is_none(), "address group {id} appears more than once");
+        ensure!(address_groups.insert(id.clone(), addresses).is_none(), "address group {id} appears more than once");
     }
     let mut rules = export.security_group_rules.unwrap_or_default();
     for group in export.security_groups.into_iter().flatten().chain(export.security_group) {

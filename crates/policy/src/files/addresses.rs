@@ -77,6 +77,9 @@ struct Document {
     entries: Option<Vec<PrefixListEntry>>,
     #[serde(rename = "NextToken")]
     next_token: Option<String>,
+    /// From boto3.
+    #[serde(rename = "ResponseMetadata")]
+    _response_metadata: Option<IgnoredAny>,
     #[serde(rename = "id")]
     _id: Option<IgnoredAny>,
     #[serde(rename = "name")]

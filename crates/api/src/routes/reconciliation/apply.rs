@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use super::require_restore;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
-use crate::routes::vms::{add_defaults, convert_patch};
+use crate::routes::vms::{add_defaults, convert_stored_patch};
 use crate::write::{Attempt, Completion};
 
 /// Bounds how many of these writes can precede a tenant's in the log.
@@ -85,7 +85,7 @@ impl Reconciler<'_> {
     async fn commit(self, difference: &VmDifference) -> Result<Outcome> {
         let VmDifference { vm: id, kind, host, spec, .. } = difference;
         if let Some(spec) = spec {
-            let edit = Box::new(add_defaults(convert_patch(spec.clone().into())?));
+            let edit = Box::new(add_defaults(convert_stored_patch(spec.clone().into())?));
             let write = if *kind == DifferenceKind::Created { LostWrite::Create(edit) } else { LostWrite::Edit(edit) };
             let outcome = self.commit_step(0, id, write, &serde_json::json!({"spec": spec})).await?;
             if *kind == DifferenceKind::Changed {

@@ -60,6 +60,31 @@ fn vm_update_sends_only_the_given_fields() {
 }
 
 #[test]
+fn every_input_refuses_ipv4_in_ipv6_notation() {
+    SHARED.create_vm("mapped", "host-0");
+    let (operator, addresses) = (SHARED.get_operator(), json!(["::ffff:192.0.2.7"]));
+    let rule = json!({"id": "a", "priority": 1, "direction": "ingress", "action": "deny", "source": addresses[0]});
+    let nics = json!([{"id": "a", "addresses": addresses}]);
+    operator.send("PUT /v1/address-sets/mapped.set", json!({"addresses": []})).expect(200);
+    for (request, body) in [
+        ("PUT /v1/address-sets/mapped.set", json!({"addresses": addresses})),
+        ("PATCH /v1/address-sets/mapped.set", json!({"add": addresses})),
+        ("PUT /v1/policies/mapped.web", json!({"rules": [rule]})),
+        ("PATCH /v1/policies/mapped.web", json!({"add": [rule]})),
+        ("PUT /v1/vms/mapped-vm", json!({"tenant": "mapped", "policies": [], "addresses": addresses})),
+        ("PATCH /v1/vms/mapped-vm", json!({"dhcp_servers": addresses})),
+        ("PATCH /v1/vms/mapped-vm", json!({"additional_nics": nics})),
+        ("PATCH /v1/vms/mapped-vm/nics", json!({"nic": "a", "patch": {"addresses": addresses}})),
+        ("POST /v1/bulk", json!({"address_sets": [{"id": "mapped.set", "addresses": addresses}]})),
+        ("POST /v1/bulk", json!({"vm_patches": [{"id": "mapped-vm", "patch": {"addresses": addresses}}]})),
+    ] {
+        operator.send(request, body).expect_problem(400, "use 192.0.2.7/32");
+    }
+    let packet = "--source ::ffff:192.0.2.7 --destination ::ffff:10.0.0.5 --destination-port 22";
+    operator.run(&format!("vm explain mapped-vm {packet}")).expect(4, "use 192.0.2.7/32");
+}
+
+#[test]
 fn repeated_rollback_does_not_restore_the_mistake() {
     SHARED.create_vm("undo", "host-0");
     let operator = SHARED.get_operator();
