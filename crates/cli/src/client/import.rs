@@ -41,13 +41,14 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let (mut write_count, planned_count) = (0, sets.len() + missing_references.len() + order.len());
     let apply_all = async {
         for (id, (addresses, current)) in sets {
-            apply.apply_content(context, &id, current, &addresses).await?;
+            replace_content(context, apply, &id, current, &addresses).await?;
             write_count += 1;
         }
         // Policies may name each other's groups, so no order of writes suffices.
         for reference in missing_references {
-            let version = if apply.dry_run { 0 } else { create_empty(context, &reference).await? };
+            let version = if apply.dry_run { Some(0) } else { create_empty(context, &reference).await? };
             write_count += 1;
+            let Some(version) = version else { continue };
             if let Reference::Group(id) = &reference
                 && let Some((_, current)) = policies.get_mut(id)
             {
@@ -61,7 +62,7 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
         }
         for id in order {
             let (rules, current) = policies.remove(&id).expect("the ids are distinct");
-            apply.apply_content(context, &id, current, &rules).await?;
+            replace_content(context, apply, &id, current, &rules).await?;
             write_count += 1;
         }
         Ok(())
@@ -78,6 +79,30 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
         ),
         false => error,
     })
+}
+
+/// Another import may have created `id` empty since `current` was read, which is no conflicting write.
+async fn replace_content<C: Content + Default + PartialEq>(
+    context: &Context,
+    apply: &ApplyArgs,
+    id: &Id,
+    current: Snapshot<C>,
+    content: &C,
+) -> Result<()> {
+    let was_missing = current.version == 0;
+    let mut result = apply.apply_content(context, id, current, content).await;
+    let is_conflict = |error: &anyhow::Error| error.downcast_ref().is_some_and(is_version_mismatch);
+    if was_missing && result.as_ref().is_err_and(is_conflict) {
+        let current = fetch_current::<C>(context, id).await?;
+        if current.content == C::default() {
+            result = apply.apply_content(context, id, current, content).await;
+        }
+    }
+    result.with_context(|| format!("{} {id}", C::NAME))
+}
+
+fn is_version_mismatch(error: &ClientError) -> bool {
+    error.get_status() == Some(412)
 }
 
 async fn fetch_replaced<C: Content>(
@@ -141,12 +166,16 @@ async fn check_existence<C: Content>(context: &Context, id: &Id) -> Result<bool,
     }
 }
 
-/// Returns the version. Nothing uses the new policy or set yet, so no host is awaited.
-async fn create_empty(context: &Context, reference: &Reference) -> Result<u64, ClientError> {
+/// Returns the version, or `None` if another client has created `reference` meanwhile. Nothing uses the new policy or set
+/// yet, so no host is awaited.
+async fn create_empty(context: &Context, reference: &Reference) -> Result<Option<u64>> {
     let options = WriteOptions { if_match: Some(0), ..WriteOptions::without_waiting() };
     let create = async || match reference {
         Reference::Set(id) => context.client.put_address_set(id, &AddressSet::default(), &options).await,
         Reference::Group(id) => context.client.put_policy(id, &RuleSet::default(), &options).await,
     };
-    Ok(retry_while_limited(context, create).await?.revision)
+    match retry_while_limited(context, create).await {
+        Err(error) if is_version_mismatch(&error) => Ok(None),
+        result => Ok(Some(result.with_context(|| reference.to_string())?.revision)),
+    }
 }
