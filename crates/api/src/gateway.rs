@@ -104,7 +104,7 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
 }
 
 /// Returns the caller and its tenant's quota. The local state may be stale, so a handler checks the token again.
-async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, Quota)> {
+pub async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, Quota)> {
     let find_caller = || {
         let result = api.store.read_state(|state| {
             let caller = Caller::find(state, digest)?;

@@ -1,4 +1,4 @@
-//! Request metrics. No label names a tenant, because `/metrics` needs no token.
+//! Request metrics. No label names a tenant, because `--metrics-listen` needs no token.
 
 use std::sync::Arc;
 use std::time::Duration;

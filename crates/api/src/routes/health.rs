@@ -9,10 +9,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use epochwall_client::ISOLATED_HEADER;
 use epochwall_client::types::Problem;
+use tokio::time::Instant;
 
 use crate::Api;
-use crate::dispatch::check_addressee;
+use crate::access::read_token_digest;
+use crate::dispatch::{check_addressee, get_election_allowance};
 use crate::error::{ApiError, Result};
+use crate::gateway::authenticate;
 use crate::leader_check::{REACH_HEADER, format_reach};
 
 /// Succeeds while the process runs.
@@ -43,14 +46,22 @@ pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> 
     api.store.is_ready().then_some("ok\n").ok_or_else(ApiError::no_leader)
 }
 
-/// Returns this node's metrics in the OpenMetrics text format.
-#[utoipa::path(get, path = "/metrics", tag = "node", responses(
-    (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text")))]
-pub async fn get_metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+/// Returns this node's metrics in the OpenMetrics text format, also without a leader. They name hosts, so they need a token
+/// that may list those.
+#[utoipa::path(get, path = "/metrics", tag = "node", security(("token" = [])), responses(
+    (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
+    (status = "4XX", description = "The token is invalid, or a tenant's.", body = Problem,
+        content_type = "application/problem+json"),
+    (status = 503, description = "This node does not know the token, and reaches no leader.", body = Problem,
+        content_type = "application/problem+json")))]
+pub async fn get_metrics(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
+    let deadline = Instant::now() + get_election_allowance(&headers);
+    let (caller, _) = authenticate(&api, read_token_digest(&headers)?, deadline).await?;
+    caller.require_operator_or_orchestrator()?;
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &api.store.get_registry().lock())
         .expect("writing to a string cannot fail");
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
 /// Returns this document.

@@ -80,7 +80,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(access::get_quota, access::set_quota, access::patch_quota, access::reset_quota))
 }
 
-/// The operations that need no token and describe the node that answers.
+/// The operations that describe the node that answers. The gateway checks no token for them.
 pub fn create_public_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::default()
         .routes(routes!(health::get_health))

@@ -197,7 +197,7 @@ fn repeated_cutover_returns_the_first_result_and_an_abort_conflicts() {
 }
 
 #[test]
-fn node_endpoints_need_no_token_and_survive_malformed_connections() {
+fn health_endpoints_need_no_token_and_survive_malformed_connections() {
     let address = SHARED.get_manifest().api[0].trim_start_matches("https://");
     let _idle_connections: Vec<_> = (0..50).map(|_| TcpStream::connect(address).unwrap()).collect();
     let mut plaintext = TcpStream::connect(address).unwrap();
@@ -210,8 +210,10 @@ fn node_endpoints_need_no_token_and_survive_malformed_connections() {
     anonymous.get("/v1/identity");
     anonymous.token = "unknown".into();
     assert_eq!(["GET /healthz", "GET /readyz"].map(|request| anonymous.send(request, Null).status), [200, 200]);
+    anonymous.send("GET /metrics", Null).expect(401);
+    SHARED.create_tenant("scraper").send("GET /metrics", Null).expect(403);
     assert_contains(
-        &anonymous.send("GET /metrics", Null).text,
+        &SHARED.get_operator().send("GET /metrics", Null).text,
         "api_requests_total{operation=\"get_identity\",status=\"200\"}",
     );
     assert_eq!(anonymous.get("/openapi.json"), anonymous.run("openapi").expect_json());
