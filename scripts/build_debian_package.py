@@ -72,6 +72,7 @@ def stage_files(binary: Path, root: Path) -> None:
         write_file(root / name, subprocess.check_output([binary, "completions", shell]))
     sources_by_directory = {
         "lib/systemd/system": [*PACKAGING.glob("systemd/*")],
+        "usr/lib/sysctl.d": [*PACKAGING.glob("sysctl/*")],
         "etc/epochwall": [*PACKAGING.glob("config/*")],
         "usr/share/doc/epochwall": [*REPOSITORY.glob("*.md"), PACKAGING / "alerts.yml"],
         "usr/share/doc/epochwall/docs": [*REPOSITORY.glob("docs/*.*")],

@@ -203,9 +203,8 @@ impl Node {
         let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
         let stored = instance.get_membership();
         let (instance, membership) = (&instance, stored.membership());
-        // A new link shows the certificate that the voter would use once its present links are closed.
         let read_serial = async |(raft_id, peer): (RaftId, Peer)| {
-            let voter_serial = self.connector.connect_to_peer(&peer).await.ok()?.peer.serial;
+            let voter_serial = self.connector.fetch_serial(&peer).await.ok()?;
             let is_affected = voter_serial == serial;
             let is_counted = is_affected
                 || (!is_revoked(&voter_serial) && self.wait_until_caught_up(instance, raft_id, MAX_VOTER_LAG).await);

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
 use crate::credentials::CredentialStore;
 use crate::handshake::run_client_handshake;
+use crate::local_routes::LocalRoutes;
 use crate::revocation::LinkRegistry;
 use crate::socket::connect_stream;
 use crate::{ExpectedPeer, Identity, Link, Listener, Role, TransportError};
@@ -79,6 +80,7 @@ pub struct Endpoint {
     pub(crate) registry: LinkRegistry,
     /// Keyed by service name.
     pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Vec<Handle>>>>,
+    pub(crate) local_routes: LocalRoutes,
     source_address: Option<IpAddr>,
 }
 
@@ -91,6 +93,7 @@ impl Endpoint {
             credentials: Arc::new(CredentialStore::load(config, registry.clone())?),
             registry,
             service_runtimes: Arc::default(),
+            local_routes: LocalRoutes::default(),
             source_address: config.source_address,
         })
     }
@@ -103,6 +106,11 @@ impl Endpoint {
     /// Returns the local address of outbound traffic, if one is configured.
     pub fn get_source_address(&self) -> Option<IpAddr> {
         self.source_address
+    }
+
+    /// Makes this node's own connections to `advertised_address` go to `listen_address`, without a name lookup.
+    pub fn add_local_route(&self, advertised_address: &str, listen_address: SocketAddr) {
+        self.local_routes.add_route(advertised_address, listen_address);
     }
 
     /// Connects to `host:port` and returns once each side has accepted the other, or fails within 5 s.
@@ -124,7 +132,7 @@ impl Endpoint {
     ) -> Result<Link, TransportError> {
         // Boxed so that the handshake's state does not stay in the caller's future for the life of the link.
         Box::pin(apply_handshake_timeout(async {
-            let stream = connect_stream(address, self.source_address).await?;
+            let stream = connect_stream(address, self.source_address, &self.local_routes).await?;
             run_client_handshake(self, stream, services, &expected).await
         }))
         .await

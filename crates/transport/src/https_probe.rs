@@ -52,7 +52,7 @@ impl Endpoint {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(Arc::clone(&self.credentials.get_current().verifier.roots))
             .with_no_client_auth();
-        let stream = connect_stream(address, self.get_source_address()).await?;
+        let stream = connect_stream(address, self.get_source_address(), &self.local_routes).await?;
         let stream = TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
         ensure!(Identity::from_der(certificate)?.id == *id, "another node than {id} answers at {url}");

@@ -17,6 +17,7 @@ mod https_probe;
 mod identity;
 mod link;
 mod listener;
+mod local_routes;
 mod outbox;
 pub mod renewal;
 mod revocation;

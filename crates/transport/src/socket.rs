@@ -9,6 +9,8 @@ use az::Az;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::local_routes::LocalRoutes;
+
 /// The kernel closes a connection whose peer has acknowledged nothing, or has read nothing, for this long.
 const USER_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: TcpKeepalive =
@@ -38,9 +40,13 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Connects to the first address of `host:port` that accepts and is of the family of `source`.
-pub(crate) async fn connect_stream(address: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
+pub(crate) async fn connect_stream(
+    address: &str,
+    source: Option<IpAddr>,
+    routes: &LocalRoutes,
+) -> io::Result<TcpStream> {
     let mut last_error = None;
-    for destination in tokio::net::lookup_host(address).await? {
+    for destination in routes.resolve_address(address).await? {
         if source.is_none_or(|source| source.is_ipv4() == destination.is_ipv4()) {
             match connect_from(source, destination).await {
                 Ok(stream) => return Ok(stream),
@@ -87,7 +93,8 @@ mod tests {
     async fn both_ends_have_the_options_and_the_source_address_is_used() {
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let source = IpAddr::from([127, 0, 0, 9]);
-        let client = connect_stream(&listener.local_addr().unwrap().to_string(), Some(source)).await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let client = connect_stream(&address, Some(source), &LocalRoutes::default()).await.unwrap();
         let (server, remote_address) = listener.accept().await.unwrap();
         assert_eq!(remote_address.ip(), source);
         for options in [SockRef::from(&client), SockRef::from(&server)] {

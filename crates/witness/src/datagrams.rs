@@ -1,41 +1,90 @@
 //! Answers renewals, with one system call to receive a batch and one to send its replies.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_protocol::lease::{DATAGRAM_BYTES, Datagram};
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, getsockopt, recvmmsg,
+    sendmmsg, setsockopt, sockopt,
+};
 
 use crate::Shared;
 
 const BATCH_SIZE: usize = 64;
-/// Holds about 10,000 requests. The kernel caps it at `net.core.rmem_max`.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// Replies that wait for an unreachable neighbor's address count against this.
-const SEND_BUFFER_BYTES: usize = 4 << 20;
+/// Holds about 10,000 requests, or as many replies that wait for an unreachable neighbor's address.
+const BUFFER_BYTES: usize = 4 << 20;
 /// How often an idle thread checks whether it is to stop.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(100);
+
+struct Reply {
+    datagram: Datagram,
+    source: Option<IpAddr>,
+    destination: Option<SockaddrStorage>,
+}
 
 /// The socket has neither `SO_REUSEADDR` nor `SO_REUSEPORT`, so no two processes share its port.
 pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
-    let options = socket2::SockRef::from(&socket);
-    options.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    options.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    enlarge_buffers(&socket)?;
+    // The kernel would answer from the route's source address, and a host's stateful firewall would drop that reply.
+    match address {
+        _ if !address.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+    }
     socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
     Ok(socket)
 }
 
+/// Without `CAP_NET_ADMIN`, the kernel silently caps the buffers at `net.core.rmem_max` and `net.core.wmem_max`.
+fn enlarge_buffers(socket: &UdpSocket) -> io::Result<()> {
+    setsockopt(socket, sockopt::RcvBufForce, &BUFFER_BYTES)
+        .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &BUFFER_BYTES))?;
+    setsockopt(socket, sockopt::SndBufForce, &BUFFER_BYTES)
+        .or_else(|_| setsockopt(socket, sockopt::SndBuf, &BUFFER_BYTES))?;
+    // The kernel reports twice the size that it has granted.
+    let [receive_bytes, send_bytes] =
+        [getsockopt(socket, sockopt::RcvBuf)? / 2, getsockopt(socket, sockopt::SndBuf)? / 2];
+    if receive_bytes.min(send_bytes) < BUFFER_BYTES {
+        tracing::warn!(
+            receive_bytes,
+            send_bytes,
+            "the witness's socket buffers can overflow in a burst of renewals; set net.core.rmem_max and \
+             net.core.wmem_max to at least {BUFFER_BYTES}"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the headers of one batch. Those of a socket on the unspecified address have room for the local address.
+fn allocate_headers(socket: &UdpSocket) -> MultiHeaders<SockaddrStorage> {
+    let control_buffer = match socket.local_addr() {
+        Ok(SocketAddr::V4(address)) if address.ip().is_unspecified() => Some(nix::cmsg_space!(in_pktinfo)),
+        Ok(SocketAddr::V6(address)) if address.ip().is_unspecified() => Some(nix::cmsg_space!(in6_pktinfo)),
+        _ => None,
+    };
+    MultiHeaders::preallocate(BATCH_SIZE, control_buffer)
+}
+
+/// Returns the address at which `request` arrived, or `None` if the socket is bound to one address.
+fn find_local_address(request: &RecvMsg<SockaddrStorage>) -> Option<IpAddr> {
+    request.cmsgs().ok()?.find_map(|message| match message {
+        ControlMessageOwned::Ipv4PacketInfo(info) => Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into()),
+        ControlMessageOwned::Ipv6PacketInfo(info) => Some(info.ipi6_addr.s6_addr.into()),
+        _ => None,
+    })
+}
+
 pub(crate) fn serve_datagrams(socket: &UdpSocket, shared: &Shared) {
-    let mut receive_headers = MultiHeaders::<SockaddrStorage>::preallocate(BATCH_SIZE, None);
-    let mut send_headers = MultiHeaders::<SockaddrStorage>::preallocate(BATCH_SIZE, None);
+    let (mut receive_headers, mut send_headers) = (allocate_headers(socket), allocate_headers(socket));
     // The extra byte keeps a longer datagram from being cut to a valid length.
     let mut buffers = [[0; DATAGRAM_BYTES + 1]; BATCH_SIZE];
     let mut replies = Vec::with_capacity(BATCH_SIZE);
-    let mut addresses = Vec::with_capacity(BATCH_SIZE);
     while !shared.is_stopping() {
         let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         // A timeout, a signal and a lack of memory all pass.
@@ -45,32 +94,47 @@ pub(crate) fn serve_datagrams(socket: &UdpSocket, shared: &Shared) {
             continue;
         };
         replies.clear();
-        addresses.clear();
         let mut witness = shared.witness.lock();
         let now = read_authority_clock();
         for request in requests {
             if let Some(reply) = witness.handle_datagram(request.iovs().next().unwrap_or_default(), now) {
-                replies.push(reply);
-                addresses.push(request.address);
+                replies.push(Reply {
+                    datagram: reply,
+                    source: find_local_address(&request),
+                    destination: request.address,
+                });
             }
         }
         drop(witness);
-        send_replies(socket, &mut send_headers, &replies, &addresses);
+        replies.sort_by_key(|reply| reply.source);
+        for replies in replies.chunk_by(|left, right| left.source == right.source) {
+            send_replies(socket, &mut send_headers, replies);
+        }
     }
 }
 
-/// Drops a reply that the kernel refuses, so that one unreachable agent delays no other.
-fn send_replies(
-    socket: &UdpSocket,
-    headers: &mut MultiHeaders<SockaddrStorage>,
-    replies: &[Datagram],
-    addresses: &[Option<SockaddrStorage>],
-) {
-    let slices: Vec<_> = replies.iter().map(|reply| [IoSlice::new(reply)]).collect();
+/// Sends `replies`, which share their source. Drops one that the kernel refuses, so that an unreachable agent delays no other.
+fn send_replies(socket: &UdpSocket, headers: &mut MultiHeaders<SockaddrStorage>, replies: &[Reply]) {
+    let (ipv4_info, ipv6_info);
+    let control = match replies[0].source {
+        Some(IpAddr::V4(source)) => {
+            let ipi_spec_dst = in_addr { s_addr: u32::from_ne_bytes(source.octets()) };
+            ipv4_info = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr: in_addr { s_addr: 0 } };
+            Some(ControlMessage::Ipv4PacketInfo(&ipv4_info))
+        }
+        Some(IpAddr::V6(source)) => {
+            ipv6_info = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: source.octets() } };
+            Some(ControlMessage::Ipv6PacketInfo(&ipv6_info))
+        }
+        None => None,
+    };
+    let slices: Vec<_> = replies.iter().map(|reply| [IoSlice::new(&reply.datagram)]).collect();
+    let addresses: Vec<_> = replies.iter().map(|reply| reply.destination).collect();
     let mut start = 0;
     while start < replies.len() {
+        let (slices, addresses) = (&slices[start..], &addresses[start..]);
         let result =
-            sendmmsg(socket.as_raw_fd(), headers, &slices[start..], &addresses[start..], [], MsgFlags::MSG_DONTWAIT);
+            sendmmsg(socket.as_raw_fd(), headers, slices, addresses, control.as_slice(), MsgFlags::MSG_DONTWAIT);
         start += result.map_or(0, Iterator::count).max(1);
     }
 }

@@ -123,6 +123,7 @@ impl CommonArgs {
     async fn start_listening(&self, endpoint: Endpoint, services: &[Service]) -> Result<Node> {
         let listener = endpoint.listen(self.listen, services).await?;
         let location = self.announce_location(&endpoint, listener.get_local_address())?;
+        endpoint.add_local_route(&location.address, listener.get_local_address());
         Ok(Node { endpoint, listener, location })
     }
 

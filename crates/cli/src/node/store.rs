@@ -118,6 +118,7 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
         Some(url) => url,
         None => format!("https://{}", require_reachable(api_listener.local_addr()?, "--api-advertise")?),
     };
+    endpoint.add_local_route(api_url.trim_start_matches("https://"), api_listener.local_addr()?);
     let config = StoreConfig {
         consensus,
         fencer: FencerConfig { witness_limit: witnesses, ..FencerConfig::default() },

@@ -64,6 +64,14 @@ impl Connector {
         Ok(link)
     }
 
+    /// Returns the serial number of the certificate that `peer` would use once its present links are closed.
+    pub async fn fetch_serial(&self, peer: &Peer) -> anyhow::Result<String> {
+        match peer.name == self.endpoint.get_identity().id {
+            true => Ok(self.endpoint.get_certificate_status().serial),
+            false => Ok(self.connect_to_peer(peer).await?.peer.serial),
+        }
+    }
+
     pub async fn connect_to_peer(&self, peer: &Peer) -> anyhow::Result<Link> {
         if let Some(announced) = self.get_announced_peer(&peer.name)
             && announced.address != peer.address
