@@ -160,7 +160,7 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
         GateIndex::Rules(index) => epochwall_datapath::GateIndex::Policy(index.0),
         GateIndex::Addresses(set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(set)),
     };
-    epochwall_datapath::IndexReplacement { vm, version, position, index }
+    epochwall_datapath::IndexReplacement { vm, version, position, index, record: Default::default() }
 }
 
 impl AgentCore {
@@ -209,6 +209,7 @@ impl AgentCore {
             policies,
             tiers: epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count },
             sets: sets.into_iter().collect(),
+            records: Default::default(),
         }
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use epochwall_address_set::Lineage;
 use epochwall_policy::{
-    Action, Direction, PacketHeader, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet, protocol,
+    Action, Direction, PacketHeader, PortBitmap, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet,
+    protocol,
 };
 use fearless_simd::{Level, dispatch};
 
@@ -28,6 +29,7 @@ pub struct PolicyIndex {
     pub(crate) set_rules: SetRules,
     pass_count: usize,
     extension_rule_count: usize,
+    allowed_ports: PortBitmap,
     lineage: Lineage<RuleDelta>,
 }
 
@@ -39,6 +41,7 @@ struct SplitRules {
     set_rules: [Vec<RuleFields>; 2],
     pass_count: usize,
     extension_rule_count: usize,
+    allowed_ports: PortBitmap,
 }
 
 impl SplitRules {
@@ -47,6 +50,7 @@ impl SplitRules {
         // The selected instruction set has single instructions for variable shifts and bit counts.
         dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
             split.pass_count += usize::from(rule.action == Action::Pass);
+            split.allowed_ports.add_allow_rule(rule);
             if rule.protocol.is_some_and(protocol::is_ipv6_extension) {
                 std::hint::cold_path();
                 let is_restricting = matches!(rule.action, Action::Deny | Action::Pass);
@@ -76,6 +80,7 @@ impl PolicyIndex {
             set_rules: SetRules::build(rules.get_references().clone(), split.set_rules),
             pass_count: split.pass_count,
             extension_rule_count: split.extension_rule_count,
+            allowed_ports: split.allowed_ports,
             lineage: Lineage::start(),
         }
     }
@@ -98,6 +103,7 @@ impl PolicyIndex {
             pass_count: (self.pass_count + added.pass_count).checked_sub(removed.pass_count)?,
             extension_rule_count: (self.extension_rule_count + added.extension_rule_count)
                 .checked_sub(removed.extension_rule_count)?,
+            allowed_ports: self.allowed_ports.merge_bitmap(&added.allowed_ports),
             lineage: self.lineage.append(delta, delta.removed.len() + delta.added.len()),
         })
     }
@@ -126,6 +132,11 @@ impl PolicyIndex {
     /// Whether a rule has the action `pass`.
     pub fn has_pass(&self) -> bool {
         self.pass_count > 0
+    }
+
+    /// Returns the ports of the `allow` rules, and of those that were removed since the last build.
+    pub fn get_allowed_ports(&self) -> &PortBitmap {
+        &self.allowed_ports
     }
 
     /// Whether a `deny` or `pass` rule names an IPv6 extension header, and is not limited to IPv4.

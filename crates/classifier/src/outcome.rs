@@ -71,6 +71,11 @@ impl Outcome {
         (self != Self::NO_MATCH).then_some(decode_priority(self.0))
     }
 
+    /// Whether a rule has matched through a set or a group.
+    pub fn is_set_rule(self) -> bool {
+        self != Self::NO_MATCH && self.0 & IS_SET_RULE != 0
+    }
+
     /// Returns the argument for [`crate::PolicyIndex::get_fingerprint`] on the index that was searched.
     #[inline]
     pub fn get_token(self) -> Option<u32> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_classifier::{PolicyIndex, SetBindings, SetReplacement};
-use epochwall_policy::{Id, Tier, VmIdentity};
+use epochwall_policy::{Id, RevisionTimeline, RevocationRecord, Tier, VmIdentity};
 
 use crate::ConnectionTable;
 
@@ -21,7 +21,19 @@ pub struct Gate {
     /// Connections are searched again only for the members that [`epochwall_address_set::AddressSet::apply_delta`] has
     /// changed, or for all if a set is replaced in another way.
     pub sets: SetBindings,
+    pub records: GateRecords,
     pub connections: Arc<ConnectionTable>,
+}
+
+/// What a gate's rules have recently stopped allowing.
+#[derive(Clone, Default)]
+pub struct GateRecords {
+    /// Of the fleet's list of policies, and of the VM's.
+    pub lists: [RevocationRecord; 2],
+    /// For each of [`Gate::policies`], and then each of [`Gate::sets`]. A missing one counts as pruned.
+    pub dependencies: Vec<RevocationRecord>,
+    /// The revisions through which the store had acknowledged every change, in milliseconds of [`crate::read_clock`].
+    pub timeline: RevisionTimeline,
 }
 
 /// Divides [`Gate::policies`] into the fleet's, the operator's and the tenant's, in this order.
@@ -50,6 +62,7 @@ pub struct IndexReplacement {
     /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
     pub position: usize,
     pub index: GateIndex,
+    pub record: RevocationRecord,
 }
 
 pub enum GateIndex {
@@ -83,6 +96,9 @@ impl Gates {
         let Ok(index) = self.find_position(replacement.vm.as_str()) else { return };
         let gate = &mut self.0[index];
         gate.version = replacement.version;
+        if let Some(record) = gate.records.dependencies.get_mut(replacement.position) {
+            record.clone_from(&replacement.record);
+        }
         match &replacement.index {
             GateIndex::Policy(index) => gate.policies[replacement.position].1 = index.clone(),
             GateIndex::Set(set) => gate.sets.replace_set(replacement.position - gate.policies.len(), set),

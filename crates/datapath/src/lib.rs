@@ -39,7 +39,7 @@ pub use filter::{
     Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_identity_declared, predict_verdict,
 };
 pub use flow::compute_stable_hash;
-pub use gate::{Gate, GateIndex, IndexReplacement, Tiers};
+pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};
 pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};
 pub use ports::kernel_device::{DeviceKind, KernelDevice};

@@ -64,6 +64,7 @@ impl<'a> Host<'a> {
                 policies: policies.map(|policy| (policy.id.clone(), policy.index.clone())).collect(),
                 tiers: Default::default(),
                 sets: vm.sets.clone(),
+                records: Default::default(),
                 connections: create_table(&datapath, directory.as_ref(), &vm.id),
             }
         };
@@ -114,7 +115,13 @@ impl<'a> Host<'a> {
             gate.policies[position].1 = index.clone();
             gate.version += 1;
             let index = GateIndex::Policy(index.clone());
-            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, position, index })
+            Some(IndexReplacement {
+                vm: gate.vm.clone(),
+                version: gate.version,
+                position,
+                index,
+                record: Default::default(),
+            })
         };
         self.datapath.replace_indexes(self.gates.iter_mut().filter_map(replace_index).collect());
     }

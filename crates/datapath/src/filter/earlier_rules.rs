@@ -70,6 +70,7 @@ impl RuleVersion {
             policies: policies.iter().map(|(_, rules)| (id.clone(), Arc::new(PolicyIndex::build(rules)))).collect(),
             tiers: Tiers { fleet_count: count_policies(Tier::Fleet), operator_count: count_policies(Tier::Operator) },
             sets: sets.into_iter().collect(),
+            records: Default::default(),
             connections: Arc::new(connections),
             vm: id,
         })

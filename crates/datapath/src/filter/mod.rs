@@ -9,6 +9,7 @@ mod first_packets;
 mod fragments;
 mod link_history;
 mod policies;
+mod revocations;
 mod saved_state;
 mod set_indexing;
 mod set_versions;

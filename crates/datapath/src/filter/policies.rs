@@ -23,6 +23,7 @@ use epochwall_policy::{Action, Direction, Id, Rule, Tier};
 use super::BATCH_SIZE;
 use super::extensions::MAX_SEARCH_COUNT;
 use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
+use super::revocations::EnforcementHistory;
 use super::set_indexing::SetIndexer;
 use super::set_versions::{ChangedSet, SetVersions};
 use crate::connections::{ConnectionStore, Entry};
@@ -121,6 +122,7 @@ pub(crate) struct PolicyTracker {
     first_packets: FirstPackets,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
     search_limit: usize,
+    pub(super) enforcement: EnforcementHistory,
 }
 
 impl PolicyTracker {
@@ -155,6 +157,7 @@ impl PolicyTracker {
             self.start_generation(gate, connections, now);
         }
         connections.adopt_version(gate.version, now);
+        self.enforcement.record_batch(gate, now);
         if self.set_indexer.poll_index(&gate.sets) {
             self.plan_searches(gate);
         }
@@ -370,7 +373,7 @@ impl PolicyTracker {
     }
 
     /// Returns the best rule of the policy at `position` for `key`.
-    pub(super) fn search_policy(&self, gate: &Gate, position: usize, direction: Direction, key: Ipv6Key) -> Outcome {
+    pub(super) fn search_policy(&self, gate: &Gate, position: usize, direction: Direction, key: impl Key) -> Outcome {
         let (sets, mut outcomes) = (self.policies[position].set_plan.bind_sets(&gate.sets), [Outcome::default()]);
         gate.policies[position].1.classify_keys_with_sets(direction, sets, &[key], &mut outcomes);
         outcomes[0]

@@ -4,7 +4,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Action, Direction, Id, MacAddress, NicIdentity, PortRange, Rule, RuleDelta, RuleSet};
+use epochwall_policy::{
+    Action, Direction, Id, MacAddress, NicIdentity, PortRange, RevocationRecord, Rule, RuleDelta, RuleSet,
+};
 
 use super::frames::{FAMILIES, Packet, VM_MAC};
 use crate::filter::{Batch, PortKind};
@@ -64,6 +66,7 @@ impl TestVm {
             policies: vec![],
             tiers: Default::default(),
             sets: Default::default(),
+            records: Default::default(),
             connections,
         };
         let mut vm =
@@ -120,8 +123,13 @@ impl TestVm {
 
     /// Changes the published gate in place.
     pub fn replace_index(&mut self, position: usize, index: GateIndex) {
-        let replacement =
-            IndexReplacement { vm: self.gate.vm.clone(), version: self.gate.version + 1, position, index };
+        let replacement = IndexReplacement {
+            vm: self.gate.vm.clone(),
+            version: self.gate.version + 1,
+            position,
+            index,
+            record: RevocationRecord::from_pruned_revision(self.gate.version + 1),
+        };
         self.publisher.publish(Duration::MAX, move |gates: &mut Gates| gates.replace_index(&replacement), |_, _, _| ());
         self.gate = self.publisher.inspect(|_, gates| gates.find("vm").unwrap().clone());
     }

@@ -30,6 +30,7 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
         policies: vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))],
         tiers: Default::default(),
         sets: Default::default(),
+        records: Default::default(),
         connections: datapath.create_connection_table(),
     }
 }

@@ -42,8 +42,13 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
     for (version, position) in (2..).zip([0, 1, 1, 0, 1, 0]) {
         let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
         let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
-        let create_replacement =
-            |vm| IndexReplacement { vm: create_id(vm), version, position, index: GateIndex::Policy(index.clone()) };
+        let create_replacement = |vm| IndexReplacement {
+            vm: create_id(vm),
+            version,
+            position,
+            index: GateIndex::Policy(index.clone()),
+            record: Default::default(),
+        };
         datapath.replace_indexes(["closed", "a"].map(create_replacement).into());
         // A pending change must reach the other snapshot with or without a renewal.
         if version % 2 == 1 {
@@ -72,7 +77,13 @@ fn a_set_replacement_gives_both_snapshots_the_same_bindings() {
         let set = AddressSet::from_prefixes(&[format!("192.0.2.{version}/32").parse().unwrap()]);
         expected_sets.insert(reference.clone(), set.clone());
         let index = GateIndex::Set(SetReplacement::new(set));
-        datapath.replace_indexes(vec![IndexReplacement { vm: create_id("a"), version, position, index }]);
+        datapath.replace_indexes(vec![IndexReplacement {
+            vm: create_id("a"),
+            version,
+            position,
+            index,
+            record: Default::default(),
+        }]);
         let first = datapath.get_gate("a").unwrap();
         datapath.replace_indexes(Vec::new());
         let second = datapath.get_gate("a").unwrap();
