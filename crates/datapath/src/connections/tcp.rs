@@ -56,11 +56,14 @@ impl Entry {
         if is_local && flow.tcp_flags & SYN != 0 {
             flags &= !(LOCAL_FIN | REMOTE_FIN);
             let origin = if flow.tcp_flags & ACK == 0 { Direction::Egress } else { Direction::Ingress };
-            if origin != self.get_origin() && flags & ESTABLISHED != 0 && self.timeout_class & MOVED != 0 {
-                // The move has missed the end of the connection. The new one follows the rule for its own first packet.
-                flags ^= EGRESS_ORIGIN;
+            if origin != self.get_origin() {
+                // The port has missed the end of the connection. The new one follows the rule for its own first packet.
                 self.timeout_class &= !MOVED;
                 self.generation = 0;
+                flags ^= EGRESS_ORIGIN;
+                if flags & ESTABLISHED == 0 {
+                    return self.reverse_handshake(flow, flags);
+                }
             }
         }
         if flags & ESTABLISHED == 0 {
@@ -75,6 +78,13 @@ impl Entry {
             self.advance_sequence(flow, direction);
         }
         flags
+    }
+
+    /// Restarts the handshake at a SYN or SYN-ACK of the VM. `flags` has the new origin.
+    fn reverse_handshake(&mut self, flow: &Flow, flags: u8) -> u8 {
+        self.next_sequence = compute_local_end(flow);
+        self.set_handshake_numbers(flow.sequence_length, flow.remote_sequence);
+        flags & !(ANSWERED | RESET) | if flags & EGRESS_ORIGIN == 0 { ANSWERED } else { 0 }
     }
 
     /// Returns the `flags` after a valid RST. While an established entry is reset, `acknowledged` is the highest
@@ -127,13 +137,10 @@ impl Entry {
         self.flags & (ANSWERED | ESTABLISHED | LOCAL_FIN | REMOTE_FIN | RESET) == ESTABLISHED | RESET
     }
 
-    /// Whether `flow` starts a connection against the direction of this established one, which may have ended elsewhere.
+    /// Whether `flow` starts a connection against the direction of this one, whose end the port may have missed.
     #[inline(always)]
     pub fn is_reverse_open(&self, flow: &Flow, direction: Direction) -> bool {
-        flow.tcp_flags & (SYN | ACK) == SYN
-            && direction != self.get_origin()
-            && self.flags & ESTABLISHED != 0
-            && self.timeout_class & MOVED != 0
+        flow.tcp_flags & (SYN | ACK) == SYN && direction != self.get_origin()
     }
 
     /// Whether a segment of the VM shows that its socket has survived the reset of an established entry.
@@ -212,7 +219,7 @@ impl Entry {
         let is_legacy = flags & HAS_NIC == 0 && flow.tcp_flags & ACK != 0 && (is_outbound || flags & ANSWERED != 0);
         if !is_legacy && !self.acknowledges_vm(flow) {
             flags
-        } else if has_syn {
+        } else if has_syn && is_outbound {
             self.set_handshake_numbers(self.get_early_data_length(), flow.remote_sequence.wrapping_add(1));
             flags & !RESET | ANSWERED
         } else {

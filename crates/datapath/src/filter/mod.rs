@@ -7,6 +7,7 @@ mod explain;
 mod extensions;
 mod first_packets;
 mod fragments;
+mod icmp_errors;
 mod link_history;
 mod policies;
 mod revocations;
@@ -282,7 +283,7 @@ impl VmState {
 
     fn decide_subject(&mut self, context: &Context<'_>, subject: Subject) -> Verdict {
         let Subject { flow, extensions, quoted_key } = subject;
-        if quoted_key.is_some_and(|key| self.is_connection_permitted(context, &key)) {
+        if quoted_key.is_some_and(|key| self.is_error_related(context, &flow.key, &key)) {
             return Verdict::Forward;
         }
         if let Some(denial) =

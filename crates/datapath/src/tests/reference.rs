@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use super::fixture::{TestVm, create_id};
 use super::frames::VM_MAC;
 use crate::Tiers;
-use crate::flow::tcp_flag::SYN;
+use crate::flow::tcp_flag::{ACK, SYN};
 use crate::ports::synthetic::{SyntheticFlow, write_frame};
 use crate::verdict::Verdict;
 
@@ -155,7 +155,11 @@ impl Experiment {
         let headers: Vec<_> =
             (0..random.random_range(0..=64)).map(|_| flows.choose(random).unwrap().get_header(direction)).collect();
         let mut frames = vec![Vec::new(); headers.len()];
-        frames.iter_mut().zip(&headers).for_each(|(frame, header)| write_frame(frame, VM_MAC, header, SYN));
+        for (frame, header) in frames.iter_mut().zip(&headers) {
+            let is_reply =
+                reference.connections.get(&(direction, *header)).is_some_and(|flow| flow.origin != direction);
+            write_frame(frame, VM_MAC, header, if is_reply { ACK } else { SYN });
+        }
         let verdicts = vm.send_batch(direction, &frames.iter().map(Vec::as_slice).collect::<Vec<_>>());
         for (header, verdict) in headers.into_iter().zip(verdicts) {
             assert_eq!(verdict == Verdict::Forward, reference.is_forwarded(direction, header), "{context}, {header:?}");

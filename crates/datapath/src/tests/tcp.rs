@@ -29,7 +29,8 @@ fn create_segment((direction, flags, sequence, acknowledgement, length): Segment
 /// Sends `segments`, of which the first opens the connection, and returns whether its entry outlasts a closed one. The
 /// VM moves before the segment at `move_index`, with a table that was staged after three segments or before its move.
 fn is_established(segments: &[Segment], move_index: Option<usize>) -> bool {
-    let rules = [allow_port(segments[0].0, 0)];
+    let is_syn = |direction| segments.iter().any(|segment| (segment.0, segment.1) == (direction, SYN));
+    let rules = Vec::from_iter(Direction::ALL.into_iter().filter(|&side| is_syn(side)).map(|side| allow_port(side, 0)));
     let (mut vm, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
     for (index, &segment) in segments.iter().enumerate() {
         if move_index.is_some_and(|move_index| index == move_index || (index == 3 && index < move_index)) {
@@ -41,7 +42,12 @@ fn is_established(segments: &[Segment], move_index: Option<usize>) -> bool {
         vm.assert_forwarded(&create_segment(segment));
     }
     vm.advance_seconds(3600);
-    vm.send_packet(&create_segment(segments[0]).to_reply().with_flags(ACK)) == Verdict::Forward
+    // The VM's answer to a SYN decides the origin of a simultaneous open.
+    let first = if rules.len() == 2 { INBOUND[0] } else { segments[0] };
+    if rules.len() == 2 {
+        vm.set_rules(&[allow_port(Ingress, 0)]);
+    }
+    vm.send_packet(&create_segment(first).to_reply().with_flags(ACK)) == Verdict::Forward
 }
 
 #[track_caller]
@@ -261,4 +267,24 @@ fn an_acknowledgement_after_the_last_export_reaches_the_copy() {
     target.assert_forwarded(&create_segment((Ingress, RST, 51, 0, 0)));
     target.advance_seconds(3600);
     assert_ne!(target.send_packet(&create_segment((Ingress, ACK, 101, 1, 0))), Verdict::Forward);
+}
+
+#[test]
+fn a_syn_against_the_origin_needs_its_own_rule_and_the_connection_follows_that_rule() {
+    for ([old, new], old_length) in
+        [[OUTBOUND, INBOUND], [INBOUND, OUTBOUND]].into_iter().flat_map(|pair| [(pair, 1), (pair, 3)])
+    {
+        let rules = [allow_port(old[0].0, 0), allow_port(new[0].0, 0)];
+        let mut vm = TestVm::new(&rules[..1]);
+        old[..old_length].iter().for_each(|&segment| vm.assert_forwarded(&create_segment(segment)));
+        vm.assert_dropped(&create_segment(new[0]), crate::DropReason::NoMatchingRule);
+        vm.set_rules(&rules);
+        new.iter().for_each(|&segment| vm.assert_forwarded(&create_segment(segment)));
+        vm.advance_seconds(3600);
+        let segments = [create_segment(new[2]), create_segment(new[2]).to_reply()];
+        vm.set_rules(&rules[1..]);
+        segments.iter().for_each(|segment| vm.assert_forwarded(segment));
+        vm.set_rules(&rules[..1]);
+        segments.iter().for_each(|segment| vm.assert_dropped(segment, crate::DropReason::ConnectionRevoked));
+    }
 }

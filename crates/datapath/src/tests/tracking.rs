@@ -156,7 +156,9 @@ fn each_state_has_its_idle_timeout() {
                 vm.assert_forwarded(packet);
             }
             vm.advance_seconds(idle_time);
-            assert_eq!(vm.send_packet(&packets[0].to_reply()), expected, "timeout {timeout}");
+            let reply = packets[0].to_reply();
+            let reply = if reply.protocol == protocol::TCP { reply.with_flags(ACK) } else { reply };
+            assert_eq!(vm.send_packet(&reply), expected, "timeout {timeout}");
         }
     }
 }
@@ -210,6 +212,44 @@ fn icmp_errors_pass_from_any_sender_when_they_quote_a_permitted_connection() {
         );
         vm.set_rules(&[]);
         vm.assert_dropped(&error, NoMatchingRule);
+    }
+}
+
+/// Returns an error from a router that quotes `quoted`.
+fn create_router_error(ends: [&'static str; 2], [icmp_type, code]: [u8; 2], quoted: &Packet) -> Packet {
+    let router = if quoted.is_ipv6() { "2001:db8:2::1" } else { "198.51.100.1" };
+    let body = [&[0; 4], &quoted.to_ip_bytes()[..]].concat();
+    Packet::create_icmp([ends[0], router], Ingress, icmp_type, &body).with_bytes(1, &[code])
+}
+
+#[test]
+fn a_fleet_or_operator_denial_stops_an_icmp_error_and_a_tenant_denial_does_not() {
+    for (fleet_count, operator_count) in [(1, 0), (0, 1), (0, 0)] {
+        let denial = super::fixture::create_rule(Ingress, Action::Deny, 0);
+        let mut vm = TestVm::new(&[denial, allow_port(Egress, 443)]);
+        vm.gate.tiers = crate::Tiers { fleet_count, operator_count };
+        vm.publish_gate();
+        let [segment, _] = vm.connect(IPV4, Egress, [40_000, 443]);
+        let expected = if fleet_count + operator_count == 0 { Verdict::Forward } else { Verdict::Drop(DeniedByRule) };
+        assert_eq!(vm.send_packet(&create_router_error(IPV4, [3, 4], &segment)), expected);
+    }
+}
+
+#[test]
+fn path_mtu_errors_pass_when_they_quote_a_stateless_flow() {
+    let create_stateless_rule = |direction, port| super::fixture::create_rule(direction, Action::AllowStateless, port);
+    for (ends, [mtu_error, other_error]) in FAMILIES.into_iter().zip([[[3, 4], [3, 3]], [[2, 0], [1, 4]]]) {
+        let reply = Packet::create_tcp(ends, Egress, [443, 40_000], ACK);
+        for (rules, is_forwarded) in [
+            (vec![create_stateless_rule(Egress, 0)], true),
+            (vec![create_stateless_rule(Ingress, 443), allow_port(Egress, 0)], true),
+            (vec![create_stateless_rule(Ingress, 443)], false),
+            (vec![allow_port(Egress, 0)], false),
+        ] {
+            let mut vm = TestVm::new(&rules);
+            assert_eq!(vm.send_packet(&create_router_error(ends, mtu_error, &reply)) == Verdict::Forward, is_forwarded);
+            vm.assert_dropped(&create_router_error(ends, other_error, &reply), NoMatchingRule);
+        }
     }
 }
 
