@@ -2,7 +2,7 @@
 """Removes each protocol rule in turn from a temporary copy of the source, and prints which check notices.
 
 The mutations are in crates/simulation/mutations. Each edit is [file, old text, new text], with the file relative to
-crates/protocol/src and the old text inside a function. An optional `test` names the test that is tried first.
+crates and the old text inside a function. An optional `test` names the test that is tried first.
 The copy is compiled once: each edited function gets one body for each mutation, which an environment variable selects.
 The exit status is 1 if a mutation survives that is not marked `redundant`, or the reverse.
 """
@@ -22,7 +22,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-SOURCE_DIRECTORY = Path("crates/protocol/src")
+SOURCE_DIRECTORY = Path("crates")
+TESTED_CRATES = ["simulation", "protocol-tests", "protocol", "lease", "state", "store-core", "relay-core", "agent-core"]
 CHECK_TIMEOUT_SECONDS = 900
 # The number of seeds that run before the scripted tests.
 FIRST_SEED_COUNT = 500
@@ -106,10 +107,11 @@ def build_executables(workspace: Path, sources: dict[str, str], job_count: int) 
     shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
     for file_name, text in sources.items():
         (workspace / SOURCE_DIRECTORY / file_name).write_text(text)
-    with (workspace / SOURCE_DIRECTORY / "lib.rs").open("a") as library:
-        library.write(SELECTOR_SOURCE)
+    for crate in {Path(file_name).parts[0] for file_name in sources}:
+        with (workspace / SOURCE_DIRECTORY / crate / "src/lib.rs").open("a") as library:
+            library.write(SELECTOR_SOURCE)
     command = ["cargo", "build", "--quiet", "--profile=simulation", f"--jobs={job_count}", "--tests", "--examples"]
-    command += ["--package=epochwall-simulation", "--package=epochwall-protocol"]
+    command += [f"--package=epochwall-{crate}" for crate in TESTED_CRATES]
     command += ["--message-format=json-render-diagnostics"]
     environment = os.environ | {"CARGO_TARGET_DIR": str(workspace / "target"), "RUSTFLAGS": "--cap-lints=allow"}
     result = subprocess.run(command, cwd=workspace, env=environment, stdout=subprocess.PIPE, text=True, check=False)
@@ -117,8 +119,8 @@ def build_executables(workspace: Path, sources: dict[str, str], job_count: int) 
         sys.exit("the mutations do not compile")
     artifacts = [artifact for artifact in map(json.loads, result.stdout.splitlines()) if artifact.get("executable")]
     paths = {artifact["target"]["name"]: artifact["executable"] for artifact in artifacts}
-    # The tests of the protocol crate are the quickest.
-    artifacts.sort(key=lambda artifact: (artifact["manifest_path"], artifact["target"]["name"]))
+    # The tests of the simulation are the slowest.
+    artifacts.sort(key=lambda artifact: ("crates/simulation" in artifact["manifest_path"], artifact["manifest_path"]))
     tests = [artifact["executable"] for artifact in artifacts if artifact["profile"]["test"]]
     return Executables(paths["simulate"], paths["check_grant_model"], tests)
 

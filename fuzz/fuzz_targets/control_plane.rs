@@ -5,13 +5,13 @@
 use std::time::Duration;
 
 use epochwall_policy::{Id, RuleSet, VmIdentity};
-use epochwall_protocol::command::{Command, Request, SessionRequest};
-use epochwall_protocol::leader::LeaderConfig;
-use epochwall_protocol::lease::{FencerConfig, SetKind, WitnessToStore};
-use epochwall_protocol::messages::{AgentToRelay, Hello, HostBatch, HostEvent, RelayToStore};
-use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
-use epochwall_protocol::state::{State, Tables, VmSpec};
-use epochwall_protocol::store::{StoreAction, StoreNode};
+use epochwall_state::command::{Command, Request};
+use epochwall_protocol::messages::{SessionRequest, SetKind, AgentToRelay, Hello, HostBatch, HostEvent, RelayToStore, VmSpec};
+use epochwall_store_core::leader::LeaderConfig;
+use epochwall_lease::{FencerConfig, WitnessToStore};
+use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
+use epochwall_state::{State, Tables};
+use epochwall_store_core::{StoreAction, StoreNode};
 use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
 const HISTORY: HistoryId = 1;
@@ -137,7 +137,7 @@ impl Cluster {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut cluster = Cluster::new();
     let mut input = bytes;
-    while let Ok((event, remainder)) = postcard::take_from_bytes(input) {
+    while let Ok((event, remainder)) = epochwall_encoding::decode_prefix(input) {
         cluster.handle_event(event);
         input = remainder;
     }

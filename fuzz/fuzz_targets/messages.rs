@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use epochwall_protocol::command::Request;
-use epochwall_protocol::lease::{StoreToWitness, WitnessToStore};
-use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
-use epochwall_transport::{decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
+use epochwall_state::command::Request;
+use epochwall_lease::{StoreToWitness, WitnessToStore};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
+use epochwall_encoding::{decode, encode};
 
 fn check_message<M: Serialize + DeserializeOwned>(bytes: &[u8]) {
-    if let Ok((message, _)) = postcard::take_from_bytes::<M>(bytes) {
+    if let Ok((message, _)) = epochwall_encoding::decode_prefix::<M>(bytes) {
         let encoded = encode(&message);
         assert_eq!(encode(&decode::<M>(&encoded).unwrap()), encoded);
     }

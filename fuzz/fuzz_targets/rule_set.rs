@@ -6,13 +6,13 @@ use std::sync::LazyLock;
 
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{Id, RulePatch, RuleSet, testing::RuleGenerator};
-use epochwall_transport::{decode, encode};
+use epochwall_encoding::{decode, encode};
 
 /// Spans several chunks.
 static BASE: LazyLock<RuleSet> = LazyLock::new(|| RuleGenerator::new(0).generate_rule_set(300));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Ok((add, removal_bytes)) = postcard::take_from_bytes::<RuleSet>(bytes) else { return };
+    let Ok((add, removal_bytes)) = epochwall_encoding::decode_prefix::<RuleSet>(bytes) else { return };
     assert_eq!(RuleSet::from_rules(add.iter().collect()).unwrap(), add);
     PolicyIndex::build(&add);
     let ids: Vec<&str> = BASE.iter_ids().collect();

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use epochwall_agent_core::{Agent, AgentAction, Gate, GateIndex, IndexReplacement, RuleIndex};
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{ConnectionTable, RuleVersion, read_clock};
 use epochwall_policy::{Id, PortBlocks};
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement, RuleIndex};
-use epochwall_protocol::state::GrantState;
+use epochwall_protocol::messages::GrantState;
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 const FILE_MODE: u32 = 0o600;
 
 pub fn write_value(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let bytes = postcard::to_stdvec(value)?;
+    let bytes = epochwall_encoding::encode(value);
     write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)
 }
 
@@ -18,5 +18,5 @@ pub fn write_value(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 pub fn read_value<T: DeserializeOwned>(path: &Path) -> Option<T> {
     let content = std::fs::read(path).ok()?;
     let (digest, bytes) = content.split_first_chunk()?;
-    (compute_digest(bytes) == *digest).then(|| postcard::from_bytes(bytes).ok())?
+    (compute_digest(bytes) == *digest).then(|| epochwall_encoding::decode(bytes).ok())?
 }

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_agent_core::{Agent, FinalView};
 use epochwall_clock::{read_lease_clock, read_namespace_offset};
 use epochwall_protocol::HistoryId;
-use epochwall_protocol::agent::{Agent, FinalView};
 use epochwall_transport::renewal::read_unix_time;
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use epochwall_agent_core::{Agent, Gate, GateIndex, IndexReplacement, TableLabel};
 use epochwall_datapath::{RuleVersion, Tiers, read_clock};
 use epochwall_policy::{AddressSet, Id, Reference, RuleSet, Tier};
-use epochwall_protocol::agent::{Agent, Gate, GateIndex, IndexReplacement, TableLabel};
 
 use crate::Index;
 use crate::rule_files::RuleFiles;

@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use epochwall_agent_core::{BuildPriority, EditJob, RuleIndex};
 use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{MAX_SAVED_ITEM_COUNT, RuleVersion};
 use epochwall_policy::{Action, AddressDelta, PortBlocks, Reference, RuleDelta, RuleSet};
-use epochwall_protocol::agent::{BuildPriority, EditJob, RuleIndex};
 use tokio::sync::oneshot;
 
 use crate::AgentNode;

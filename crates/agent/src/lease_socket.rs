@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
+use epochwall_agent_core::Agent;
 use epochwall_clock::read_lease_clock;
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::Agent;
 
 use crate::{AgentNode, Index};
 

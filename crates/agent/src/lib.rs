@@ -1,4 +1,4 @@
-//! Runs the [agent state machine](epochwall_protocol::agent) on sockets, and enforces its gates in the datapath.
+//! Runs the [agent state machine](epochwall_agent_core) on sockets, and enforces its gates in the datapath.
 //!
 //! One thread handles every link, so that an update goes from the socket to the workers and back without a wake-up.
 
@@ -38,13 +38,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use epochwall_agent_core::{Agent, AgentConfig};
 use epochwall_client::local::AGENT_SOCKET_NAME;
 use epochwall_clock::read_lease_clock;
 pub use epochwall_clock::read_namespace_offset;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::{Agent, AgentConfig};
-use epochwall_protocol::lease::WitnessView;
+use epochwall_protocol::messages::WitnessView;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Endpoint, Listener, Sender, Service, Timer, services};
 use epochwall_witness::{LeaseSocket, RecordFile};

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use epochwall_protocol::command::SessionSecret;
+use epochwall_protocol::messages::SessionSecret;
 use epochwall_transport::WriteQueue;
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! Logs the changes of the agent's state that explain dropped traffic.
 
-use epochwall_protocol::agent::Agent;
+use epochwall_agent_core::Agent;
 use epochwall_protocol::messages::SessionKey;
 use epochwall_protocol::{LinkId, Revision, Time};
 

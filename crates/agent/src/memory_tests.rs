@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
-use epochwall_protocol::agent::TableLabel;
+use epochwall_agent_core::TableLabel;
 
 use super::*;
 

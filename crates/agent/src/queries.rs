@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
 use epochwall_clock::read_lease_clock;
+use epochwall_encoding::Encoded;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_transport::renewal::read_unix_time;
 use epochwall_transport::{Link, encode};
@@ -37,7 +37,7 @@ impl AgentNode {
     }
 
     /// Returns the job that encodes the answer.
-    fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Bytes + Send> {
+    fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Encoded + Send> {
         let mut core = self.core.lock();
         match query {
             HostQuery::TenantTraffic { vm, tenant, .. }

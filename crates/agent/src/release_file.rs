@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochwall_protocol::agent::CompletedReleases;
+use epochwall_agent_core::CompletedReleases;
 use tokio::sync::watch;
 
 use crate::checked_file::{read_value, write_value};

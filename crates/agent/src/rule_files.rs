@@ -12,9 +12,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use epochwall_agent_core::TableLabel;
 use epochwall_datapath::{ConnectionTable, LostVersion, RuleVersion, read_clock};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::TableLabel;
 use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::sync::Notify;

@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_agent_core::TableLabel;
 use epochwall_clock::read_boot_clock;
 use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
-use epochwall_protocol::agent::TableLabel;
 use epochwall_protocol::{Epoch, Time};
 use parking_lot::Mutex;
 use serde::Deserialize;

@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use az::WrappingAs;
+use epochwall_agent_core::TableLabel;
 use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION, TABLE_MARKER_NAME, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::HistoryId;
-use epochwall_protocol::agent::TableLabel;
 
 use crate::table_losses::{self, TableLosses};
 use crate::{AgentCore, AgentNode, lock};

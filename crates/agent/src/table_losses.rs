@@ -61,8 +61,8 @@ mod tests {
     use std::fs;
     use std::path::PathBuf;
 
+    use epochwall_agent_core::TableLabel;
     use epochwall_datapath::{Datapath, DatapathConfig, TABLE_MARKER_NAME, read_clock};
-    use epochwall_protocol::agent::TableLabel;
     use tempfile::TempDir;
 
     use super::*;

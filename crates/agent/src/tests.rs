@@ -1,11 +1,10 @@
 //! Counts the work of a whole agent, whose relay is the test.
 
+use epochwall_agent_core::LISTED_STATUS_COUNT;
 use epochwall_authority::{Authority, CertificateRequest};
-use epochwall_protocol::agent::LISTED_STATUS_COUNT;
+use epochwall_lease::{LeaseCommand, LeaseTable};
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::lease::{LeaseCommand, LeaseTable};
-use epochwall_protocol::messages::*;
-use epochwall_protocol::state::GrantState;
+use epochwall_protocol::messages::{GrantState, *};
 use epochwall_transport::Role;
 
 use super::*;
@@ -53,7 +52,7 @@ async fn creating_the_tables_of_new_vms_lists_no_other_vms() {
     node.resources.lock.flush_secrets();
     let record = std::fs::read(config.data_directory.join(lock::FILE_NAME)).unwrap();
     // The record ends with the current secret.
-    let secret: &epochwall_protocol::command::SessionSecret = record.last_chunk().unwrap();
+    let secret: &epochwall_protocol::messages::SessionSecret = record.last_chunk().unwrap();
     let state = build_state(compute_digest(secret), VM_COUNT);
 
     let initial_count = LISTED_STATUS_COUNT.get();

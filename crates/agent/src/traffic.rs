@@ -9,7 +9,7 @@ use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
 use epochwall_datapath::{DropRecord, PacketCounters, VmCounters, compute_stable_hash};
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::state::GrantState;
+use epochwall_protocol::messages::GrantState;
 use epochwall_protocol::{Epoch, Revision, Time};
 
 use crate::local::{convert_counters, describe_drops};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use epochwall_agent_core::TransferAdmission;
 use epochwall_datapath::{ConnectionTable, decode_notice};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::TransferAdmission;
 use epochwall_protocol::messages::{Handoff, TableCaveats};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Link, Listener, Receiver, Sender, services};

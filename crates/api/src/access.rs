@@ -6,9 +6,10 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use az::SaturatingAs;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::state::{Tables, Token, TokenRole, Vm, get_policy_owner};
+use epochwall_protocol::content::get_policy_owner;
+use epochwall_state::command::{Command, Refusal};
+use epochwall_state::{Tables, Token, TokenRole, Vm};
 
 use crate::error::{ApiError, Result};
 

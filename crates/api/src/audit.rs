@@ -1,8 +1,9 @@
 //! Describes each write for the audit trail. Only its method, path and body are used, so a new operation needs no code.
 
 use epochwall_policy::Id;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{AuditNote, AuditScope, get_policy_owner};
+use epochwall_protocol::content::get_policy_owner;
+use epochwall_state::command::Command;
+use epochwall_state::{AuditNote, AuditScope};
 use percent_encoding::percent_decode_str;
 
 use crate::call::Call;

@@ -36,7 +36,7 @@ mod tests {
     use std::cell::{Cell, RefCell};
     use std::rc::{Rc, Weak};
 
-    use epochwall_protocol::command::Refusal;
+    use epochwall_state::command::Refusal;
 
     use super::*;
 

@@ -18,11 +18,10 @@ use http_body_util::{BodyExt, Full};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Api;
 use crate::call::Call;
 use crate::error::{ApiError, Result};
 use crate::responses::Streamed;
-use crate::routes;
+use crate::{Api, routes};
 
 /// Marks a forwarded request, and holds the term of the leader that it is meant for. A node that receives it late, after
 /// the sender has moved on to another leader, must neither run nor forward it.

@@ -8,7 +8,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use az::SaturatingAs;
 use epochwall_client::types::{Change, ChangeState, Problem};
-use epochwall_protocol::command::Refusal;
+use epochwall_state::command::Refusal;
 use epochwall_store::StoreError;
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";

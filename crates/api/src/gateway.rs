@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_client::{LEADER_HEADER, MAX_BODY_BYTES};
 use epochwall_policy::Id;
-use epochwall_protocol::state::Quota;
+use epochwall_state::Quota;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 

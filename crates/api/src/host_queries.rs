@@ -8,7 +8,7 @@ use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::HostQuery;
-use epochwall_protocol::state::Host;
+use epochwall_state::Host;
 use epochwall_transport::{Endpoint, ExpectedPeer, Link, Role, services};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;

@@ -7,8 +7,8 @@ use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::HostIndex;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{State, Vm};
+use epochwall_state::command::Command;
+use epochwall_state::{State, Vm};
 use epochwall_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout_at;
@@ -171,8 +171,9 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use epochwall_policy::{Action, Direction, Reference, Rule, RuleSet};
-    use epochwall_protocol::command::Command;
-    use epochwall_protocol::state::{Quota, Tables, VmSpec};
+    use epochwall_protocol::messages::VmSpec;
+    use epochwall_state::command::Command;
+    use epochwall_state::{Quota, Tables};
 
     use super::*;
 

@@ -14,7 +14,7 @@ use axum::http::StatusCode;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
-use epochwall_protocol::state::{Token, TokenRole};
+use epochwall_state::{Token, TokenRole};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::extract::Request;
-use epochwall_protocol::store::Reach;
+use epochwall_store_core::Reach;
 use http_body_util::Full;
 use tokio::time::{sleep, timeout};
 

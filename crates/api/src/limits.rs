@@ -9,7 +9,7 @@ use epochwall_client::MAX_BODY_BYTES;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
-use epochwall_protocol::state::Quota;
+use epochwall_state::Quota;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

@@ -5,7 +5,7 @@
 //! is carried out again only while no other has begun since, because that cannot undo anything.
 
 use axum::http::StatusCode;
-use epochwall_protocol::command::{Command, Idempotency, Refusal, Request};
+use epochwall_state::command::{Command, Idempotency, Refusal, Request};
 use tokio::time::{sleep, timeout_at};
 
 use crate::call::Call;

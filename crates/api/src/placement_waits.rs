@@ -2,7 +2,8 @@
 
 use axum::http::StatusCode;
 use epochwall_protocol::Revision;
-use epochwall_protocol::state::{GrantState, PlacementOutcome, PlacementWrite, State};
+use epochwall_protocol::messages::GrantState;
+use epochwall_state::{PlacementOutcome, PlacementWrite, State};
 
 use crate::call::Call;
 use crate::error::{ApiError, Result};

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Command, Outcome, Refusal};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{DependencyId, Difference, UploadChunk, UploadPlan, Uploadable, Versioned, Write};
+use epochwall_protocol::content::{DependencyId, Difference};
+use epochwall_state::command::{Command, Outcome, Refusal};
+use epochwall_state::{UploadChunk, UploadPlan, Uploadable, Versioned, Write};
 use epochwall_store::StoreError;
+use epochwall_store_core::leader::Condition;
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
 use crate::call::Call;

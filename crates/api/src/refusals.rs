@@ -1,7 +1,7 @@
 //! Makes the refusal of a write final: no other attempt with its idempotency key has taken effect, or can.
 
 use axum::http::StatusCode;
-use epochwall_protocol::command::{Command, Refusal, RefusalCode, Request};
+use epochwall_state::command::{Command, Refusal, RefusalCode, Request};
 use epochwall_store::StoreError;
 use tokio::time::timeout_at;
 

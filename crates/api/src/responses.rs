@@ -9,7 +9,7 @@ use az::SaturatingAs;
 use bytes::Bytes;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{AddressSet, Rule, RuleSet};
-use epochwall_protocol::state::Collection;
+use epochwall_state::Collection;
 use http_body_util::BodyExt;
 use serde::Serialize;
 

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use axum::http::HeaderValue;
-use epochwall_protocol::leader::{ChangeTrace, LastHop};
+use epochwall_store_core::leader::{ChangeTrace, LastHop};
 
 use crate::call::Call;
 

@@ -10,13 +10,12 @@ use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{
-    Author, ClockReading, Command, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request,
-};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{PlacementWrite, Tables};
+use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::{Revision, compute_digest};
+use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
+use epochwall_state::{PlacementWrite, Tables};
 use epochwall_store::{Store, StoreError};
+use epochwall_store_core::leader::Condition;
 use ring::digest::{Context, SHA256};
 use tokio::time::{Instant, timeout_at};
 

@@ -1,24 +1,17 @@
-//! The Epochwall control protocol as state machines with no I/O and no clock: events and time in, actions out.
+//! The identifiers, messages and timing constants that the roles of the control protocol share.
 //!
-//! A rule change flows through the modules in this order: a [`command`] is committed and applied to the replicated
-//! [`state`]; each [`store`] node derives its effects; the [`leader`] sends them through a [`relay`] to each affected [`agent`];
-//! the agent enforces them and reports back; the leader acknowledges the change. A [`lease`] bounds the wait for a silent host.
+//! Each role is a state machine in a crate of its own, with no I/O and no clock: events and time in, actions out. A rule
+//! change is applied to the replicated state (`epochwall-state`); each store node derives its effects, and the leader
+//! sends them (`epochwall-store-core`) through a relay (`epochwall-relay-core`) to each affected agent
+//! (`epochwall-agent-core`), which enforces them and reports back. A lease (`epochwall-lease`) bounds the wait for a silent host.
 
 #![forbid(unsafe_code)]
 
-pub mod agent;
-pub mod command;
+pub mod content;
+pub mod feature_level;
 pub mod history_ends;
-pub mod leader;
-pub mod lease;
 pub mod lineage;
 pub mod messages;
-pub mod reconciliation;
-mod refusal_code;
-pub mod relay;
-pub mod released;
-pub mod state;
-pub mod store;
 pub mod timing;
 
 /// A position in the replicated log.

@@ -181,7 +181,7 @@ impl Lineage {
     }
 
     /// Call this for each entry of feature level 3, after [`Self::record_term`]. Returns whether `term` is new.
-    pub(crate) fn record_last_term(&mut self, term: Term) -> bool {
+    pub fn record_last_term(&mut self, term: Term) -> bool {
         let is_new = term > self.ends.terms.last().copied().unwrap_or(0);
         if is_new {
             self.ends.terms.pop_if(|last| get_era(*last) == get_era(term));
@@ -243,13 +243,13 @@ impl Lineage {
         self.absent_hosts.is_some()
     }
 
-    pub(crate) fn record_verification(&mut self, absent_hosts: OrdSet<HostIndex>) {
+    pub fn record_verification(&mut self, absent_hosts: OrdSet<HostIndex>) {
         self.continuity = Continuity::Verified;
         self.serving_era = self.era;
         self.absent_hosts = Some(absent_hosts);
     }
 
-    pub(crate) fn record_session(&mut self, host: HostIndex) {
+    pub fn record_session(&mut self, host: HostIndex) {
         if let Some(absent_hosts) = &mut self.absent_hosts {
             absent_hosts.remove(&host);
         }

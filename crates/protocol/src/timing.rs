@@ -93,7 +93,7 @@ pub const SESSION_TIMEOUT_LIMIT: Duration = Duration::from_secs(16);
 pub const SESSION_REPEAT_COST: Duration = Duration::from_micros(500);
 pub const SESSION_REPEAT_BURST: Duration = SESSION_RETRY_INTERVAL;
 
-pub(crate) const fn is_shorter(left: Duration, right: Duration) -> bool {
+pub const fn is_shorter(left: Duration, right: Duration) -> bool {
     left.as_nanos() < right.as_nanos()
 }
 

@@ -4,12 +4,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use epochwall_clock::read_authority_clock;
+use epochwall_encoding::Encoded;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{RelayToAgent, RelayToStore};
-use epochwall_protocol::relay::{Relay, RelayAction};
 use epochwall_protocol::{LinkId, Time};
+use epochwall_relay_core::{Relay, RelayAction};
 use epochwall_transport::{Outbox, Sender};
 
 use crate::RelayNode;
@@ -21,7 +21,7 @@ const WRITE_BATCH_SIZE: usize = 8;
 
 enum AgentMessage {
     Control(RelayToAgent),
-    Body(Bytes),
+    Body(Encoded),
 }
 
 pub(crate) struct RelayCore {

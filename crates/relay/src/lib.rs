@@ -1,4 +1,4 @@
-//! Runs the [relay state machine](epochwall_protocol::relay) on sockets and threads, alone or inside a store node.
+//! Runs the [relay state machine](epochwall_relay_core) on sockets and threads, alone or inside a store node.
 
 #![forbid(unsafe_code)]
 
@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use epochwall_protocol::Location;
-use epochwall_protocol::relay::{BODY_CACHE_LIMIT_BYTES, Relay, RelayConfig};
+use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, Relay, RelayConfig};
 use epochwall_transport::{Endpoint, Link, Timer, services};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;

@@ -8,7 +8,7 @@ use az::SaturatingAs;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::AgentToRelay;
-use epochwall_protocol::relay::is_body_found;
+use epochwall_relay_core::is_body_found;
 use epochwall_transport::Sender;
 use parking_lot::Mutex;
 
@@ -82,8 +82,8 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::content::{Content, DependencyId};
     use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent};
-    use epochwall_protocol::state::{Content, DependencyId};
     use epochwall_transport::encode;
 
     use super::*;

@@ -4,13 +4,14 @@ use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use az::Az;
+use epochwall_agent_core::RuleIndex;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
     Action, AddressSet, Direction, Id, MAX_PATCHED_RULES, Reference, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity,
 };
-use epochwall_protocol::agent::RuleIndex;
-use epochwall_protocol::command::{BulkVm, Command};
-use epochwall_protocol::state::{Difference, VmSpec};
+use epochwall_protocol::content::Difference;
+use epochwall_protocol::messages::VmSpec;
+use epochwall_state::command::{BulkVm, Command};
 
 /// A policy of this size is fetched whole.
 pub const LARGE_RULE_COUNT: usize = MAX_PATCHED_RULES + 1;

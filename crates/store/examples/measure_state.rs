@@ -11,9 +11,10 @@ use az::Az;
 use clap::Parser;
 use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
 use epochwall_policy::{Digest, Id, NicIdentity, RulePatch, RuleSet};
-use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Request, SessionRequest};
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::state::{Decision, State, Tables, VmSpec};
+use epochwall_protocol::messages::{SessionRequest, VmSpec};
+use epochwall_state::command::{Author, BulkVm, Command, Idempotency, Request};
+use epochwall_state::{Decision, State, Tables};
 
 /// The leader logs acknowledgements at this interval.
 const ACKNOWLEDGEMENT_INTERVAL_MS: u64 = 500;

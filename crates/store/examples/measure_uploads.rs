@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use epochwall_policy::{Action, Direction, Id, Rule, RuleSet};
-use epochwall_protocol::command::{Command, Request};
-use epochwall_protocol::state::{PolicyWrite, State, Tables};
+use epochwall_state::command::{Command, Request};
+use epochwall_state::{PolicyWrite, State, Tables};
 
 /// Returns `rule_count` IPv6 rules, of which every `stride`th has a different priority.
 fn build_rules(rule_count: u32, stride: u32) -> Result<RuleSet> {

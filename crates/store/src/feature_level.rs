@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, FEATURE_LEVEL, Request};
+use epochwall_protocol::feature_level::FEATURE_LEVEL;
+use epochwall_state::command::{Command, Request};
 
 use crate::Store;
 

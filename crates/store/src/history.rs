@@ -9,11 +9,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use az::SaturatingAs;
 use epochwall_consensus::{CommittedEntry, LogChoice, StateMachine, choose_stopped_node};
+use epochwall_lease::LeaseCommand;
 use epochwall_policy::Id;
-use epochwall_protocol::lease::{LeaseCommand, SetId, SetKind, SetStatus};
 use epochwall_protocol::lineage::{Continuity, Proof, choose_later_history};
-use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::messages::{SetId, SetKind, SetStatus};
 use epochwall_protocol::{HistoryId, Time};
+use epochwall_state::{State, Tables};
 use parking_lot::Mutex;
 
 use crate::{Store, StoreError};
@@ -115,7 +116,7 @@ fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Res
 }
 
 impl Store {
-    /// See [`Leader::attest_unlisted_set`](epochwall_protocol::leader::Leader::attest_unlisted_set).
+    /// See [`Leader::attest_unlisted_set`](epochwall_store_core::leader::Leader::attest_unlisted_set).
     pub fn attest_unlisted_set(&self, set: SetId) -> Result<Option<Time>, StoreError> {
         let result = self.0.machine.update(|core, now| {
             core.node.get_leader_mut().map(|(leader, replica)| leader.attest_unlisted_set(replica, set, now))
@@ -190,8 +191,8 @@ impl StateMachine for OfflineMachine {
 
 #[cfg(test)]
 mod tests {
-    use epochwall_protocol::lease::Member;
     use epochwall_protocol::lineage::{Position, REVISION_JUMP};
+    use epochwall_protocol::messages::Member;
 
     use super::*;
 

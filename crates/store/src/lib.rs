@@ -1,4 +1,4 @@
-//! Runs the [store node state machine](epochwall_protocol::store) on Raft, sockets and threads, with a relay and a witness.
+//! Runs the [store node state machine](epochwall_store_core) on Raft, sockets and threads, with a relay and a witness.
 
 #![forbid(unsafe_code)]
 
@@ -23,13 +23,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use epochwall_consensus::{Consensus, ConsensusConfig};
+use epochwall_lease::FencerConfig;
 use epochwall_policy::Id;
 use epochwall_protocol::Location;
-use epochwall_protocol::leader::LeaderConfig;
-use epochwall_protocol::lease::FencerConfig;
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::state::Token;
 use epochwall_relay::RelayNode;
+use epochwall_state::Token;
+use epochwall_store_core::leader::LeaderConfig;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use epochwall_protocol::lease::SetKind;
-use epochwall_protocol::store::StoreNode;
+use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Time};
+use epochwall_store_core::StoreNode;
 use epochwall_transport::{Link, Role, services};
 use serde::de::DeserializeOwned;
 

@@ -6,9 +6,9 @@
 use std::collections::{HashMap, HashSet};
 
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::Command;
 use epochwall_protocol::lineage::Era;
-use epochwall_protocol::state::{Tables, Token};
+use epochwall_state::command::Command;
+use epochwall_state::{Tables, Token};
 
 /// Exceeds any entry that creates or revokes a token or a certificate, including its audit note.
 pub(crate) const MAX_ACCESS_ENTRY_BYTES: usize = 8 << 10;
@@ -61,7 +61,7 @@ mod tests {
     use std::time::Duration;
 
     use epochwall_protocol::lineage::TERMS_PER_ERA;
-    use epochwall_protocol::state::{State, TokenRole};
+    use epochwall_state::{State, TokenRole};
 
     use super::*;
 

@@ -3,21 +3,23 @@
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
+use epochwall_lease::StoreToWitness;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{FEATURE_LEVEL, Outcome, Refusal, Request};
-use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
-use epochwall_protocol::lease::StoreToWitness;
+use epochwall_protocol::feature_level::FEATURE_LEVEL;
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::StoreToRelay;
-use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::store::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_protocol::{LinkId, Time};
+use epochwall_state::command::{Outcome, Refusal, Request};
+use epochwall_state::{State, Tables};
+use epochwall_store_core::leader::{LeaderConfig, Resolution, WatchId};
+use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_transport::{Endpoint, Outbox, Sender, Timer};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
@@ -40,6 +42,8 @@ pub struct Machine {
     handle: Weak<Self>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
+    /// That of the applied state, for proposals that do not lock `core`.
+    feature_level: AtomicU32,
     /// Empty once the node has caught up. It is locked after `core`.
     pub(crate) logged_access: Mutex<LoggedAccess>,
     /// When a follower last reached this node's API, or the node was last seen without followers.
@@ -100,6 +104,7 @@ impl Machine {
             handle: handle.clone(),
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
+            feature_level: AtomicU32::new(0),
             logged_access: Mutex::default(),
             api_reached_at: Mutex::new(read_authority_clock()),
             endpoint,
@@ -113,11 +118,16 @@ impl Machine {
         self.consensus.get_or_init(|| consensus);
     }
 
+    pub(crate) fn encode_request(&self, request: &Request) -> Bytes {
+        request.encode_at_level(self.feature_level.load(Ordering::Acquire))
+    }
+
     /// Passes an event to the state machine, and carries out what it decides.
     pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut StoreCore, Time) -> T) -> T {
         let mut core = self.core.lock();
         let now = read_authority_clock();
         let result = handle_event(&mut core, now);
+        self.feature_level.store(core.node.get_state().map_or(0, |state| state.feature_level), Ordering::Release);
         while let Some(action) = core.node.poll_action(now) {
             self.start_action(&mut core, action);
         }
@@ -141,7 +151,7 @@ impl Machine {
     async fn propose_skip(self: Arc<Self>, consensus: Consensus<Self>, era: Era) {
         let log_tail = consensus.find_log_tail(era).await.map(|tail| (tail.term, tail.entry_count));
         let command = self.core.lock().node.build_skip(era, read_unix_time_us(), log_tail);
-        consensus.propose_detached(Request::from(command).encode());
+        consensus.propose_detached(self.encode_request(&command.into()));
     }
 
     fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
@@ -159,7 +169,7 @@ impl Machine {
             }
             StoreAction::Propose(command) => {
                 if let Some(consensus) = self.consensus.get() {
-                    consensus.propose_detached(Request::from(command).encode());
+                    consensus.propose_detached(self.encode_request(&command.into()));
                 }
             }
             StoreAction::ProposeSkip(era) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use epochwall_protocol::leader::Suspension;
+use epochwall_store_core::leader::Suspension;
 use epochwall_transport::Endpoint;
 use tokio::time::MissedTickBehavior;
 

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::NodeCertificate;
+use epochwall_state::NodeCertificate;
+use epochwall_state::command::Command;
 use epochwall_transport::renewal::{MESSAGE_TIMEOUT, RenewalReply, RenewalRequest, redirect_renewal};
 use epochwall_transport::{Endpoint, Identity, Link, Role};
 use parking_lot::Mutex;

@@ -7,11 +7,11 @@ use std::task::Context;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::ProposeError;
-use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::leader::{Condition, Leader, Resolution, WatchId};
-use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, SessionId, Time};
+use epochwall_state::command::{Command, Outcome, Refusal, Request};
+use epochwall_state::{State, Tables};
+use epochwall_store_core::Replica;
+use epochwall_store_core::leader::{Condition, Leader, Resolution, WatchId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::Store;
@@ -89,7 +89,7 @@ impl Store {
         let permit = admission.writes.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)?;
         admission.uploads.record_proposal(&request.command);
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
-        let data = request.encode();
+        let data = self.0.machine.encode_request(&request);
         drop(request);
         let large_permit = if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
             admission.large_writes.clone().acquire_owned().await.ok()
@@ -135,7 +135,7 @@ impl Store {
         result.ok_or(StoreError::NotLeader)
     }
 
-    /// Returns the id of the relay on `link`, which a [trace](epochwall_protocol::leader::LastHop) names.
+    /// Returns the id of the relay on `link`, which a [trace](epochwall_store_core::leader::LastHop) names.
     pub fn find_relay_id(&self, link: epochwall_protocol::LinkId) -> Option<epochwall_policy::Id> {
         self.0.machine.core.lock().node.get_relays().find_link(link).map(|relay| relay.id.clone())
     }

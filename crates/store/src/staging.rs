@@ -4,11 +4,10 @@
 use std::collections::BTreeSet;
 
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleSet};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{
-    DependencyId, Dependent, Difference, State, Upload, UploadId, VmEdit, get_policy_owner, may_reference,
-};
+use epochwall_protocol::content::{DependencyId, Difference, get_policy_owner};
+use epochwall_state::command::Command;
+use epochwall_state::{Dependent, State, Upload, UploadId, VmEdit, may_reference};
+use epochwall_store_core::leader::Condition;
 
 use crate::{Store, StoreError};
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{DependencyId, Upload, UploadChunk, UploadId, UploadPlan};
+use epochwall_protocol::content::DependencyId;
+use epochwall_state::command::{Command, Outcome, Refusal, Request};
+use epochwall_state::{Upload, UploadChunk, UploadId, UploadPlan};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore, oneshot};
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use epochwall_lease::LeaseCommand;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, Request};
-use epochwall_protocol::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet};
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::state::Tables;
+use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet};
+use epochwall_state::Tables;
+use epochwall_state::command::{Command, Request};
 
 use crate::Store;
 
@@ -73,7 +74,7 @@ impl Store {
             tracing::info!(set, "the voters have moved, so their witness set has stopped");
             let request = Request::from(Command::Lease(LeaseCommand::AttestStopped { set }));
             // The next check repeats a proposal that has failed.
-            let _ = self.0.consensus.propose(request.encode()).await;
+            let _ = self.0.consensus.propose(self.0.machine.encode_request(&request)).await;
         }
     }
 }
@@ -94,7 +95,7 @@ fn find_vacated_set(tables: &Tables, vacated: &[(Id, String)]) -> Option<SetId> 
 #[cfg(test)]
 mod tests {
     use epochwall_protocol::lineage::TERMS_PER_ERA;
-    use epochwall_protocol::state::State;
+    use epochwall_state::State;
 
     use super::*;
 

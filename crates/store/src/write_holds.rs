@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use epochwall_protocol::command::Command;
+use epochwall_state::command::Command;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use crate::TransportError;
 use crate::framing::{Inbox, Lane, Outbox};
+use crate::handshake::EXTENSIONS_SUFFIX;
 use crate::services::LARGE_MESSAGE_BYTES;
 use crate::session::Session;
 
@@ -35,6 +36,7 @@ thread_local! {
 pub(crate) struct Connection {
     stream: TcpStream,
     outgoing_message_limit: usize,
+    pub(crate) carries_extensions: bool,
     state: Mutex<State>,
     /// The first reason for closing.
     close_reason: OnceLock<TransportError>,
@@ -64,6 +66,7 @@ impl State {
 
 impl Connection {
     pub(crate) fn new(stream: TcpStream, session: Session, outgoing_message_limit: usize) -> Self {
+        let carries_extensions = session.get_service_name().is_some_and(|name| name.ends_with(EXTENSIONS_SUFFIX));
         let state = State {
             session,
             outbox: Outbox::default(),
@@ -76,6 +79,7 @@ impl Connection {
         Self {
             stream,
             outgoing_message_limit,
+            carries_extensions,
             state: Mutex::new(state),
             close_reason: OnceLock::new(),
             drained: Notify::new(),

@@ -21,6 +21,14 @@ use crate::{Endpoint, ExpectedPeer, Identity, Link, Receiver, Sender, Service, T
 const VERDICT_ACCEPTED: u8 = 0;
 const VERDICT_ROLE_REFUSED: u8 = 1;
 const VERDICT_REVOKED: u8 = 2;
+/// Follows the ALPN name of a service if both sides accept a trailer after a message.
+pub(crate) const EXTENSIONS_SUFFIX: &[u8] = b"+extensions";
+
+/// Returns the ALPN names of `services`, in order of preference.
+fn list_protocol_names(services: &[Service]) -> Vec<Vec<u8>> {
+    let names = services.iter().map(|service| service.name.as_bytes());
+    names.flat_map(|name| [[name, EXTENSIONS_SUFFIX].concat(), name.to_vec()]).collect()
+}
 
 pub(crate) async fn run_client_handshake(
     endpoint: &Endpoint,
@@ -32,7 +40,7 @@ pub(crate) async fn run_client_handshake(
     let config = Arc::clone(&credentials.client_config);
     // The verifier ignores the name; an IP address keeps it out of the ClientHello.
     let server_name = ServerName::from(stream.peer_addr()?.ip());
-    let names = services.iter().map(|service| service.name.into()).collect();
+    let names = list_protocol_names(services);
     let side = Side::Client(UnbufferedClientConnection::new_with_alpn(config, server_name, names)?);
     let mut handshake = Handshake::new(stream, side, &credentials.identity);
     handshake.start_client().await?;
@@ -64,7 +72,7 @@ pub(crate) async fn run_server_handshake(
 ) -> Result<Link, TransportError> {
     let credentials = endpoint.credentials.get_current();
     let mut config = credentials.server_config.clone();
-    config.alpn_protocols = services.iter().map(|service| service.name.into()).collect();
+    config.alpn_protocols = list_protocol_names(services);
     let mut handshake =
         Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?), &credentials.identity);
     let mut is_first_step = true;
@@ -148,7 +156,7 @@ impl Handshake {
     }
 
     fn find_service(&self, services: &[Service]) -> Result<Service, TransportError> {
-        let name = self.session.get_service_name();
+        let name = self.session.get_service_name().map(|name| name.strip_suffix(EXTENSIONS_SUFFIX).unwrap_or(name));
         let service = services.iter().find(|service| Some(service.name.as_bytes()) == name);
         service.copied().ok_or(TransportError::UnknownService)
     }

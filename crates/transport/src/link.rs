@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochwall_encoding::Encoded;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -25,22 +26,16 @@ pub struct Link {
     pub receiver: Receiver,
 }
 
-/// Serializes a message once, for [`Sender::send_encoded`] on many links.
-///
-/// # Panics
-/// If postcard cannot represent `M`, as with `#[serde(flatten)]`, which is a defect of the message type.
-pub fn encode<M: Serialize + ?Sized>(message: &M) -> Bytes {
-    postcard::to_extend(message, Vec::with_capacity(128)).expect("message type must be postcard-compatible").into()
+/// Serializes a message once, for [`Sender::send_encoded`] on many links. It panics like [`Encoded::new`].
+pub fn encode<M: Serialize + ?Sized>(message: &M) -> Encoded {
+    Encoded::new(message)
 }
 
 /// Deserializes a message that occupies all of `encoded`.
 pub fn decode<M: DeserializeOwned>(encoded: &[u8]) -> Result<M, TransportError> {
-    let reason = match postcard::take_from_bytes(encoded) {
-        Ok((message, [])) => return Ok(message),
-        Ok((_, remainder)) => format!("{} trailing bytes", remainder.len()),
-        Err(error) => error.to_string(),
-    };
-    Err(TransportError::Malformed(format!("{} bytes as {}: {reason}", encoded.len(), std::any::type_name::<M>())))
+    epochwall_encoding::decode(encoded).map_err(|error| {
+        TransportError::Malformed(format!("{} bytes as {}: {error}", encoded.len(), std::any::type_name::<M>()))
+    })
 }
 
 /// The sending half of a link. Its synchronous methods never wait for the network and work on any thread.
@@ -57,8 +52,8 @@ impl Sender {
         self.send_encoded(encode(message));
     }
 
-    pub fn send_encoded(&self, message: Bytes) {
-        self.0.send_messages(Lane::Priority, [message]);
+    pub fn send_encoded(&self, message: impl Into<Encoded>) {
+        self.0.send_messages(Lane::Priority, [self.select_bytes(message.into())]);
     }
 
     /// Sends on the bulk lane, which transmits only while the priority lane is empty.
@@ -66,8 +61,17 @@ impl Sender {
         self.send_bulk_encoded(encode(message));
     }
 
-    pub fn send_bulk_encoded(&self, message: Bytes) {
-        self.0.send_messages(Lane::Bulk, [message]);
+    pub fn send_bulk_encoded(&self, message: impl Into<Encoded>) {
+        self.0.send_messages(Lane::Bulk, [self.select_bytes(message.into())]);
+    }
+
+    /// Whether the peer receives the extension fields of messages. One of release 0.3 does not.
+    pub fn carries_extensions(&self) -> bool {
+        self.0.carries_extensions
+    }
+
+    pub(crate) fn select_bytes(&self, message: Encoded) -> Bytes {
+        if self.carries_extensions() { message.into_bytes() } else { message.into_base() }
     }
 
     /// Bytes of both lanes that the kernel has not accepted yet.

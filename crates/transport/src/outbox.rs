@@ -43,7 +43,8 @@ impl<M: Serialize> Outbox<M> {
 fn write_by_link<M: Serialize>(mut messages: Vec<(Sender, M)>) {
     messages.sort_by_key(|(sender, _)| Arc::as_ptr(&sender.0));
     for run in messages.chunk_by(|(left, _), (right, _)| Arc::ptr_eq(&left.0, &right.0)) {
-        let (Sender(connection), _) = &run[0];
-        connection.send_messages(Lane::Priority, Vec::from_iter(run.iter().map(|(_, message)| encode(message))));
+        let (sender, _) = &run[0];
+        let messages = run.iter().map(|(_, message)| sender.select_bytes(encode(message)));
+        sender.0.send_messages(Lane::Priority, Vec::from_iter(messages));
     }
 }

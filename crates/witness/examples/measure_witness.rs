@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use epochwall_authority::{Authority, CertificateRequest};
-use epochwall_protocol::lease::*;
+use epochwall_lease::*;
+use epochwall_protocol::messages::{Member, SetKind};
 use epochwall_transport::{Endpoint, Role, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::lease::{DATAGRAM_BYTES, Datagram};
+use epochwall_lease::{DATAGRAM_BYTES, Datagram};
 use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, getsockopt, recvmmsg,

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwall_protocol::lease::{DATAGRAM_BYTES, WitnessView};
+use epochwall_lease::DATAGRAM_BYTES;
+use epochwall_protocol::messages::WitnessView;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 

@@ -18,8 +18,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Builder, JoinHandle};
 
 use epochwall_clock::read_authority_clock;
+use epochwall_lease::{Witness, WitnessCounters, WitnessPhase};
 use epochwall_protocol::Revision;
-use epochwall_protocol::lease::{Member, Witness, WitnessCounters, WitnessPhase};
+use epochwall_protocol::messages::Member;
 use epochwall_transport::Endpoint;
 use parking_lot::Mutex;
 

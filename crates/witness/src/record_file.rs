@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochwall_protocol::lease::WitnessView;
+use epochwall_protocol::messages::WitnessView;
 use epochwall_transport::certificates::{WriteMode, write_file};
 use tokio::sync::watch;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::lease::{STATUS_INTERVAL, StoreToWitness, WitnessPhase, WitnessToStore};
+use epochwall_lease::{STATUS_INTERVAL, StoreToWitness, WitnessPhase, WitnessToStore};
 use epochwall_transport::{Backoff, Endpoint, ExpectedPeer, Link, Role, services};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval};

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
+use epochwall_lease::*;
 use epochwall_protocol::Time;
-use epochwall_protocol::lease::*;
+use epochwall_protocol::messages::{Member, SetKind};
 use epochwall_transport::{Endpoint, Link, Listener, Role, services};
 use epochwall_witness::{LeaseSocket, WitnessConfig, WitnessNode};
 

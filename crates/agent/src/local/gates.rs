@@ -6,12 +6,12 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use az::SaturatingAs;
+use epochwall_agent_core::{Agent, ReleaseError};
 use epochwall_client::DEFAULT_TIMEOUT_MS;
 use epochwall_client::local::{AgentStatus, GateStatus, GrantState, OpenQuery};
 use epochwall_client::types::StagedEpoch;
 use epochwall_policy::Id;
-use epochwall_protocol::agent::{Agent, ReleaseError};
-use epochwall_protocol::{Time, state};
+use epochwall_protocol::{Time, messages};
 
 use super::NodeState;
 use super::problem::{LocalError, Result};
@@ -24,10 +24,10 @@ impl AgentNode {
     fn list_gates(&self, agent: &Agent<Index>, now: Time) -> impl Iterator<Item = GateStatus> {
         agent.list_vm_statuses(now).filter_map(|status| {
             let grant = match agent.get_grant_state(&status.vm)? {
-                state::GrantState::Staged => GrantState::Staged,
-                state::GrantState::Pending => GrantState::Pending,
-                state::GrantState::Active => GrantState::Active,
-                state::GrantState::Revoked => GrantState::Revoked,
+                messages::GrantState::Staged => GrantState::Staged,
+                messages::GrantState::Pending => GrantState::Pending,
+                messages::GrantState::Active => GrantState::Active,
+                messages::GrantState::Revoked => GrantState::Revoked,
             };
             let version =
                 self.datapath.get_gate(status.vm.as_str()).filter(|_| status.is_open).map(|gate| gate.version);

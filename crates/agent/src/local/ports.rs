@@ -8,12 +8,12 @@ use anyhow::{Context, bail, ensure};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use epochwall_agent_core::Agent;
 use epochwall_client::local::{Port, PortSpec};
 use epochwall_datapath::{
     Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::agent::Agent;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 

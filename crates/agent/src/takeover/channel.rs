@@ -32,7 +32,8 @@ impl Channel {
     }
 
     pub fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(io::Error::other)?;
+        let mut frame = vec![0; 8];
+        epochwall_encoding::encode_into(message, &mut frame);
         let length = frame.len() as u64 - 8;
         frame[..8].copy_from_slice(&length.to_le_bytes());
         self.write_all(&frame)
@@ -43,7 +44,7 @@ impl Channel {
         self.read_exact(&mut length)?;
         let mut bytes = Vec::new();
         self.take(u64::from_le_bytes(length)).read_to_end(&mut bytes)?;
-        postcard::from_bytes(&bytes).map_err(io::Error::other)
+        epochwall_encoding::decode(&bytes).map_err(io::Error::other)
     }
 
     /// Reads the message `()`, or fails and makes the peer's attempt to send it fail too.

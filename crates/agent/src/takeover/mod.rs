@@ -13,12 +13,10 @@
 //! | exits | |
 //!
 //! The last `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
-//! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended. The
-//! formats of earlier releases have no backlogs, so the workers are suspended from the tables' changes on.
+//! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended.
 
 mod channel;
 mod predecessor;
-mod preflight;
 mod preload;
 mod successor;
 #[cfg(test)]
@@ -28,9 +26,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use epochwall_agent_core::{SavedAdditions, SavedAgent};
 use epochwall_datapath::{BacklogPosition, PortId, SavedDevice, SavedFilterState};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::{SavedAdditions, SavedAgent};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::predecessor::SuccessorLauncher;
@@ -39,15 +37,11 @@ pub use self::successor::Takeover;
 pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 /// The environment variable of `epochwall agent --take-over`.
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
-/// Raise this with any change to the encoding of the messages below, [`SavedAgent`] and table chunks included.
+/// Raise this with any change to the base encoding of the messages below, [`SavedAgent`] and table chunks included.
 const FORMAT_VERSION: u32 = 3;
-/// The format of release 0.2, which lacks [`Snapshot::additions`]. That release ignores them.
-const PREVIOUS_FORMAT_VERSION: u32 = 2;
-/// The format of release 0.1, which differs from that only in the type of [`Snapshot::agent`].
-const RELEASED_FORMAT_VERSION: u32 = 1;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
-/// Follows the descriptors of [`Remainder`] in [`FORMAT_VERSION`], and precedes that of the backlogs' file.
+/// Follows the descriptors of [`Remainder`], and precedes that of the backlogs' file.
 type FilterStates = BTreeMap<Id, SavedFilterState>;
 /// Follows the descriptor of the backlogs' file, and the successor's `()`.
 type BacklogPositions = Vec<(PortId, [Option<BacklogPosition>; 2])>;
@@ -57,15 +51,13 @@ type BacklogPositions = Vec<(PortId, [Option<BacklogPosition>; 2])>;
 struct Request {
     oldest_format_version: u32,
     fixed_settings: String,
-    /// Release 0.1 ignores this field, and shuts down unless the other one is its own version. It does not send it, so
-    /// it cannot take over from a later release, which keeps running.
     newest_format_version: u32,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    /// The state follows in [`RELEASED_FORMAT_VERSION`].
-    AcceptedByRelease,
+    /// The answer of release 0.1.
+    AcceptedInFirstFormat,
     /// The predecessor is stopping, or stops because the successor does not read its format. The successor waits for its
     /// exit, and starts a session of its own.
     ShuttingDown,
@@ -77,20 +69,12 @@ enum Answer {
 
 /// Followed by the descriptors of the lock and of the two Unix listeners.
 #[derive(Serialize, Deserialize)]
-struct Snapshot<A = SavedAgent, B = Option<SavedAdditions>> {
-    agent: A,
+struct Snapshot {
+    agent: SavedAgent,
     tables: TableChunks,
     listen_address: SocketAddr,
     handoff_address: String,
-    /// `()`, which takes no bytes, in the earlier formats.
-    additions: B,
-}
-
-impl<A> Snapshot<A, ()> {
-    fn convert_agent(self, convert: impl FnOnce(A) -> SavedAgent) -> Snapshot {
-        let Self { agent, tables, listen_address, handoff_address, additions: () } = self;
-        Snapshot { agent: convert(agent), tables, listen_address, handoff_address, additions: None }
-    }
+    additions: Option<SavedAdditions>,
 }
 
 /// Followed by the descriptors of the probe socket, if any, and of each port's guest side and uplink.

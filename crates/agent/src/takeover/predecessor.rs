@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use az::Az;
 use bytes::Bytes;
+use epochwall_agent_core::SavedAgent;
 use epochwall_datapath::{
     ConnectionTable, Descriptors, PortBacklogs, PortDevices, PortId, SavedDevice, unpin_all_threads,
 };
-use epochwall_protocol::agent::SavedAgent;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Command;
@@ -23,8 +23,8 @@ use tokio::process::Command;
 use super::channel::Channel;
 use super::preload::{Preload, SentRules, count_rules};
 use super::{
-    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot,
-    TAKE_OVER_VARIABLE, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE,
+    TableChunks,
 };
 use crate::{AgentCore, AgentNode};
 
@@ -97,14 +97,13 @@ impl AgentNode {
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
         let mut channel = Channel::new(stream.into_std()?, self.compute_blocking_timeout())?;
         let Request { oldest_format_version, fixed_settings, newest_format_version } =
-            channel.receive_message().context("cannot read the successor's request; release 0.1 cannot take over")?;
+            channel.receive_message().context("cannot read the successor's request")?;
         let versions = oldest_format_version..=newest_format_version;
-        let format_version = newest_format_version.clamp(PREVIOUS_FORMAT_VERSION, FORMAT_VERSION);
         if self.is_stopping() {
             channel.send_message(&Answer::ShuttingDown)?;
             // The process's exit closes the channel.
             return std::future::pending().await;
-        } else if !versions.contains(&format_version) {
+        } else if !versions.contains(&FORMAT_VERSION) {
             tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;
             self.shut_down().await;
@@ -113,12 +112,12 @@ impl AgentNode {
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
         } else {
-            channel.send_message(&Answer::Accepted { format_version })?;
+            channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
             // No other task may run between the return of this call and the end of the takeover.
             let (mut channel, saved) = self.preload_rules(channel).await?;
             let core = self.core.lock();
             // The exports have consumed changes that the targets of staged migrations still need.
-            self.send_state(&core, saved, &mut channel, format_version)
+            self.send_state(&core, saved, &mut channel)
                 .inspect_err(|_| core.transfers.values().for_each(|to| to.resend_table()))?;
             std::mem::forget(core);
         }
@@ -166,13 +165,7 @@ impl AgentNode {
         }
     }
 
-    fn send_state(
-        &self,
-        core: &AgentCore,
-        mut agent: SavedAgent,
-        channel: &mut Channel,
-        format_version: u32,
-    ) -> Result<()> {
+    fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
         channel.send_message(&Snapshot {
             additions: agent.additions.take(),
             agent,
@@ -184,22 +177,13 @@ impl AgentNode {
         channel.send_descriptor(&self.resources.api_listener)?;
         channel.send_descriptor(&self.resources.takeover_listener)?;
         channel.receive_message::<()>().context("the successor did not load the state")?;
-        let (descriptors, result) = match format_version {
-            PREVIOUS_FORMAT_VERSION => self.send_suspended_ports(core, channel),
-            _ => self.send_buffering_ports(core, channel).context("cannot create the ports' backlogs")?,
-        };
+        let (descriptors, result) =
+            self.send_buffering_ports(core, channel).context("cannot create the ports' backlogs")?;
         let result = result.and_then(|()| channel.receive_commit());
         if result.is_err() {
             self.datapath.resume(descriptors).context("cannot resume the ports")?;
         }
         result.context("the successor did not adopt the ports")
-    }
-
-    fn send_suspended_ports(&self, core: &AgentCore, channel: &mut Channel) -> (Descriptors, io::Result<()>) {
-        let (descriptors, mut ports) = (self.datapath.suspend(), SavedPorts::default());
-        let result = descriptors.ports.iter().try_for_each(|(id, devices)| ports.add_port(id, devices));
-        let result = result.and_then(|()| ports.send_remainder(core, descriptors.probe_socket.as_ref(), channel));
-        (descriptors, result)
     }
 
     /// The datapath is suspended afterwards, unless the outer result is an error.

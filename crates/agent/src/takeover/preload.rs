@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
+use epochwall_agent_core::{RuleIndex, SavedAgent};
 use epochwall_policy::{RuleDelta, RuleSet};
-use epochwall_protocol::agent::{RuleIndex, SavedAgent};
-use epochwall_protocol::state::DependencyId;
+use epochwall_protocol::content::DependencyId;
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;

@@ -1,6 +1,5 @@
 //! The new process's side of a takeover.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
@@ -10,19 +9,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use epochwall_agent_core::{Agent, AgentAction, TableLabel};
 use epochwall_client::local::SocketPath;
-use epochwall_clock::{convert_boot_time_to_lease_time, read_boot_clock, read_lease_clock};
+use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
-use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent, TableLabel};
-use epochwall_protocol::{Time, released};
+use epochwall_protocol::Time;
 use epochwall_transport::Endpoint;
 
 use super::channel::Channel;
-use super::preflight::check_cluster;
 use super::preload::PreloadedPolicies;
 use super::{
-    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION,
-    Remainder, Request, SOCKET_NAME, Snapshot, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks,
 };
 use crate::lock::DirectoryLock;
 use crate::table_files::apply_label;
@@ -53,7 +50,7 @@ impl AgentNode {
         };
         let mut channel = Channel::new(stream, PREDECESSOR_TIMEOUT)?;
         let request = Request {
-            oldest_format_version: RELEASED_FORMAT_VERSION,
+            oldest_format_version: FORMAT_VERSION,
             fixed_settings: config.fixed_settings.clone(),
             newest_format_version: FORMAT_VERSION,
         };
@@ -62,23 +59,18 @@ impl AgentNode {
             Err(error) if is_disconnection(&error) => return Ok(Takeover::NoPredecessor),
             result => result.context("the running agent did not answer")?,
         };
-        let has_backlogs = matches!(answer, Answer::Accepted { format_version: FORMAT_VERSION });
         let snapshot = match answer {
-            Answer::Accepted { format_version: format_version @ PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION } => {
-                receive_snapshot(&mut channel, format_version)
-            }
+            Answer::Accepted { format_version: FORMAT_VERSION } => receive_snapshot(&mut channel),
             Answer::Accepted { format_version } => bail!("the running agent chose the unknown format {format_version}"),
-            Answer::AcceptedByRelease => receive_released_snapshot(config, endpoint, &mut channel)
-                .map(|snapshot| (snapshot, PreloadedPolicies::default())),
+            Answer::AcceptedInFirstFormat => bail!("the running agent is of release 0.1; upgrade it to 0.3 first"),
             Answer::ShuttingDown => {
                 channel.read_to_end(&mut Vec::new()).context("the running agent did not exit")?;
                 return Ok(Takeover::NoPredecessor);
             }
             Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
         };
-        let result = snapshot.and_then(|(snapshot, policies)| {
-            Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies, has_backlogs)
-        });
+        let result = snapshot
+            .and_then(|(snapshot, policies)| Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies));
         result.map_err(|error| match error.downcast_ref::<io::Error>().filter(|error| is_disconnection(error)) {
             Some(_) => anyhow!("the takeover failed: the running agent gave it up or exited, and its log says why"),
             None => error.context("the takeover failed"),
@@ -91,7 +83,6 @@ impl AgentNode {
         channel: &mut Channel,
         Snapshot { mut agent, tables, listen_address, handoff_address, additions }: Snapshot,
         policies: &PreloadedPolicies,
-        has_backlogs: bool,
     ) -> Result<Takeover> {
         let started_at = Instant::now();
         let now = read_lease_clock();
@@ -116,10 +107,8 @@ impl AgentNode {
         let loaded_at = Instant::now();
         channel.send_message(&())?;
         let mut descriptors = node.receive_remainder(channel)?;
-        if has_backlogs {
-            node.import_filter_states(channel.receive_message()?);
-            descriptors.backlogs = receive_backlogs(channel)?;
-        }
+        node.import_filter_states(channel.receive_message()?);
+        descriptors.backlogs = receive_backlogs(channel)?;
         channel.send_message(&())?;
         // This is the host's only agent now, so no error may end it.
         drop(spare_descriptors);
@@ -226,43 +215,17 @@ fn is_disconnection(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset | io::ErrorKind::UnexpectedEof)
 }
 
-/// The inherited lease deadline would be late on a clock that is behind. The fixed settings show a clock offset, except
-/// that of a predecessor of an earlier release.
+/// The inherited lease deadline would be late on a clock that is behind.
 fn check_clock_reading(past_reading: Time, now: Time) -> Result<()> {
     let offset = past_reading.saturating_sub(now);
     ensure!(offset.is_zero(), "the running agent's clock is at least {offset:?} ahead; start in its time namespace");
     Ok(())
 }
 
-fn receive_snapshot(channel: &mut Channel, format_version: u32) -> Result<(Snapshot, PreloadedPolicies)> {
+fn receive_snapshot(channel: &mut Channel) -> Result<(Snapshot, PreloadedPolicies)> {
     let policies = PreloadedPolicies::receive_rounds(channel)?;
     channel.set_timeout(PREDECESSOR_TIMEOUT);
-    let mut snapshot: Snapshot = match format_version {
-        PREVIOUS_FORMAT_VERSION => channel.receive_message::<Snapshot<_, ()>>()?.convert_agent(|agent| agent),
-        _ => channel.receive_message()?,
-    };
+    let mut snapshot: Snapshot = channel.receive_message()?;
     policies.restore_rules(&mut snapshot.agent)?;
     Ok((snapshot, policies))
-}
-
-/// The predecessor's relays cannot renew this release's lease. So if there is a lease to lose, this fails unless the
-/// upgraded cluster can.
-fn receive_released_snapshot(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Snapshot> {
-    let snapshot: Snapshot<released::agent::SavedAgent, ()> = channel.receive_message()?;
-    let latest_reading = Cell::new(Time::ZERO);
-    let convert_time = |reading: Time| {
-        latest_reading.set(latest_reading.get().max(reading));
-        convert_boot_time_to_lease_time(reading)
-    };
-    let mut snapshot = snapshot.convert_agent(|agent| SavedAgent::from_released(agent, convert_time));
-    check_clock_reading(latest_reading.get(), read_boot_clock())?;
-    let (agent, agent_config) = (&mut snapshot.agent, config.create_agent_config(endpoint, &snapshot.handoff_address));
-    if let Some(request) = agent.get_leased_session_request(&agent_config, read_lease_clock()) {
-        let listed_addresses = agent.get_directory().relays.iter().map(|relay| &relay.address);
-        let addresses = listed_addresses.chain(&config.seed_addresses).cloned().collect();
-        let directory =
-            check_cluster(endpoint, addresses, request).context("the agent of release 0.1 keeps running")?;
-        agent.update_directory(directory);
-    }
-    Ok(snapshot)
 }

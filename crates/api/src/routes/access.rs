@@ -10,9 +10,9 @@ use epochwall_client::types::{
     TenantQuota, Token,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::command::Command;
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::state::{self, QuotaEdit, State, TokenRole};
+use epochwall_state::command::Command;
+use epochwall_state::{QuotaEdit, State, TokenRole};
 use epochwall_transport::normalize_serial;
 
 use crate::access::{check_tenant_id, generate_token, has_expired};
@@ -149,8 +149,8 @@ pub async fn list_quotas(Extension(call): CallExtension) -> Result<Response> {
 pub async fn set_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
     call.caller.require_operator()?;
     check_tenant_id(&tenant)?;
-    let (requested, default) = (call.parse_body::<Quota>().await?, state::Quota::default());
-    let quota = state::Quota {
+    let (requested, default) = (call.parse_body::<Quota>().await?, epochwall_state::Quota::default());
+    let quota = epochwall_state::Quota {
         max_policies: requested.max_policies,
         max_rules: requested.max_rules,
         changes_per_second: requested.changes_per_second,
@@ -170,7 +170,7 @@ pub async fn patch_quota(Extension(call): CallExtension, PathId(tenant): PathId)
     let QuotaPatch { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second } =
         call.parse_body().await?;
     let edit = QuotaEdit { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second };
-    check_rates(&edit.apply_to(state::Quota::default()))?;
+    check_rates(&edit.apply_to(epochwall_state::Quota::default()))?;
     let current = call.read_state(|state| Ok(state.get_quota(tenant.as_str()))).await?;
     let command = match call.is_level_3() {
         true => Command::EditQuota { tenant, edit },
@@ -179,7 +179,7 @@ pub async fn patch_quota(Extension(call): CallExtension, PathId(tenant): PathId)
     commit_setting(&call, command).await
 }
 
-fn check_rates(quota: &state::Quota) -> Result<()> {
+fn check_rates(quota: &epochwall_state::Quota) -> Result<()> {
     let rates = [
         ("changes_per_second", quota.changes_per_second),
         ("indexed_rules_per_second", quota.indexed_rules_per_second),
@@ -204,7 +204,7 @@ pub async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
     Ok(encode_json(&Change::new(call.commit(command).await?.revision, ChangeState::Enforced)))
 }
 
-fn describe_token(token: &state::Token) -> Token {
+fn describe_token(token: &epochwall_state::Token) -> Token {
     let (role, tenant) = match &token.role {
         TokenRole::Operator => (Role::Operator, None),
         TokenRole::Orchestrator => (Role::Orchestrator, None),
@@ -221,9 +221,14 @@ fn describe_token(token: &state::Token) -> Token {
 }
 
 fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {
-    let state::Quota { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second } =
-        state.get_quota(tenant.as_str());
-    let state::Usage { policy_count, rule_count, .. } = state.get_usage(tenant.as_str());
+    let epochwall_state::Quota {
+        max_policies,
+        max_rules,
+        changes_per_second,
+        indexed_rules_per_second,
+        cpu_ms_per_second,
+    } = state.get_quota(tenant.as_str());
+    let epochwall_state::Usage { policy_count, rule_count, .. } = state.get_usage(tenant.as_str());
     TenantQuota {
         tenant: tenant.clone(),
         quota: Quota {

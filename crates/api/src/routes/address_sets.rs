@@ -7,8 +7,9 @@ use epochwall_client::types::{
     PageQuery, PolicyFilter, PolicyQuery, Rollback,
 };
 use epochwall_policy::{AddressDelta, AddressSet, Id, Reference};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{AddressSetWrite, DependencyId, State, Versioned};
+use epochwall_protocol::content::DependencyId;
+use epochwall_state::command::Command;
+use epochwall_state::{AddressSetWrite, State, Versioned};
 
 use super::collections::{delete_record, list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};

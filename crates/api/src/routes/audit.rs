@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{AuditPage, AuditQuery, AuditRecord};
 use epochwall_policy::Id;
-use epochwall_protocol::state::{self, AuditLog, AuditSequence};
+use epochwall_state::{AuditLog, AuditSequence};
 
 use crate::audit::get_resource;
 use crate::call::{CallExtension, encode_json};
@@ -57,11 +57,13 @@ fn is_within(resource: &str, parent: &str) -> bool {
 }
 
 /// Returns the name of each collection, with the ids that the record's entry wrote in it.
-fn list_collections(state::AuditRecord { resources, .. }: &state::AuditRecord) -> [(&'static str, &[Id]); 3] {
+fn list_collections(
+    epochwall_state::AuditRecord { resources, .. }: &epochwall_state::AuditRecord,
+) -> [(&'static str, &[Id]); 3] {
     [("address-sets", &resources.address_sets), ("policies", &resources.policies), ("vms", &resources.vms)]
 }
 
-fn describe_record(sequence: AuditSequence, record: state::AuditRecord) -> AuditRecord {
+fn describe_record(sequence: AuditSequence, record: epochwall_state::AuditRecord) -> AuditRecord {
     let collections = list_collections(&record).into_iter();
     let mut resources: Vec<_> =
         collections.flat_map(|(name, ids)| ids.iter().map(move |id| format!("{name}/{id}"))).collect();

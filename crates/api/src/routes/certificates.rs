@@ -3,7 +3,7 @@
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Certificate, CertificateFilter, CertificateSummary, Page, PageQuery};
-use epochwall_protocol::state::NodeCertificate;
+use epochwall_state::NodeCertificate;
 use epochwall_store::Store;
 
 use crate::access::read_unix_time_ms;

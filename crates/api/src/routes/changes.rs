@@ -8,9 +8,9 @@ use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Page, PageQuery};
 use epochwall_policy::{AddressSet, Id, RuleSet};
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::Outcome;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{PlacementOutcome, PlacementWrite, State, Tables};
+use epochwall_state::command::Outcome;
+use epochwall_state::{PlacementOutcome, PlacementWrite, State, Tables};
+use epochwall_store_core::leader::Condition;
 
 use super::collections::has_version;
 use crate::call::{Call, CallExtension, encode_json};

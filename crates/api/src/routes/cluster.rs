@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
-use epochwall_protocol::state::State;
+use epochwall_state::State;
 use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::timeout_at;
 

@@ -7,8 +7,9 @@ use axum::response::Response;
 use epochwall_client::types::{PolicyFilter, PolicyQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Author, Command, Refusal};
-use epochwall_protocol::state::{Collection, DependencyId, Difference, HISTORY_LIMIT, State, Tables, Versioned};
+use epochwall_protocol::content::{DependencyId, Difference};
+use epochwall_state::command::{Author, Command, Refusal};
+use epochwall_state::{Collection, HISTORY_LIMIT, State, Tables, Versioned};
 use serde::Serialize;
 
 use super::ROWS_PER_LOCK;

@@ -10,7 +10,7 @@ use epochwall_client::types::{Explanation, PacketQuery, Verdict};
 use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
 use epochwall_policy::{Action, Direction, Id, NicIdentity, PacketHeader, PolicyMatch, TieredMatch, protocol};
 use epochwall_protocol::messages::HostQuery;
-use epochwall_protocol::state::{Host, State, Tables};
+use epochwall_state::{Host, State, Tables};
 use tokio::time::{Instant, timeout_at};
 
 use self::matches::Matcher;

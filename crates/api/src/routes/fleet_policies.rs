@@ -3,7 +3,7 @@
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{FleetPolicies, FleetPolicyList};
-use epochwall_protocol::command::Command;
+use epochwall_state::command::Command;
 
 use crate::call::{CallExtension, encode_versioned_json};
 use crate::error::Result;

@@ -8,13 +8,13 @@ use axum::response::Response;
 use az::{Az, SaturatingAs};
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::{Leader, Liveness};
 use epochwall_protocol::messages::DropCause;
-use epochwall_protocol::state::State;
-use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, SessionId, Time};
+use epochwall_state::State;
+use epochwall_state::command::Command;
 use epochwall_store::Store;
+use epochwall_store_core::Replica;
+use epochwall_store_core::leader::{Leader, Liveness};
 use tokio::time::{Instant, timeout_at};
 
 use super::ROWS_PER_LOCK;

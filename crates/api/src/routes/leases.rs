@@ -12,9 +12,10 @@ use epochwall_client::types::{
     Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
 };
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::{self, LeaseCommand, MIN_LEASE, SetId, SetKind, SetStatus, WitnessHealth};
-use epochwall_protocol::state::State;
+use epochwall_lease::{LeaseCommand, MIN_LEASE, WitnessHealth};
+use epochwall_protocol::messages::{SetId, SetKind, SetStatus};
+use epochwall_state::State;
+use epochwall_state::command::Command;
 
 use super::access::commit_setting;
 use super::hosts::wait_for_fence;
@@ -59,7 +60,7 @@ pub async fn fence_witness_set(
     let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
     let store = &call.api.store;
     let restarted_history = call.read_local_state(|state| Ok(state.find_attestable_history()))?;
-    if let Some(history) = restarted_history.filter(|&history| lease::get_unlisted_set_id(history) == id) {
+    if let Some(history) = restarted_history.filter(|&history| epochwall_lease::get_unlisted_set_id(history) == id) {
         // That entry attests the new history's unlisted set, so the rest is a repeat.
         call.commit(Command::RestartHistory { history }).await?;
     }
@@ -99,7 +100,7 @@ pub async fn fence_witness_set(
 
 /// `health` is empty on a node that does not lead.
 pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings {
-    let describe_member = |member: &lease::Member| Witness {
+    let describe_member = |member: &epochwall_protocol::messages::Member| Witness {
         id: member.id.clone(),
         address: member.address.clone(),
         failure_domain: member.failure_domain.clone(),
@@ -107,7 +108,7 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
             witness.is_healthy && witness.member.id == member.id && witness.member.address == member.address
         }),
     };
-    let describe_set = |set: &lease::WitnessSet| WitnessSet {
+    let describe_set = |set: &epochwall_protocol::messages::WitnessSet| WitnessSet {
         id: set.id,
         kind: match set.kind {
             SetKind::Dedicated => WitnessSetKind::Dedicated,

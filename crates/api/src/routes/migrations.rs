@@ -9,11 +9,12 @@ use epochwall_client::types::{
     Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, LEVEL_3, Outcome, Refusal};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::messages::HostQuery;
-use epochwall_protocol::state::{Decision, GrantState, State};
+use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::messages::{GrantState, HostQuery};
 use epochwall_protocol::{Epoch, Revision};
+use epochwall_state::command::{Command, Outcome, Refusal};
+use epochwall_state::{Decision, State};
+use epochwall_store_core::leader::Condition;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::{Call, CallExtension};

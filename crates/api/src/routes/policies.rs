@@ -7,8 +7,8 @@ use epochwall_client::types::{
     PolicyVersion, Rollback,
 };
 use epochwall_policy::{Id, RulePatch, RuleSet};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{PolicyWrite, State, Versioned};
+use epochwall_state::command::Command;
+use epochwall_state::{PolicyWrite, State, Versioned};
 
 use super::collections::{delete_record, list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};

@@ -13,11 +13,12 @@ use epochwall_client::types::{
     DifferenceKind, Nic, ReconciliationPlan, ReconciliationQuery, UnreportedHost, VmDifference, VmSpec,
 };
 use epochwall_protocol::HostIndex;
-use epochwall_protocol::command::Refusal;
+use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::history_ends::{ActivityReport, HistoryEnds, compute_history_ends};
 use epochwall_protocol::messages::{HistoryInventory, HostQuery};
-use epochwall_protocol::reconciliation::{self, Comparison, Difference};
-use epochwall_protocol::state::{self, DependencyId, Host, Restore, RestoreSource, Tables};
+use epochwall_state::command::Refusal;
+use epochwall_state::reconciliation::{self, Comparison, Difference};
+use epochwall_state::{Host, Restore, RestoreSource, Tables};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
@@ -169,10 +170,11 @@ async fn query_inventories(
 fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obstacle }: Difference) -> VmDifference {
     let restored = tables.get_vm(vm.as_str());
     let get_host_id = |host| tables.get_host(host).id.clone();
-    let encode_spec = |spec: &state::VmSpec| serde_json::json!(describe_spec(spec));
-    let list_changed_fields = |spec: &state::VmSpec| {
+    let encode_spec = |spec: &epochwall_protocol::messages::VmSpec| serde_json::json!(describe_spec(spec));
+    let list_changed_fields = |spec: &epochwall_protocol::messages::VmSpec| {
         let (policies, operator_policies, identity) = Default::default();
-        let default = state::VmSpec { tenant: spec.tenant.clone(), operator_policies, policies, identity };
+        let default =
+            epochwall_protocol::messages::VmSpec { tenant: spec.tenant.clone(), operator_policies, policies, identity };
         let (old, new) = (encode_spec(restored.map_or(&default, |vm| &vm.spec)), encode_spec(spec));
         let mut names: Vec<_> = [&old, &new].into_iter().flat_map(|spec| spec.as_object()).flatten().collect();
         names.retain(|(name, _)| old[*name] != new[*name] || restored.is_none() && *name == "tenant");
@@ -194,8 +196,8 @@ fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obsta
     }
 }
 
-fn describe_spec(spec: &state::VmSpec) -> VmSpec {
-    let state::VmSpec { tenant, operator_policies, policies, identity } = spec.clone();
+fn describe_spec(spec: &epochwall_protocol::messages::VmSpec) -> VmSpec {
+    let epochwall_protocol::messages::VmSpec { tenant, operator_policies, policies, identity } = spec.clone();
     let nic = identity.primary_nic;
     VmSpec {
         tenant,

@@ -7,8 +7,8 @@ use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use epochwall_protocol::leader::Suspension;
 use epochwall_protocol::lineage::Continuity;
+use epochwall_store_core::leader::Suspension;
 use tokio::time::{Instant, sleep};
 
 use crate::call::CallExtension;

@@ -6,9 +6,9 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::VmTraffic;
-use epochwall_protocol::command::Refusal;
-use epochwall_protocol::messages::HostQuery;
-use epochwall_protocol::state::{GrantState, State};
+use epochwall_protocol::messages::{GrantState, HostQuery};
+use epochwall_state::State;
+use epochwall_state::command::Refusal;
 use tokio::time::{sleep, timeout_at};
 
 use crate::call::{CallExtension, encode_json};

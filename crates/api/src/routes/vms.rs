@@ -11,9 +11,11 @@ use epochwall_client::types::{
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, NicIdentity, check_address_family};
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, NicEdit, Tables, VersionCache, VmEdit};
+use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::messages::GrantState;
+use epochwall_state::command::{Command, Refusal};
+use epochwall_state::{BulkEdit, Decision, NicEdit, Tables, VersionCache, VmEdit};
+use epochwall_store_core::leader::Condition;
 use imbl::OrdSet;
 
 use crate::access::check_tenant_id;
@@ -100,7 +102,7 @@ async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     }
     let policies = edit.policies.iter().chain(&edit.operator_policies).flatten();
     let policies = Vec::from_iter(policies.filter(|policy| call.caller.can_access_policy(policy)).cloned());
-    let compute_work = |state: &state::State| {
+    let compute_work = |state: &epochwall_state::State| {
         let vm = call.caller.find_vm(state, &id);
         vm.map(|vm| IndexWork::of_attachment(state, vm, policies.iter())).unwrap_or_default()
     };
@@ -212,7 +214,7 @@ pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
 
 fn describe_vms<'a>(
     tables: &'a Tables,
-    vms: Vec<(&Id, &'a state::Vm)>,
+    vms: Vec<(&Id, &'a epochwall_state::Vm)>,
     cache: &mut VersionCache<'a>,
     cancellation: &Cancellation,
 ) -> Result<Vec<Vm>> {
@@ -224,7 +226,7 @@ fn describe_vms<'a>(
 }
 
 /// Returns a superset of the matching VMs from the narrowest index, or `None` if no index applies.
-fn select_candidates(state: &state::State, filter: &VmFilter) -> Option<OrdSet<Id>> {
+fn select_candidates(state: &epochwall_state::State, filter: &VmFilter) -> Option<OrdSet<Id>> {
     match filter {
         VmFilter { host: Some(host), .. } => Some(
             state.find_host(host.as_str()).into_iter().flat_map(|host| state.get_host_vms(host)).cloned().collect(),
@@ -235,7 +237,7 @@ fn select_candidates(state: &state::State, filter: &VmFilter) -> Option<OrdSet<I
     }
 }
 
-fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
+fn matches_filter(tables: &Tables, vm: &epochwall_state::Vm, filter: &VmFilter) -> bool {
     let is_placed_on = |host: &Id| vm.get_placement().is_some_and(|grant| tables.get_host(grant.host).id == *host);
     !vm.is_deleted
         && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
@@ -244,7 +246,7 @@ fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
 }
 
-fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm, version: Revision) -> Vm {
+fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revision) -> Vm {
     let get_host_id = |host| tables.get_host(host).id.clone();
     let (nic, placement) = (&vm.spec.identity.primary_nic, vm.get_placement());
     let cutover = vm
@@ -361,11 +363,11 @@ mod tests {
     use super::*;
 
     /// Has one VM, whose policy names a group.
-    fn create_state() -> state::State {
-        let mut state = state::State::from(Tables::new(1, Duration::from_secs(5)));
+    fn create_state() -> epochwall_state::State {
+        let mut state = epochwall_state::State::from(Tables::new(1, Duration::from_secs(5)));
         let [policy, tenant, id] = ["acme.web", "acme", "vm"].map(|id| id.parse::<Id>().unwrap());
         let rules = json!([{"id": "peers", "priority": 1, "direction": "ingress", "action": "allow", "source_group": "acme.web"}]);
-        let spec = state::VmSpec {
+        let spec = epochwall_protocol::messages::VmSpec {
             tenant,
             operator_policies: Vec::new(),
             policies: vec![policy.clone()],

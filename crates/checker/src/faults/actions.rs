@@ -17,8 +17,7 @@ use super::nodes::{Majorities, Targets, get_cluster_status};
 use super::stall::DiskStall;
 use super::{Injector, retry_until_recovered, wait_for_progress};
 use crate::history::Effect;
-use crate::load::ReachedStep;
-use crate::load::create_prober;
+use crate::load::{ReachedStep, create_prober};
 
 /// One fault, ready to start.
 pub struct FaultPlan {

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use az::Az;
 use epochwall_classifier::{InstructionSet, Ipv4Key, Ipv6Key, Key, Lookup, Outcome, PolicyIndex};
-use epochwall_policy::{Direction, RuleSet, classbench, ipnet::IpNet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Direction, RuleSet, classbench};
 use serde::Serialize;
 
 const BATCH_SIZE: usize = 64;

@@ -7,7 +7,7 @@ use clap::Args;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
-use epochwall_protocol::state::HISTORY_LIMIT;
+use epochwall_state::HISTORY_LIMIT;
 use serde::Serialize;
 
 use super::Context;

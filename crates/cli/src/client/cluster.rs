@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use clap::Subcommand;
 use epochwall_client::types::{CertificateFilter, Voters};
+use epochwall_lease::MAX_RAISED_LEASE;
 use epochwall_policy::Id;
-use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::json;
 
 use super::output::{format_list, format_table, format_time};

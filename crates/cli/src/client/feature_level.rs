@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use epochwall_client::Client;
-use epochwall_protocol::command::LEVEL_3;
+use epochwall_protocol::feature_level::LEVEL_3;
 
 #[derive(Debug, thiserror::Error)]
 #[error(

@@ -7,7 +7,7 @@ use std::{env, fs, io};
 
 use anyhow::{Context as _, Result};
 use epochwall_policy::Id;
-use epochwall_protocol::state::HISTORY_LIMIT;
+use epochwall_state::HISTORY_LIMIT;
 use epochwall_transport::certificates::{WriteMode, write_file};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};

@@ -4,8 +4,8 @@ use std::fmt;
 
 use anyhow::Result;
 use clap::Args;
-use epochwall_protocol::relay::{DEDICATED_CAPACITY, Relay};
 use epochwall_relay::RelayNode;
+use epochwall_relay_core::{DEDICATED_CAPACITY, Relay};
 use epochwall_transport::renewal::{redirect_renewal, run_renewals};
 use epochwall_transport::{Role, services};
 

@@ -11,12 +11,13 @@ use az::SaturatingAs;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use epochwall_consensus::ConsensusConfig;
+use epochwall_lease::FencerConfig;
 use epochwall_protocol::HostIndex;
-use epochwall_protocol::leader::Liveness;
-use epochwall_protocol::lease::{FencerConfig, SetKind};
-use epochwall_protocol::relay::EMBEDDED_CAPACITY;
-use epochwall_protocol::state::Tables;
+use epochwall_protocol::messages::SetKind;
+use epochwall_relay_core::EMBEDDED_CAPACITY;
+use epochwall_state::Tables;
 use epochwall_store::{Store, StoreConfig};
+use epochwall_store_core::leader::Liveness;
 use epochwall_transport::Role;
 use epochwall_transport::renewal::{read_unix_time, run_renewals};
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE};
 use epochwall_policy::Id;
-use epochwall_protocol::lease::{DEFAULT_LEASE, MAX_LEASE};
-use epochwall_protocol::state::{State, Tables, TokenRole};
+use epochwall_state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_nodes, restore_tables};
 
 use super::parse_address;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use epochwall_protocol::lease::WitnessPhase;
-use epochwall_protocol::state::Tables;
+use epochwall_lease::WitnessPhase;
+use epochwall_state::Tables;
 use epochwall_transport::Role;
 use epochwall_transport::renewal::run_renewals;
 use epochwall_witness::{WitnessConfig, WitnessNode};

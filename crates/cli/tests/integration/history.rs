@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use epochwall_harness::probe::{Prober, create_tcp_header};
+use epochwall_lease::MAX_RAISED_LEASE;
 use epochwall_policy::Direction;
-use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::{Value, json};
 
 use crate::client::fixture::{RUNTIME, Run, TestCluster, User, create_rule, wait_until};

@@ -30,7 +30,7 @@ pub async fn send_snapshot(
         (chunk, reader) = spawn_blocking(move || reader.read_chunk(CHUNK_BYTES).map(|chunk| (chunk, reader))).await??;
         run_with_timeout(CHUNK_TIMEOUT, link.sender.wait_until_drained()).await?;
         replication.sent_chunk_count.fetch_add(1, Ordering::Relaxed);
-        link.sender.send_encoded(chunk.into());
+        link.sender.send_encoded(chunk);
     }
     let timeout = CHUNK_TIMEOUT + Duration::from_secs(snapshot.length / MIN_RESTORED_BYTES_PER_SECOND);
     run_with_timeout(timeout, link.receiver.receive()).await

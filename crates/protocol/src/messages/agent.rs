@@ -3,13 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use epochwall_encoding::Encoded;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
-use crate::command::{HandoffResult, SessionRequest};
-use crate::lease::WitnessView;
 use crate::lineage::{EraField, Position};
+use crate::messages::{HandoffResult, SessionRequest, WitnessView};
 use crate::{Epoch, HistoryId, Revision, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,11 @@ pub enum RelayToAgent {
     /// The relay with this address has not been answering the leader, so bodies are better fetched from another.
     /// A relay without a leader also answers `Open` with its own address.
     AvoidRelay(String),
+}
+
+/// Returns an encoded [`RelayToAgent::Body`] without content.
+pub fn encode_refusal(key: &BodyKey) -> Encoded {
+    Encoded::new(&RelayToAgent::Body(Body { key: key.clone(), rules: None }))
 }
 
 /// An agent's status at one instant. What it says of revisions stays true for ever.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use epochwall_policy::{Id, Reference, VmIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::lease::{SessionTerms, WitnessView};
+use crate::content::{Content, Delta, DependencyId, Edit};
 use crate::lineage::{Era, Lineage, decode_era_field, encode_era_field, get_era};
-use crate::state::{Content, Delta, DependencyId, Edit, FleetPolicies, GrantState};
+use crate::messages::{FleetPolicies, GrantState, SessionTerms, WitnessView};
 use crate::{Epoch, HistoryId, Revision, SessionId, Term};
 
 /// Names a session across histories.
@@ -102,6 +102,30 @@ pub struct VmView {
     pub identity: VmIdentity,
     /// In epoch order.
     pub grants: Vec<GrantView>,
+}
+
+impl VmView {
+    pub fn find_own_grant(&self, epoch: Epoch) -> Option<&GrantView> {
+        self.grants.iter().find(|grant| grant.epoch == epoch && grant.peer.is_none())
+    }
+
+    pub fn get_newest_own_grant(&self) -> Option<&GrantView> {
+        self.grants.iter().rfind(|grant| grant.peer.is_none())
+    }
+
+    /// Returns whether this host is the next to forward.
+    pub fn awaits_handoff(&self) -> bool {
+        self.find_successor().is_some_and(|grant| grant.peer.is_none())
+    }
+
+    /// Lists the other hosts that hold a grant before `epoch`.
+    pub fn list_predecessors(&self, epoch: Epoch) -> impl Iterator<Item = &Id> {
+        self.grants.iter().filter(move |grant| grant.epoch < epoch).flat_map(|grant| &grant.peer).map(|peer| &peer.host)
+    }
+
+    pub fn find_successor(&self) -> Option<&GrantView> {
+        self.grants.iter().find(|grant| matches!(grant.state, GrantState::Staged | GrantState::Pending))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,11 +3,17 @@
 mod agent;
 mod effects;
 mod queries;
+mod sessions;
 mod sizes;
 mod store;
+mod vms;
+mod witness_sets;
 
 pub use self::agent::*;
 pub use self::effects::*;
 pub use self::queries::*;
+pub use self::sessions::*;
 pub use self::sizes::*;
 pub use self::store::*;
+pub use self::vms::*;
+pub use self::witness_sets::*;

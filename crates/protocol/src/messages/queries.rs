@@ -5,9 +5,13 @@ use std::time::Duration;
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
+use crate::content::DependencyId;
 use crate::lineage::Position;
-use crate::state::{DependencyId, VmSpec};
+use crate::messages::VmSpec;
 use crate::{Epoch, HistoryId, Revision};
+
+/// The number of successive restores whose lost changes can be reconciled.
+pub const SOURCE_LIMIT: usize = 3;
 
 /// The agent answers each query with one message, which is an `Option` of the type that the variant names.
 #[derive(Clone, Debug, Serialize, Deserialize)]

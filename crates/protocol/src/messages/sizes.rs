@@ -3,7 +3,7 @@
 use epochwall_policy::{Id, NicIdentity, VmIdentity};
 
 use super::{ContentSource, Effect, EffectKind, RuleChanges};
-use crate::state::Difference;
+use crate::content::Difference;
 
 /// No link carries a larger effect. A message may also hold a few smaller ones.
 pub const MAX_EFFECT_BYTES: usize = 1 << 30;

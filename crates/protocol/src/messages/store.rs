@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use epochwall_encoding::Encoded;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{AbandonedSession, BodyKey, Directory, Effect, Report, SessionKey};
-use crate::command::SessionRequest;
 use crate::lineage::Position;
+use crate::messages::SessionRequest;
 use crate::{HistoryId, Location, Revision, Term};
 
 /// A relay's number for a host. The relay's process never gives it to another host.
@@ -33,7 +33,7 @@ pub enum StoreToRelay {
     Body {
         key: BodyKey,
         is_found: bool,
-        message: Bytes,
+        message: Encoded,
     },
     /// Every revoked certificate, ahead of the directory that lists it.
     RevokedSerials(Vec<String>),

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
-use epochwall_policy::{ChangeSummary, Id, RuleSet};
-use epochwall_protocol::agent::{
+use epochwall_agent_core::{
     Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TrackingStart, TransferAdmission,
 };
-use epochwall_protocol::command::SessionSecret;
-use epochwall_protocol::lease::Datagram;
-use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
+use epochwall_lease::Datagram;
+use epochwall_policy::{ChangeSummary, Id, RuleSet};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, SessionSecret};
 use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
 
@@ -69,7 +68,7 @@ impl Cluster {
         let (mut agent, tables) = match machine.saved.take() {
             Some((bytes, tables)) => {
                 let (mut saved, additions): (SavedAgent, _) =
-                    postcard::from_bytes(&bytes).expect("a saved agent decodes");
+                    epochwall_encoding::decode(&bytes).expect("a saved agent decodes");
                 saved.additions = additions;
                 (Agent::resume(config, saved, now), tables)
             }
@@ -113,7 +112,7 @@ impl Cluster {
             Exit::Upgrade | Exit::UpgradeWhileStopping => {
                 let saved = agent.save();
                 let additions = saved.additions.as_ref().filter(|_| exit == Exit::Upgrade);
-                machine.saved = Some((postcard::to_stdvec(&(&saved, additions)).expect("it encodes"), tables));
+                machine.saved = Some((epochwall_encoding::encode(&(&saved, additions)), tables));
             }
             Exit::PowerLoss => machine.secrets.clear(),
             Exit::Crash | Exit::Shutdown => machine.table_files = tables,

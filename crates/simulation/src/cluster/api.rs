@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Request};
-use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
-use epochwall_protocol::lease::{LeaseCommand, SetStatus};
+use epochwall_lease::LeaseCommand;
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::state::PlacementOutcome;
+use epochwall_protocol::messages::SetStatus;
 use epochwall_protocol::{Revision, Term};
+use epochwall_state::PlacementOutcome;
+use epochwall_state::command::{Command, Idempotency, Outcome, Refusal, Request};
+use epochwall_store_core::leader::{ChangeStatus, Condition, WatchId};
 
 use super::staging::StagedWrites;
 use super::{Cluster, Input, NodeId};

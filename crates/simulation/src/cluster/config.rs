@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::lease::FencerConfig;
-use epochwall_protocol::relay::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY};
-use epochwall_protocol::store::EFFECT_LOG_LIMIT_BYTES;
+use epochwall_lease::FencerConfig;
+use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY};
+use epochwall_store_core::EFFECT_LOG_LIMIT_BYTES;
 
 #[derive(Clone, Debug)]
 pub struct Config {

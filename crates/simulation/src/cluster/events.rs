@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use az::{Az, SaturatingAs};
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::command::Request;
 use epochwall_protocol::{Epoch, LinkId, Time};
+use epochwall_state::command::Request;
 use rand::Rng;
 
 use super::network::{Packet, Service};

@@ -22,12 +22,13 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use epochwall_lease::Witness;
 use epochwall_policy::Id;
-use epochwall_protocol::lease::{Witness, WitnessView};
 use epochwall_protocol::lineage::Position;
-use epochwall_protocol::relay::Relay;
-use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::messages::WitnessView;
 use epochwall_protocol::{Location, Time};
+use epochwall_relay_core::Relay;
+use epochwall_state::{State, Tables};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 

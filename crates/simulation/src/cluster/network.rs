@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use az::Az;
+use epochwall_lease::{Datagram, StoreToWitness, WitnessToStore};
 use epochwall_policy::Id;
-use epochwall_protocol::lease::{Datagram, StoreToWitness, WitnessToStore};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
 use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
 use epochwall_protocol::{Epoch, LinkId, Time};

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Suspension;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_lease::LeaseCommand;
 use epochwall_protocol::lineage::{Continuity, Position, TERMS_PER_ERA, get_era};
-use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Revision, Term};
+use epochwall_state::command::Command;
+use epochwall_state::{State, Tables};
+use epochwall_store_core::leader::Suspension;
 
 use super::raft::Raft;
 use super::stores::Store;

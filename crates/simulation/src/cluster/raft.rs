@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, Request};
-use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::store::StoreNode;
 use epochwall_protocol::{Revision, Term, Time};
+use epochwall_state::command::{Command, Request};
+use epochwall_state::{State, Tables};
+use epochwall_store_core::StoreNode;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -2,7 +2,7 @@
 
 use epochwall_protocol::Time;
 use epochwall_protocol::messages::RelayToStore;
-use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
+use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 use rand::Rng;
 
 use super::events::Machine;
@@ -41,7 +41,7 @@ impl Cluster {
         match action {
             RelayAction::SendToAgent(link, message) => self.send(link, CLIENT, Message::ToAgent(message)),
             RelayAction::SendBodyToAgent(link, bytes) => {
-                self.send(link, CLIENT, Message::ToAgent(postcard::from_bytes(&bytes).expect("a body decodes")));
+                self.send(link, CLIENT, Message::ToAgent(epochwall_encoding::decode(&bytes).expect("a body decodes")));
             }
             RelayAction::CloseAgentLink(link) => {
                 self.count("refused subscriptions");

@@ -2,8 +2,8 @@
 //! what they refer to, so they must be harmless at any time and on any link.
 
 use az::Az;
+use epochwall_lease::WitnessToStore;
 use epochwall_protocol::LinkId;
-use epochwall_protocol::lease::WitnessToStore;
 use epochwall_protocol::messages::{AgentToRelay, HostEvent, RelayToStore, StoreToRelay};
 
 use super::network::{Link, Message, Packet};

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{DependencyId, Dependent, Tables, UploadChunk};
+use epochwall_protocol::content::DependencyId;
+use epochwall_state::command::{Command, Outcome, Refusal, Request};
+use epochwall_state::{Dependent, Tables, UploadChunk};
 
 use super::Cluster;
 

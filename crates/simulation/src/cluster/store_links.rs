@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use az::Az;
+use epochwall_lease::STATUS_INTERVAL;
 use epochwall_protocol::LinkId;
-use epochwall_protocol::lease::STATUS_INTERVAL;
 use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
 
 use super::network::{CLIENT, Link, SERVER, Service};

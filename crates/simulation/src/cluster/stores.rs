@@ -1,11 +1,12 @@
 //! The runtime of a store node: it passes committed entries and Raft's status to the state machine.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::{DeliveryStatistics, LeaderConfig};
-use epochwall_protocol::lease::{LeaseCommand, SetKind};
-use epochwall_protocol::state::Tables;
-use epochwall_protocol::store::{StoreAction, StoreNode};
+use epochwall_lease::LeaseCommand;
+use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Revision, Term, Time};
+use epochwall_state::Tables;
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::{DeliveryStatistics, LeaderConfig};
+use epochwall_store_core::{StoreAction, StoreNode};
 use rand::Rng;
 
 use super::events::Machine;

@@ -1,6 +1,7 @@
 //! The runtime of a witness, dedicated or inside a store node.
 
-use epochwall_protocol::lease::{Datagram, Member, StoreToWitness, Witness, WitnessToStore};
+use epochwall_lease::{Datagram, StoreToWitness, Witness, WitnessToStore};
+use epochwall_protocol::messages::Member;
 use epochwall_protocol::{LinkId, Location};
 use rand::Rng;
 

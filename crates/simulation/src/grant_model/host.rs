@@ -5,13 +5,14 @@ use std::fmt::{self, Write};
 use std::hash::{DefaultHasher, Hasher};
 
 use az::Az;
+use epochwall_agent_core::{Agent, AgentAction, AgentConfig};
+use epochwall_lease::LeaseTable;
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
-use epochwall_protocol::command::SessionSecret;
-use epochwall_protocol::lease::LeaseTable;
-use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, Report, StoreToRelay};
-use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
+use epochwall_protocol::messages::{
+    AgentToRelay, Handoff, RelayToAgent, RelayToStore, Report, SessionSecret, StoreToRelay,
+};
 use epochwall_protocol::{LinkId, Location, Revision, Time};
+use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 
 use super::leases::answer_request;
 use super::world::{Delivery, NOW};
@@ -94,7 +95,7 @@ impl Host {
                 match action {
                     RelayAction::SendToAgent(_, message) => self.deliver(message),
                     RelayAction::SendBodyToAgent(_, bytes) => {
-                        self.deliver(postcard::from_bytes(&bytes).expect("a body decodes"))
+                        self.deliver(epochwall_encoding::decode(&bytes).expect("a body decodes"))
                     }
                     RelayAction::SendToStore(_, message) => outputs.push(Output::ToStore(message)),
                     action => panic!("a relay with one host has no reason for {action:?}"),

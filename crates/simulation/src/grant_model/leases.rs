@@ -1,11 +1,10 @@
 //! The witness that approves every session of the search. It keeps nothing from one request to the next.
 
+use epochwall_lease::{Datagram, Floor, LeaseCommand, LeaseTable, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::HostIndex;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::{
-    Datagram, Floor, LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore,
-};
-use epochwall_protocol::state::State;
+use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_state::State;
+use epochwall_state::command::Command;
 
 use super::world::{NOW, TERM};
 use crate::workload::parse_id;

@@ -10,7 +10,7 @@ mod leases;
 mod uploads;
 mod world;
 
-use epochwall_protocol::state::Decision;
+use epochwall_state::Decision;
 use stateright::{Checker, Model, Property};
 
 use self::world::World;

@@ -1,7 +1,7 @@
 //! The last entries of the uploads. The search logs them in every order, which includes every mistake of their author.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{UploadId, UploadPlan};
+use epochwall_state::command::Command;
+use epochwall_state::{UploadId, UploadPlan};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct UploadEntries(Vec<(UploadId, Command)>);

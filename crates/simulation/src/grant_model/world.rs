@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use az::Az;
+use epochwall_agent_core::TransferAdmission;
+use epochwall_lease::{FencerConfig, Floor, LeaseTable};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::TransferAdmission;
-use epochwall_protocol::command::{Command, Request};
-use epochwall_protocol::leader::{Condition, LeaderConfig};
-use epochwall_protocol::lease::{FencerConfig, Floor, LeaseTable};
 use epochwall_protocol::messages::{self, Handoff, StoreToRelay};
-use epochwall_protocol::state::{Decision, State, Tables};
-use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
 use epochwall_protocol::{Epoch, LinkId, Revision, Term, Time};
+use epochwall_state::command::{Command, Request};
+use epochwall_state::{Decision, State, Tables};
+use epochwall_store_core::leader::{Condition, LeaderConfig};
+use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 
 use super::host::{Host, Output};
 use super::leases::{add_floor, install_witness};

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use epochwall_agent_core::{Gate, Tiers};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Reference, RuleSet};
 use epochwall_protocol::Revision;
-use epochwall_protocol::agent::{Gate, Tiers};
-use epochwall_protocol::state::VmSpec;
+use epochwall_protocol::messages::VmSpec;
 
 use super::ledger::{Ledger, Subject};
 use crate::workload::LinearIndex;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, NicIdentity, RuleSet};
-use epochwall_protocol::command::{BulkVm, Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{
-    Content, Decision, DependencyId, GrantState, NicEdit, Tables, UploadPlan, Uploadable, VmSpec, Write,
-};
+use epochwall_protocol::content::{Content, DependencyId};
+use epochwall_protocol::messages::{GrantState, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
+use epochwall_state::command::{BulkVm, Command, Outcome, Refusal, Request};
+use epochwall_state::{Decision, NicEdit, Tables, UploadPlan, Uploadable, Write};
 
 use super::dependencies::{GateContents, GroupKey, Members};
 

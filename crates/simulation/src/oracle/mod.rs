@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 
+use epochwall_agent_core::{Gate, GateIndex, IndexReplacement};
+use epochwall_lease::Datagram;
 use epochwall_policy::Id;
-use epochwall_protocol::agent::{Gate, GateIndex, IndexReplacement};
-use epochwall_protocol::command::{Command, Outcome, Request};
-use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
-use epochwall_protocol::state::Tables;
 use epochwall_protocol::{Epoch, Revision, SessionId, Time};
+use epochwall_state::Tables;
+use epochwall_state::command::{Command, Outcome, Request};
 
 pub use self::ledger::Ledger;
 use self::ledger::Subject;

@@ -1,8 +1,8 @@
 //! Operations on address sets, groups and fleet policies. Few addresses and tenants make VMs share and reuse addresses.
 
 use epochwall_policy::{Action, AddressDelta, Reference};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::{BulkEdit, NicEdit, VmEdit};
+use epochwall_state::command::Command;
+use epochwall_state::{BulkEdit, NicEdit, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

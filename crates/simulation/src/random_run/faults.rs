@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_lease::LeaseCommand;
+use epochwall_state::command::Command;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;

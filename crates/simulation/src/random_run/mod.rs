@@ -7,10 +7,10 @@ mod operations;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochwall_lease::FencerConfig;
 use epochwall_protocol::Time;
-use epochwall_protocol::command::Request;
-use epochwall_protocol::leader::Suspension;
-use epochwall_protocol::lease::FencerConfig;
+use epochwall_state::command::Request;
+use epochwall_store_core::leader::Suspension;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -1,11 +1,10 @@
 //! The tenants, the orchestrator and the hypervisors.
 
 use epochwall_protocol::Revision;
-use epochwall_protocol::command::{Command, Idempotency, Request};
-use epochwall_protocol::state::Decision;
+use epochwall_state::Decision;
+use epochwall_state::command::{Command, Idempotency, Request};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-
 use strum::VariantArray;
 
 use super::{Run, choose};

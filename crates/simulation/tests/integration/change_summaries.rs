@@ -2,9 +2,9 @@
 
 use epochwall_policy::{ChangeSummary, PortBlocks};
 use epochwall_protocol::Revision;
-use epochwall_protocol::state::Decision::Cutover;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{add_rule, put_vm};
+use epochwall_state::Decision::Cutover;
 
 use crate::scenario::*;
 

@@ -1,9 +1,9 @@
 //! A long round trip is no stall.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_lease::LeaseCommand;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
+use epochwall_state::command::Command;
 
 use crate::scenario::*;
 

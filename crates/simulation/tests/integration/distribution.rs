@@ -4,10 +4,10 @@ mod sets;
 
 use std::time::Duration;
 
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, parse_id, put_vm};
+use epochwall_state::Decision;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

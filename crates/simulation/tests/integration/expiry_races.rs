@@ -1,10 +1,10 @@
 //! Attempts to renew a lease past its fence. Random runs seldom line up this many faults.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_lease::LeaseCommand;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,8 +1,8 @@
 //! Single faults under which a change or a placement must still complete.
 
-use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

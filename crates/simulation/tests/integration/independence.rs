@@ -1,9 +1,9 @@
 //! A change waits only for its own VMs, and a staged write delays only its author.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Author, Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id, put_policy, put_vm};
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,10 +1,10 @@
 //! Control-plane faults that have been reported in other systems.
 
-use epochwall_protocol::command::{Command, Refusal};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id, put_vm};
+use epochwall_state::Decision;
+use epochwall_state::command::{Command, Refusal};
+use epochwall_store_core::leader::Condition;
 use rand::seq::SliceRandom;
 
 use crate::scenario::*;

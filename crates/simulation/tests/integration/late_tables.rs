@@ -1,9 +1,9 @@
 //! A host whose table is late knows that, and the rule versions under which the missing connections may have opened.
 
+use epochwall_agent_core::ORPHAN_RETENTION;
 use epochwall_protocol::Revision;
-use epochwall_protocol::agent::ORPHAN_RETENTION;
-use epochwall_protocol::state::Decision::Cutover;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_state::Decision::Cutover;
 
 use crate::scenario::*;
 
@@ -99,7 +99,7 @@ fn late_table_keeps_its_deadline_through_an_abort_of_the_next_migration() {
         let deadline = scenario.get_table_label(target, "vm").get_delivery_deadline().unwrap();
         assert!(deadline < epochwall_protocol::Time::MAX);
         let epoch = scenario.stage(third);
-        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.finish(epoch, epochwall_state::Decision::Abort);
         scenario.wait(LEASE * 10);
         assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), Some(deadline));
     });
@@ -124,7 +124,7 @@ fn abort_of_the_next_migration_adds_no_version_to_a_late_table() {
         // The abort then removes the grant of `third` at once, so no other host can have forwarded.
         scenario.inject(Fault::Stopped(third, Exit::Shutdown));
         scenario.wait(millis(100));
-        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.finish(epoch, epochwall_state::Decision::Abort);
         scenario.wait(millis(100));
         supersede_version(scenario);
         assert_eq!(scenario.list_earlier_versions(target, "vm"), expected);

@@ -1,9 +1,9 @@
 //! Failures of the control plane that must not end a healthy host's lease.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::{LeaseCommand, MIN_LEASE};
+use epochwall_lease::{LeaseCommand, MIN_LEASE};
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
+use epochwall_state::command::Command;
 
 use crate::scenario::*;
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_lease::LeaseCommand;
 use epochwall_simulation::cluster::{Cluster, Config, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, put_vm};
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use az::Az;
-use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

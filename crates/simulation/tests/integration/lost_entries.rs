@@ -1,11 +1,12 @@
 //! Restores, and the loss of a majority's disks.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::{LeaseCommand, MAX_RAISED_LEASE, SetStatus};
+use epochwall_lease::{LeaseCommand, MAX_RAISED_LEASE};
 use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::messages::SetStatus;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, parse_id, put_vm};
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

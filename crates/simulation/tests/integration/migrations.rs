@@ -1,11 +1,11 @@
 //! Migrations under failures.
 
+use epochwall_agent_core::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
 use epochwall_protocol::Epoch;
-use epochwall_protocol::agent::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision::{self, Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, parse_id};
+use epochwall_state::Decision::{self, Abort, Cutover};
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,8 +1,8 @@
 //! What a table lacks is still awaited at the VM's next epoch, and no earlier rule version is kept without a cause.
 
 use epochwall_protocol::Epoch;
-use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
+use epochwall_state::Decision::{Abort, Cutover};
 
 use crate::scenario::*;
 

@@ -1,8 +1,8 @@
 //! Partitions that keep an effect or its fetch from a host that still renews its lease.
 
-use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Author, Config, Fault};
 use epochwall_simulation::workload::{Edit, put_policy};
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, put_vm};
+use epochwall_state::Decision;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,9 +1,9 @@
 //! The witness sets around a recovery.
 
-use epochwall_protocol::leader::{Condition, Suspension};
-use epochwall_protocol::lease::WitnessSet;
+use epochwall_protocol::messages::WitnessSet;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
+use epochwall_store_core::leader::{Condition, Suspension};
 
 use crate::scenario::*;
 

@@ -1,11 +1,12 @@
 //! A hypervisor's release while a change is in flight and the store is down.
 
-use epochwall_protocol::agent::ReleaseError;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{Decision, GrantState};
+use epochwall_agent_core::ReleaseError;
+use epochwall_protocol::messages::GrantState;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id};
+use epochwall_state::Decision;
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,8 +1,8 @@
 //! A revoked host loses its lease whatever the state of the relays, and no other host does.
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::NodeCertificate;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_state::NodeCertificate;
+use epochwall_state::command::Command;
 
 use crate::scenario::*;
 

@@ -1,7 +1,7 @@
 //! The evidence of a witness set that the hosts hold, for a rollback of every voter's disk.
 
-use epochwall_protocol::command::Command;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
+use epochwall_state::command::Command;
 
 use crate::recoveries::{has_witnesses, isolate_witnesses, stop_witnesses};
 use crate::scenario::*;

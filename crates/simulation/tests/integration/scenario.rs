@@ -3,13 +3,13 @@
 use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, Outcome};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::FencerConfig;
-use epochwall_protocol::state::Decision;
+use epochwall_lease::FencerConfig;
 use epochwall_protocol::{Epoch, Revision};
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, parse_id, put_policy, put_vm};
+use epochwall_state::Decision;
+use epochwall_state::command::{Command, Outcome};
+use epochwall_store_core::leader::Condition;
 
 pub const TIMEOUT: Duration = Duration::from_secs(40);
 pub const LEASE: Duration = Duration::from_secs(5);

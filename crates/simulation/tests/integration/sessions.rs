@@ -1,12 +1,12 @@
 //! When sessions expire, and when they must not.
 
+use epochwall_agent_core::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, LinearIndex, parse_id, put_vm};
+use epochwall_state::Decision;
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -1,11 +1,11 @@
 //! A connection table is deleted only once another copy is complete or its VM has left, and reaches no other VM.
 
+use epochwall_agent_core::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT};
 use epochwall_protocol::Epoch;
-use epochwall_protocol::agent::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::Decision::Cutover;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{parse_id, put_vm};
+use epochwall_state::Decision::Cutover;
+use epochwall_state::command::Command;
 
 use crate::scenario::*;
 
@@ -159,7 +159,7 @@ fn table_stays_complete_through_an_abort_before_the_release() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);
         let epoch = scenario.stage(target);
-        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.finish(epoch, epochwall_state::Decision::Abort);
         scenario.wait(LEASE);
         assert!(get_epoch(scenario) > epoch);
         assert_eq!(scenario.get_table_label(source, "vm").get_delivery_deadline(), None);
@@ -193,7 +193,7 @@ fn target_that_restarts_between_the_release_and_an_abort_hands_its_connections_b
             scenario.wait(LEASE);
             assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
             assert!(has_connections(scenario, target, epoch) && !has_connections(scenario, source, epoch));
-            scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+            scenario.finish(epoch, epochwall_state::Decision::Abort);
             scenario.wait_for_gate(LEASE, source);
             scenario.wait(millis(100));
             assert!(has_connections(scenario, source, epoch));
@@ -222,7 +222,7 @@ fn target_that_is_down_at_an_abort_hands_its_connections_back() {
         scenario.wait_for_gate(LEASE, target);
         scenario.inject(Fault::Stopped(target, Exit::Shutdown));
         scenario.wait(LEASE);
-        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.finish(epoch, epochwall_state::Decision::Abort);
         scenario.repair_all();
         scenario.wait(LEASE * 2);
         assert!(has_connections(scenario, source, epoch), "the target's connections are lost");

@@ -1,10 +1,10 @@
 //! Only one process acts for a host, and a session that has ended gets no further lease.
 
+use epochwall_agent_core::{ReleaseError, TransferAdmission};
 use epochwall_protocol::Epoch;
-use epochwall_protocol::agent::{ReleaseError, TransferAdmission};
-use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::parse_id;
+use epochwall_state::Decision::{Abort, Cutover};
 
 use crate::scenario::*;
 

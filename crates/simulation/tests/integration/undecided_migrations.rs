@@ -1,12 +1,12 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
+use epochwall_agent_core::ReleaseError;
 use epochwall_protocol::Epoch;
-use epochwall_protocol::agent::ReleaseError;
-use epochwall_protocol::command::{Command, Idempotency, Refusal, Request};
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id};
+use epochwall_state::Decision::{Abort, Cutover};
+use epochwall_state::command::{Command, Idempotency, Refusal, Request};
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use epochwall_protocol::command::Command;
+use epochwall_state::command::Command;
 use epochwall_store::StoreError;
 
 use crate::fixture::*;

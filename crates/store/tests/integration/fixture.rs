@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_consensus::{ConsensusConfig, create_cluster};
+use epochwall_lease::FencerConfig;
 use epochwall_policy::{Id, VmIdentity};
 use epochwall_protocol::Location;
-use epochwall_protocol::lease::FencerConfig;
-use epochwall_protocol::state::VmSpec;
+use epochwall_protocol::messages::VmSpec;
 use epochwall_store::{Store, StoreConfig, create_tables};
 use epochwall_transport::{Endpoint, Link, Role, Service, services};
 use tempfile::TempDir;

@@ -8,10 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
-use epochwall_protocol::command::{BulkVm, Command, SessionRequest};
 use epochwall_protocol::compute_digest;
 use epochwall_protocol::lineage::Era;
-use epochwall_protocol::messages::{AgentToRelay, BodyKey, EffectKind, RelayToAgent, Report, SessionKey, VmStatus};
+use epochwall_protocol::messages::{
+    AgentToRelay, BodyKey, EffectKind, RelayToAgent, Report, SessionKey, SessionRequest, VmStatus,
+};
+use epochwall_state::command::{BulkVm, Command};
 use epochwall_transport::{Link, Role, encode, services};
 use tokio::task::JoinSet;
 use tokio::time::timeout;

@@ -2,8 +2,8 @@
 
 use az::Az;
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
-use epochwall_protocol::command::{Command, Refusal, Request};
-use epochwall_protocol::state::{PolicyWrite, UploadChunk, UploadPlan};
+use epochwall_state::command::{Command, Refusal, Request};
+use epochwall_state::{PolicyWrite, UploadChunk, UploadPlan};
 use epochwall_store::StoreError;
 
 use crate::fixture::*;

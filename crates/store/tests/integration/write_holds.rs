@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use epochwall_protocol::command::Command;
+use epochwall_state::command::Command;
 use tokio::time::timeout;
 
 use crate::fixture::*;

@@ -94,7 +94,7 @@ async fn state_of_a_large_host_passes_every_link_that_carries_it() {
     let server = listener.accept().await;
     // It also exceeds the queue's limit for smaller messages.
     let size_bytes = 260 << 20;
-    server.sender.send_encoded(vec![7; size_bytes].into());
+    server.sender.send_encoded(bytes::Bytes::from(vec![7; size_bytes]));
     assert_eq!(client.receiver.receive_encoded().await.unwrap().len(), size_bytes);
 }
 

@@ -5,7 +5,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
     Direction, Id, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch, find_tiered_match,
 };
-use epochwall_protocol::state::{Tables, Vm};
+use epochwall_state::{Tables, Vm};
 use imbl::OrdSet;
 
 use crate::access::Caller;

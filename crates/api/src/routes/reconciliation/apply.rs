@@ -7,8 +7,8 @@ use epochwall_client::types::{
     DifferenceKind, Reconciliation, ReconciliationFailure, ReconciliationResult, VmDifference,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, Idempotency, LostWrite, Outcome, Request};
-use epochwall_protocol::state::{AuditNote, AuditScope};
+use epochwall_state::command::{Command, Idempotency, LostWrite, Outcome, Request};
+use epochwall_state::{AuditNote, AuditScope};
 use futures_util::{StreamExt, stream};
 
 use super::require_restore;

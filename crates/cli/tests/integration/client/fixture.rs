@@ -7,8 +7,7 @@ use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use epochwall_client::UNKNOWN_STATE_HEADER;
-use epochwall_client::{HttpClient, create_http_client, load_tls_config};
+use epochwall_client::{HttpClient, UNKNOWN_STATE_HEADER, create_http_client, load_tls_config};
 use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
 use epochwall_harness::probe::{Prober, create_tcp_header};
 use epochwall_policy::Direction;

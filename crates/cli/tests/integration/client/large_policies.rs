@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use epochwall_client::{create_http_client, load_tls_config};
 use epochwall_harness::cluster::ClusterConfig;
-use epochwall_protocol::state::Tables;
+use epochwall_state::Tables;
 use serde_json::Value::Null;
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
-use epochwall_protocol::state::Tables;
+use epochwall_state::Tables;
 use serde_json::Value;
 
 use super::fixture::{TestCluster, wait_until};

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use epochwall_harness::cluster::ClusterConfig;
-use epochwall_protocol::state::Tables;
+use epochwall_state::Tables;
 use serde_json::json;
 
 use super::fixture::{TestCluster, create_rule, wait_until};

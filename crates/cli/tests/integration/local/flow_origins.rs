@@ -105,7 +105,7 @@ fn table_counts_as_lost_after_a_restore_of_the_store() {
     fixture.cluster.restore_store("store-0", &arguments).unwrap();
     fixture.cluster.restart_node("store-0", RestartDisk::Current).unwrap();
     // A restored store waits out the longest lease, which is all of one `wait_until`.
-    std::thread::sleep(epochwall_protocol::lease::MAX_RAISED_LEASE);
+    std::thread::sleep(epochwall_lease::MAX_RAISED_LEASE);
     wait_until("the gate is open at a new epoch", || get_epoch() > old_epoch);
     assert!(is_reply_forwarded(&fixture, "host-0", 5000));
     fixture.set_udp_rules(false);

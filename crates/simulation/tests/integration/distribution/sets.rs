@@ -1,11 +1,11 @@
 //! Changes of address sets, groups and fleet policies have the guarantees of a rule change.
 
 use epochwall_policy::{Action, Reference};
-use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::*;
+use epochwall_state::Decision;
+use epochwall_state::command::Command;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 

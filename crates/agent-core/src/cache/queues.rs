@@ -1,0 +1,170 @@
+//! The entries that wait for each kind of task, so that starting one task does not visit every entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use epochwall_protocol::content::DependencyId;
+
+use super::{CachedDependency, DependencyCache};
+use crate::builds::{QueueKey, Task};
+use crate::{BuildPriority, RuleIndex};
+
+/// The scheduler chooses among this many of an owner's entries of one priority and size class, those that have waited longest.
+pub(super) const CANDIDATE_LIMIT: usize = 64;
+/// Each listing of candidates checks the priority of this many unchanged entries again.
+const RECHECK_LIMIT: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum TaskKind {
+    Fetch,
+    Build,
+    Rebuild,
+    EditJob,
+}
+
+impl TaskKind {
+    pub const ALL: [Self; 4] = [Self::Fetch, Self::Build, Self::Rebuild, Self::EditJob];
+}
+
+/// The owner, and the scheduler's queue.
+type QueueId = (String, QueueKey);
+
+/// May also hold entries that no longer wait.
+#[derive(Clone, Debug, Default)]
+pub(super) struct TaskQueue {
+    /// Each is ordered by sequence number, so oldest first.
+    queues: BTreeMap<QueueId, BTreeMap<u64, DependencyId>>,
+    positions: BTreeMap<DependencyId, Position>,
+    /// The entries that are new, or whose size class may have changed.
+    changed_ids: BTreeSet<DependencyId>,
+    /// The last entry whose priority was checked. A priority follows the gates, so it changes while the entry does not.
+    cursor: Option<DependencyId>,
+    next_sequence_number: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Position {
+    sequence_number: u64,
+    /// `None` until the entry is classified.
+    key: Option<QueueKey>,
+}
+
+fn get_queue_id(id: &DependencyId, key: QueueKey) -> QueueId {
+    (id.get_owner().unwrap_or_default().to_owned(), key)
+}
+
+impl TaskQueue {
+    /// An entry that is already queued keeps its sequence number.
+    fn push_entry(&mut self, id: &DependencyId) {
+        self.next_sequence_number += 1;
+        self.positions.entry(id.clone()).or_insert(Position { sequence_number: self.next_sequence_number, key: None });
+        self.changed_ids.insert(id.clone());
+    }
+
+    /// Returns whether `id` was queued.
+    fn remove_entry(&mut self, id: &DependencyId) -> bool {
+        let is_queued = self.set_queue_key(id, None);
+        self.positions.remove(id);
+        is_queued
+    }
+
+    /// Returns whether `id` is queued.
+    fn set_queue_key(&mut self, id: &DependencyId, key: Option<QueueKey>) -> bool {
+        let Some(position) = self.positions.get_mut(id) else { return false };
+        let old_key = std::mem::replace(&mut position.key, key);
+        if old_key != key {
+            if let Some(queue) = old_key.and_then(|key| self.queues.get_mut(&get_queue_id(id, key))) {
+                queue.remove(&position.sequence_number);
+            }
+            if let Some(key) = key {
+                self.queues.entry(get_queue_id(id, key)).or_default().insert(position.sequence_number, id.clone());
+            }
+        }
+        true
+    }
+
+    /// Returns the changed entries, and the next [`RECHECK_LIMIT`] of all entries in a cycle.
+    fn take_ids_to_classify(&mut self) -> BTreeSet<DependencyId> {
+        let start = self.cursor.take().map_or(Unbounded, Excluded);
+        let ids =
+            Vec::from_iter(self.positions.range((start, Unbounded)).take(RECHECK_LIMIT).map(|(id, _)| id.clone()));
+        self.cursor = ids.get(RECHECK_LIMIT - 1).cloned();
+        self.changed_ids.extend(ids);
+        std::mem::take(&mut self.changed_ids)
+    }
+}
+
+impl<I: RuleIndex> CachedDependency<I> {
+    /// Whether the task is needed, be it running or not.
+    fn needs_task(&self, kind: TaskKind) -> bool {
+        // An outdated index can catch up only with newer rules.
+        let outdated_version = self.outdated_index.as_ref().map_or(0, |outdated| outdated.version);
+        let can_build = (self.content.as_ref())
+            .is_some_and(|(version, content)| content.as_rules().is_some() && *version > outdated_version);
+        let is_indexed = self.get_index_version() >= self.get_content_version();
+        match kind {
+            TaskKind::Fetch => self.get_reachable_version() < self.announced,
+            TaskKind::Build => can_build && !is_indexed,
+            TaskKind::Rebuild => {
+                can_build
+                    && is_indexed
+                    && self.needs_rebuild
+                    && self.get_reachable_version() >= self.get_index_version()
+            }
+            TaskKind::EditJob => self.needs_edit_job(),
+        }
+    }
+}
+
+impl<I: RuleIndex> DependencyCache<I> {
+    /// Call this after every change of the entry of `id`.
+    pub(super) fn queue_tasks(&mut self, id: &DependencyId) {
+        let Some(entry) = self.entries.get(id) else { return };
+        for kind in TaskKind::ALL.into_iter().filter(|&kind| entry.needs_task(kind)) {
+            self.task_queues[kind as usize].push_entry(id);
+        }
+    }
+
+    /// Call this for the tasks that start. An entry that changes faster than its task runs always needs one, and would
+    /// otherwise stay a candidate in place of a later entry.
+    pub(super) fn requeue_started_tasks(&mut self, kind: TaskKind, tasks: &[Task]) {
+        let queue = &mut self.task_queues[kind as usize];
+        for task in tasks {
+            if queue.remove_entry(&task.id) {
+                queue.push_entry(&task.id);
+            }
+        }
+    }
+
+    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each owner, priority and size class that need a task of `kind`.
+    pub(super) fn list_candidates(
+        &mut self,
+        kind: TaskKind,
+        get_priority: impl Fn(&DependencyId) -> BuildPriority,
+    ) -> Vec<DependencyId> {
+        let task_queue = &mut self.task_queues[kind as usize];
+        let find_waiting_entry = |id: &DependencyId| self.entries.get(id).filter(|entry| entry.needs_task(kind));
+        for id in task_queue.take_ids_to_classify() {
+            match find_waiting_entry(&id) {
+                Some(entry) => {
+                    task_queue.set_queue_key(&id, Some(entry.create_task(&id, get_priority(&id)).get_queue_key()))
+                }
+                None => task_queue.remove_entry(&id),
+            };
+        }
+        let (mut candidates, mut finished_ids) = (Vec::new(), Vec::new());
+        for queue in task_queue.queues.values() {
+            let end = candidates.len() + CANDIDATE_LIMIT;
+            for id in queue.values() {
+                if find_waiting_entry(id).is_some() { &mut candidates } else { &mut finished_ids }.push(id.clone());
+                if candidates.len() == end {
+                    break;
+                }
+            }
+        }
+        finished_ids.iter().for_each(|id| _ = task_queue.remove_entry(id));
+        task_queue.queues.retain(|_, queue| !queue.is_empty());
+        candidates.sort_unstable();
+        candidates
+    }
+}

@@ -1,0 +1,172 @@
+//! Which VMs use which policies, sets and groups. A change costs time in proportion to the policies and VMs that it names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochwall_policy::{Id, Reference};
+use epochwall_protocol::Revision;
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::{FleetPolicies, VmView};
+use serde::{Deserialize, Serialize};
+
+use super::Tiers;
+
+/// What a VM's dependencies follow from, besides its view.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DependencyGraph {
+    pub fleet: FleetPolicies,
+    /// Each list is sorted. Lacks the policies that have none.
+    references: BTreeMap<Id, Vec<Reference>>,
+    /// The inverse of `references`.
+    #[serde(skip)]
+    referrers: BTreeMap<Reference, BTreeSet<Id>>,
+    /// The VMs that each policy applies to, by tenant. No map or set is empty.
+    #[serde(skip)]
+    users: BTreeMap<Id, BTreeMap<Id, BTreeSet<Id>>>,
+    /// Every dependency that may have lost its last user since the last call of `take_unused`.
+    #[serde(skip)]
+    released_ids: BTreeSet<DependencyId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Dependencies {
+    /// The policies in evaluation order, and then the sets and groups that they name, sorted.
+    pub ids: Vec<DependencyId>,
+    pub tiers: Tiers,
+    /// The revision of the last change to the VM's specification or to the fleet's list.
+    pub list_version: Revision,
+}
+
+/// Returns the positions of `id` in `items`, which are in the order of [`Dependencies::ids`]. A fleet policy that is also
+/// attached has two.
+pub(super) fn find_positions<T>(items: &[T], get_id: fn(&T) -> &DependencyId, id: &DependencyId) -> Vec<usize> {
+    let policy_count = items.partition_point(|item| matches!(get_id(item), DependencyId::Policy(_)));
+    if matches!(id, DependencyId::Policy(_)) {
+        return (0..policy_count).filter(|&position| get_id(&items[position]) == id).collect();
+    }
+    let index = items[policy_count..].binary_search_by(|item| get_id(item).cmp(id));
+    index.map(|index| policy_count + index).into_iter().collect()
+}
+
+impl DependencyGraph {
+    /// Returns the references of each policy that has any.
+    pub fn list_references(&self) -> Vec<(Id, Vec<Reference>)> {
+        self.references.clone().into_iter().collect()
+    }
+
+    /// Returns the policies that have references.
+    pub fn list_referrers(&self) -> impl Iterator<Item = &Id> {
+        self.references.keys()
+    }
+
+    /// Returns whether the list has changed.
+    pub fn set_references(&mut self, policy: &Id, references: &[Reference]) -> bool {
+        if self.references.get(policy).map_or(&[][..], Vec::as_slice) == references {
+            return false;
+        }
+        let mut references = references.to_vec();
+        references.sort();
+        references.dedup();
+        let mut old_references = self.references.remove(policy).unwrap_or_default().into_iter().peekable();
+        for reference in &references {
+            while let Some(old) = old_references.next_if(|old| old < reference) {
+                self.remove_referrer(policy, &old);
+            }
+            if old_references.next_if_eq(reference).is_none() {
+                self.referrers.entry(reference.clone()).or_default().insert(policy.clone());
+            }
+        }
+        old_references.for_each(|old| self.remove_referrer(policy, &old));
+        if !references.is_empty() {
+            self.references.insert(policy.clone(), references);
+            self.released_ids.insert(DependencyId::Policy(policy.clone()));
+        }
+        true
+    }
+
+    fn remove_referrer(&mut self, policy: &Id, reference: &Reference) {
+        let policies = self.referrers.get_mut(reference).expect("every reference is indexed");
+        if policies.remove(policy) && policies.is_empty() {
+            self.referrers.remove(reference);
+        }
+        let tenants = self.users.get(policy).into_iter().flat_map(BTreeMap::keys);
+        self.released_ids.extend(tenants.map(|tenant| DependencyId::resolve(reference, tenant)));
+    }
+
+    /// Returns each policy that applies to a VM with `view`, with the VM's tenant.
+    pub fn list_uses(&self, view: &VmView) -> BTreeSet<(Id, Id)> {
+        self.fleet.policies.iter().chain(&view.policies).map(|policy| (policy.clone(), view.tenant.clone())).collect()
+    }
+
+    /// Both sets are results of [`Self::list_uses`] for `vm`, or empty.
+    pub fn replace_uses(&mut self, vm: &Id, old: &BTreeSet<(Id, Id)>, new: &BTreeSet<(Id, Id)>) {
+        for (policy, tenant) in new.difference(old) {
+            self.users.entry(policy.clone()).or_default().entry(tenant.clone()).or_default().insert(vm.clone());
+        }
+        for (policy, tenant) in old.difference(new) {
+            let tenants = self.users.get_mut(policy).expect("every use is indexed");
+            let vms = tenants.get_mut(tenant).expect("every use is indexed");
+            if vms.remove(vm) && vms.is_empty() {
+                tenants.remove(tenant);
+                let references = self.references.get(policy).into_iter().flatten();
+                self.released_ids.extend(references.map(|reference| DependencyId::resolve(reference, tenant)));
+            }
+            if tenants.is_empty() {
+                self.users.remove(policy);
+                self.released_ids.insert(DependencyId::Policy(policy.clone()));
+            }
+        }
+    }
+
+    /// Returns the dependencies that no VM has any more, and forgets the references of the policies among them.
+    pub fn take_unused(&mut self) -> BTreeSet<DependencyId> {
+        let mut ids = std::mem::take(&mut self.released_ids);
+        ids.retain(|id| !self.is_used(id));
+        for id in &ids {
+            if let DependencyId::Policy(policy) = id {
+                self.set_references(policy, &[]);
+            }
+        }
+        ids
+    }
+
+    pub fn is_used(&self, dependency: &DependencyId) -> bool {
+        self.list_users(dependency).next().is_some()
+    }
+
+    /// Returns the policies that are or name `dependency`.
+    pub fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
+        let own_policy = if let DependencyId::Policy(policy) = dependency { Some(policy) } else { None };
+        let referrers = dependency.to_reference().and_then(|reference| self.referrers.get(&reference));
+        own_policy.into_iter().chain(referrers.into_iter().flatten())
+    }
+
+    /// Returns a VM once for each of its policies that is or names `dependency`.
+    pub fn list_users<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
+        let tenant = if let DependencyId::Group { tenant, .. } = dependency { Some(tenant) } else { None };
+        self.list_using_policies(dependency).filter_map(|policy| self.users.get(policy)).flat_map(move |tenants| {
+            let all_tenants = tenant.is_none().then(|| tenants.values()).into_iter().flatten();
+            all_tenants.chain(tenant.and_then(|tenant| tenants.get(tenant))).flatten()
+        })
+    }
+
+    /// Returns an upper bound of the number of dependencies of `view`, without visiting its references.
+    pub fn estimate_dependency_count(&self, view: &VmView) -> usize {
+        let count_ids = |policy| 1 + self.references.get(policy).map_or(0, Vec::len);
+        view.policies.iter().chain(&self.fleet.policies).map(count_ids).sum()
+    }
+
+    pub fn resolve_dependencies(&self, view: &VmView) -> Dependencies {
+        let policies = self.fleet.policies.iter().chain(&view.policies);
+        let mut references: Vec<_> =
+            policies.clone().filter_map(|policy| self.references.get(policy)).flatten().collect();
+        // The stable sort merges the sorted lists.
+        references.sort();
+        references.dedup();
+        let sets = references.into_iter().map(|reference| DependencyId::resolve(reference, &view.tenant));
+        Dependencies {
+            ids: policies.cloned().map(DependencyId::Policy).chain(sets).collect(),
+            tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
+            list_version: view.spec_version.max(self.fleet.version),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Derives each VM's gate from its grants and its rule versions.
+
+use epochwall_policy::Id;
+use epochwall_protocol::{Revision, Time};
+
+use super::hosted_vms::HostedVm;
+use super::session::Session;
+use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
+
+/// A VM with more dependencies saves its rule versions only once it may forward.
+const MAX_STAGED_SAVE_DEPENDENCIES: usize = 64;
+
+/// Keeps the last replacement for each VM and position. Each VM's highest version comes last, and becomes its gate's.
+fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
+    replacements.reverse();
+    replacements.sort_by(|left, right| (&right.vm, right.position).cmp(&(&left.vm, left.position)));
+    replacements.dedup_by(|older, newer| older.position == newer.position && older.vm == newer.vm);
+    replacements.sort_by_key(|replacement| replacement.version);
+}
+
+impl<I: RuleIndex> HostedVm<I> {
+    /// The actions must precede those that give the datapath a newer version.
+    pub(super) fn take_earlier_rules(&mut self, id: &Id) -> impl Iterator<Item = AgentAction<I>> {
+        let gates = self.versions.take_earlier_gates();
+        gates.map(|gate| AgentAction::AddEarlierRules { vm: id.clone(), gate })
+    }
+
+    /// The action must precede those that give the datapath a newer version.
+    pub(super) fn take_changes(&mut self, id: &Id, now: Time) -> Option<AgentAction<I>> {
+        let predecessors = &self.grants.predecessors;
+        let staged_epoch = predecessors.staged_epoch.filter(|_| predecessors.is_migration_late(now));
+        let (start, summary) = self.versions.take_changes(staged_epoch)?;
+        Some(AgentAction::RecordChanges { vm: id.clone(), start, summary: Box::new(summary) })
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// Whether no other host has entries that the table of `vm` lacks.
+    pub fn has_complete_table(&self, vm: &Id) -> bool {
+        self.vms.get(vm).is_some_and(|vm| vm.grants.predecessors.get_delivery_deadline().is_none())
+    }
+
+    pub(super) fn update_gates(&mut self, now: Time) {
+        self.vm_deadline = self.vms.list_outdated().next().map(|_| now);
+        let closing_deadline = self.update_closing_deadline(now);
+        if !self.index_replacements.is_empty() {
+            coalesce_replacements(&mut self.index_replacements);
+            self.actions.push_back(AgentAction::ReplaceIndexes(std::mem::take(&mut self.index_replacements)));
+        }
+        if self.vms.list_unsettled().next().is_none()
+            && self.gate_changes.is_empty()
+            && self.deferred_actions.is_empty()
+        {
+            return;
+        }
+        if let Some((required, _)) = closing_deadline.filter(|&(_, time)| now >= time) {
+            self.gate_changes.extend(self.vms.close_outdated_gates(required).into_iter().map(|id| (id, None)));
+        }
+        let has_lease = self.has_lease(now);
+        let mut closed_count = self.vms.list_outdated().filter(|vm| vm.open_epoch.is_none()).count();
+        self.vms.visit_unsettled_vms(|id, vm| {
+            vm.versions.set_history_limit(vm.grants.predecessors.fence_revision.unwrap_or(Revision::MAX));
+            // Reports describe the first version, so only the code that also changes the gate may advance it.
+            vm.versions.skip_to_newest_complete();
+            let permitted_epoch = vm.grants.permitted_epoch;
+            let mut rule_deadline = None;
+            if let Some(enforced) = vm.versions.get_lag() {
+                // Holding an old version delays the VM's later changes. A closed gate does so only if its source relies
+                // on that version, or if it would starve otherwise.
+                let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
+                    || vm.view.awaits_handoff() && vm.versions.get_ready_version().is_some()
+                    || vm.dependencies.ids.iter().any(|id| self.cache.is_contended(id));
+                rule_deadline = closing_deadline.filter(|&(required, _)| enforced < required).map(|(_, time)| time);
+                if !may_lag || rule_deadline.is_some_and(|deadline| now >= deadline) {
+                    rule_deadline = None;
+                    vm.versions.skip_to_current();
+                }
+            }
+            let is_table_late = vm.grants.predecessors.is_migration_late(now);
+            vm.versions.set_history_kept(permitted_epoch.is_none() || is_table_late);
+            if permitted_epoch.is_some() {
+                self.actions.extend(vm.take_earlier_rules(id));
+            }
+            // Many staged VMs with many sets would make each change of a shared policy too slow.
+            let is_saved = permitted_epoch.is_some() || vm.dependencies.ids.len() <= MAX_STAGED_SAVE_DEPENDENCIES;
+            if is_table_late
+                && is_saved
+                && let Some(gate) = vm.versions.take_unsaved_gate()
+            {
+                // The table must know that this process has the version before a packet is judged under it.
+                let action = AgentAction::SaveRules { vm: id.clone(), gate };
+                match permitted_epoch {
+                    Some(_) => self.actions.push_back(action),
+                    None => self.deferred_actions.push(action),
+                }
+            }
+            match permitted_epoch {
+                Some(_) => self.actions.extend(vm.take_changes(id, now)),
+                None => self.deferred_actions.extend(vm.take_changes(id, now)),
+            }
+            if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
+                let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));
+                if let Some(gate) = &gate {
+                    vm.grants.minimum_version = gate.version;
+                    vm.is_inherited = false;
+                }
+                let previous_epoch = std::mem::replace(&mut vm.open_epoch, gate.as_ref().map(|gate| gate.epoch));
+                if previous_epoch.is_some() || gate.is_some() {
+                    self.gate_changes.push((id.clone(), gate));
+                }
+            }
+            closed_count += usize::from(vm.open_epoch.is_none());
+            let is_forwarding = has_lease && vm.open_epoch.is_some();
+            if is_forwarding {
+                if !std::mem::replace(&mut vm.grants.has_forwarded, true) {
+                    self.table_records.entry(id.clone()).and_modify(|table_record| table_record.is_running = true);
+                }
+                self.deferred_actions.extend(vm.grants.handoff_link.take().map(AgentAction::ConfirmHandoff));
+            }
+            let handoff_deadline = vm.grants.expire_handoff(now);
+            self.vm_deadline = [self.vm_deadline, rule_deadline, handoff_deadline].into_iter().flatten().min();
+            is_forwarding && vm.is_active_and_open() && vm.versions.get_lag().is_none() && handoff_deadline.is_none()
+        });
+        let open_count = self.vms.len() - closed_count;
+        self.outage.count_gates(
+            self.table_records.values().filter(|table_record| table_record.is_running).count(),
+            open_count,
+        );
+        if !self.gate_changes.is_empty() {
+            let (lease_deadline, gates) = (self.get_lease_deadline(), std::mem::take(&mut self.gate_changes));
+            self.actions.push_back(AgentAction::SetGates { lease_deadline, gates });
+        }
+        self.actions.extend(self.deferred_actions.drain(..));
+    }
+
+    /// A host that receives the required revision late gets half of its remaining lease to index it.
+    fn update_closing_deadline(&mut self, now: Time) -> Option<(Revision, Time)> {
+        let closing_deadline = self.session.as_ref().and_then(Session::get_closing_deadline);
+        self.below_floor_since = closing_deadline.map(|_| self.below_floor_since.unwrap_or(now));
+        let ((required, time), since) = closing_deadline.zip(self.below_floor_since)?;
+        Some((required, time.max((since + self.get_lease_deadline()) / 2)))
+    }
+
+    /// Closes every gate and forgets every grant, without a handoff.
+    pub(super) fn discard_vms(&mut self) {
+        while let Some(id) = self.vms.keys().next().cloned() {
+            self.discard_vm(&id);
+        }
+        self.orphan_tables();
+    }
+
+    pub(super) fn discard_vm(&mut self, id: &Id) {
+        let Some(vm) = self.vms.remove(id) else { return };
+        self.record_completed_release(id, &vm);
+        self.gate_changes.extend(vm.open_epoch.map(|_| (id.clone(), None)));
+        if vm.grants.is_staging() {
+            self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+        }
+    }
+}

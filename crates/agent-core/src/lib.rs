@@ -1,0 +1,385 @@
+//! A host's agent: it holds a session and its lease, applies updates, decides which gates are open, hands VMs off and
+//! reports what it enforces.
+//!
+//! Each `handle_*` method records an event and then calls `reconcile`, which derives every action from the resulting state.
+
+#![forbid(unsafe_code)]
+
+mod body_requests;
+mod builds;
+mod cache;
+mod change_tracker;
+mod completed_releases;
+mod dependency_graph;
+mod fetches;
+mod gates;
+mod grants;
+mod hosted_vms;
+mod inventory;
+mod predecessors;
+mod relay_ranking;
+mod report;
+mod restart;
+mod rule_versions;
+mod session;
+mod tables;
+mod turn_scheduler;
+mod updates;
+mod uplinks;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::{ChangeSummary, Id, PortBlocks, Reference, RuleDelta, RuleSet, VmIdentity};
+
+pub use self::builds::BuildPriority;
+pub use self::cache::{EditJob, EditResult, Index as GateIndex};
+pub use self::change_tracker::TrackingStart;
+pub use self::completed_releases::CompletedReleases;
+pub use self::grants::{ReleaseError, TransferAdmission};
+pub use self::inventory::FinalView;
+#[cfg(debug_assertions)]
+pub use self::report::LISTED_STATUS_COUNT;
+pub use self::restart::{SavedAdditions, SavedAgent};
+pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
+use epochwall_lease::{Datagram, Renewer, SerialDigest};
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::{
+    AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
+};
+use epochwall_protocol::{Epoch, LinkId, Revision, Time};
+
+/// The searchable form of one version of a policy. Cloning must be O(1).
+pub trait RuleIndex: Clone {
+    /// Returns `None` if the result needs a full build.
+    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self>;
+    /// Whether a full build would search faster. The index is correct either way.
+    fn needs_rebuild(&self) -> bool;
+    /// Returns a superset of the ports of the `allow` rules.
+    fn get_allowed_ports(&self) -> PortBlocks {
+        PortBlocks::ALL
+    }
+    /// Returns a superset of the ports of the connections that a change of the set or group `_reference` can revoke.
+    fn find_revocable_ports(&self, _reference: &Reference, _delta: &AddressDelta) -> PortBlocks {
+        PortBlocks::ALL
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    pub host: Id,
+    pub failure_domain: String,
+    /// Relays of this zone are preferred.
+    pub zone: Option<String>,
+    pub handoff_address: String,
+    /// Relays or store nodes from which the agent learns the directory.
+    pub seed_addresses: Vec<String>,
+    /// Secret and random for each process.
+    pub random_seed: [u8; 32],
+}
+
+#[derive(Clone, Debug)]
+pub struct Gate<I> {
+    pub epoch: Epoch,
+    pub version: Revision,
+    pub identity: Arc<VmIdentity>,
+    /// In evaluation order.
+    pub policies: Vec<(Id, I)>,
+    pub tiers: Tiers,
+    /// The members of each set and group that `policies` name, sorted by reference.
+    pub sets: Vec<(Reference, AddressSet)>,
+}
+
+/// The first of a gate's policies are the fleet's, the next the operator's, and the rest the tenant's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tiers {
+    pub fleet_count: usize,
+    pub operator_count: usize,
+}
+
+/// A change of one policy, set or group in an open gate.
+#[derive(Clone, Debug)]
+pub struct IndexReplacement<I> {
+    pub vm: Id,
+    /// The gate's new version.
+    pub version: Revision,
+    /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
+    pub position: usize,
+    pub index: GateIndex<I>,
+}
+
+/// Each action must be complete before the next one begins.
+#[derive(Clone, Debug)]
+pub enum AgentAction<I> {
+    /// Pass the link's messages to [`Agent::handle_relay_message`], and its failure to [`Agent::handle_link_closed`].
+    Connect {
+        link: LinkId,
+        address: String,
+    },
+    Disconnect(LinkId),
+    Send(LinkId, AgentToRelay),
+    /// Pass the answers to [`Agent::handle_lease_datagram`].
+    SendToWitness {
+        address: Arc<str>,
+        datagram: Datagram,
+    },
+    /// Resolve the names of these witnesses.
+    SetWitnesses(WitnessView),
+    /// Keep these where only a successor that holds this process's lock, in this boot, reads them.
+    StoreSecrets(Vec<SessionSecret>),
+    SetRevokedSerials(Vec<String>),
+    /// Index the rules off the packet path, and pass the result to [`Agent::handle_index_built`].
+    BuildIndex {
+        build: u64,
+        rules: RuleSet,
+        /// Other rules with their index, from which a delta may lead to the result sooner than a full build.
+        base: Option<(RuleSet, I)>,
+        priority: BuildPriority,
+    },
+    /// Run the job on another thread, and pass the result to [`Agent::handle_edits_applied`].
+    ApplyEdits(EditJob),
+    /// Give the VM an empty connection table.
+    CreateTable(Id),
+    DropTable(Id),
+    /// Keep the table where a later process in this boot finds it, together with `label`.
+    LabelTable {
+        vm: Id,
+        label: Box<TableLabel>,
+    },
+    /// The VM's table lacks entries that another host may have created under the rules of `gate`, which is not to be
+    /// opened.
+    AddEarlierRules {
+        vm: Id,
+        gate: Gate<I>,
+    },
+    /// Another host may create entries under the rules of `gate`, and they may be late. Keep the rules with the VM's table,
+    /// because a later process or host gets no [`Self::AddEarlierRules`] for them.
+    SaveRules {
+        vm: Id,
+        gate: Gate<I>,
+    },
+    /// Keep `summary` with the VM's late table. `start` is set once, if the VM's rules had changed since the staging when
+    /// this process first saw them.
+    RecordChanges {
+        vm: Id,
+        start: Option<TrackingStart>,
+        summary: Box<ChangeSummary>,
+    },
+    /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
+    SetGates {
+        lease_deadline: Time,
+        gates: Vec<(Id, Option<Gate<I>>)>,
+    },
+    /// Makes all the changes at once. Complete once every worker has left the older state.
+    ReplaceIndexes(Vec<IndexReplacement<I>>),
+    ExtendLease(Time),
+    /// Start copying the VM's connection table to the holder of `epoch`, in place of any earlier transfer of this VM.
+    /// Call [`Agent::handle_peer_contacted`] once the peer has merged the table, and [`Agent::handle_peer_lost`] when
+    /// the link fails.
+    StartTransfer {
+        vm: Id,
+        epoch: Epoch,
+        peer: Peer,
+    },
+    CancelTransfer(Id),
+    /// Send the rest of the connection table, then the handoff. Repeat that until the transfer is cancelled or
+    /// replaced, or the peer answers. Pass the answer to [`Agent::handle_handoff_confirmed`].
+    SendHandoff {
+        peer: Peer,
+        handoff: Handoff,
+    },
+    /// Tell the source on this link that the gate is open.
+    ConfirmHandoff(LinkId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Agent<I> {
+    config: AgentConfig,
+    uplinks: uplinks::Uplinks,
+    secrets: session::Secrets,
+    abandoned_session: Option<AbandonedSession>,
+    final_views: inventory::FinalViews,
+    session: Option<session::Session>,
+    /// That of the certificate with which the agent opens links.
+    serial: Option<SerialDigest>,
+    /// When the request to open or end the session is next sent.
+    request_at: Time,
+    is_stopping: bool,
+    /// A VM's view has changed since the last report.
+    has_new_view: bool,
+    /// Empty until the session's first update.
+    vms: hosted_vms::HostedVms<I>,
+    cache: cache::DependencyCache<I>,
+    fetches: fetches::Fetches,
+    /// The VMs that have a connection table. Tables outlive a session.
+    table_records: BTreeMap<Id, tables::ConnectionTableRecord>,
+    /// The VMs outside the view whose tables show that no earlier session has released them, each with its table's epoch.
+    unreleased_orphans: Vec<(Id, Epoch)>,
+    completed_releases: CompletedReleases,
+    /// The earliest time at which a table may become unused.
+    table_deadline: Option<Time>,
+    outage: report::OutageMeter,
+    /// The earliest time at which a handoff or a wait for rules times out, or an outdated VM gets its turn.
+    vm_deadline: Option<Time>,
+    /// Since when only lagging gates have kept the host below its floor.
+    below_floor_since: Option<Time>,
+    /// Changes of open gates that are not yet in an action.
+    index_replacements: Vec<IndexReplacement<I>>,
+    /// Gate changes that are not yet in an action. They follow those replacements.
+    gate_changes: Vec<(Id, Option<Gate<I>>)>,
+    /// Actions that must follow those gate changes.
+    deferred_actions: Vec<AgentAction<I>>,
+    actions: VecDeque<AgentAction<I>>,
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// `inherited_secrets` are those that an earlier process, now provably gone, stored last.
+    pub fn new(config: AgentConfig, inherited_secrets: Vec<SessionSecret>, now: Time) -> Self {
+        let mut agent = Self::create(config, inherited_secrets, now);
+        agent.rotate_secret();
+        agent.reconcile(now);
+        agent
+    }
+
+    fn create(config: AgentConfig, secrets: Vec<SessionSecret>, now: Time) -> Self {
+        Self {
+            uplinks: uplinks::Uplinks::new(&config),
+            config,
+            secrets: session::Secrets::new(secrets),
+            abandoned_session: None,
+            final_views: Default::default(),
+            session: None,
+            serial: None,
+            request_at: Time::ZERO,
+            is_stopping: false,
+            has_new_view: false,
+            vms: hosted_vms::HostedVms::default(),
+            cache: cache::DependencyCache::default(),
+            fetches: fetches::Fetches::default(),
+            table_records: BTreeMap::new(),
+            unreleased_orphans: Vec::new(),
+            completed_releases: CompletedReleases::default(),
+            table_deadline: None,
+            outage: report::OutageMeter::new(now),
+            vm_deadline: None,
+            below_floor_since: None,
+            index_replacements: Vec::new(),
+            gate_changes: Vec::new(),
+            deferred_actions: Vec::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<AgentAction<I>> {
+        self.actions.pop_front()
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
+    pub fn get_next_deadline(&self) -> Time {
+        let renewal_at = self.get_renewer().map(Renewer::get_next_deadline);
+        let deadlines = [
+            renewal_at,
+            self.get_request_deadline(),
+            self.fetches.requests.get_next_deadline(),
+            self.vm_deadline,
+            self.table_deadline,
+        ];
+        deadlines.into_iter().flatten().fold(self.uplinks.get_next_deadline(), Time::min)
+    }
+
+    /// Pass the datagrams that have arrived to [`Self::handle_lease_datagram`] first.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.cache.apply_deferred_edits();
+        self.fetches.expire_preparations(&mut self.cache, now);
+        if self.table_deadline.is_some_and(|deadline| now >= deadline) {
+            self.drop_unused_tables(now);
+        }
+        self.reconcile(now);
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
+        self.uplinks.handle_link_closed(link, now);
+        self.fetches.requests.handle_link_closed(link);
+        self.reconcile(now);
+    }
+
+    pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToAgent, now: Time) {
+        self.measure_outage(now);
+        if self.uplinks.record_message(link, now) {
+            self.request_at = Time::ZERO;
+            self.fetches.requests.request_check();
+        }
+        match message {
+            RelayToAgent::Directory(directory) => {
+                let revoked_serials = self.uplinks.adopt_directory(&self.config, directory, now);
+                self.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
+            }
+            RelayToAgent::Update(effects) => {
+                self.uplinks.record_update(link, now);
+                self.apply_update(effects, now);
+            }
+            RelayToAgent::Body(body) => {
+                self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
+                if let Some(session) = &self.session {
+                    let id = body.key.id.clone();
+                    self.fetches.handle_body(&mut self.cache, session.key.history, body);
+                    if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
+                        self.vms.supply_index(&id, version, &index, session.received);
+                    }
+                }
+            }
+            RelayToAgent::Pong => {
+                self.uplinks.record_pong(link, now);
+                self.record_relay_contact();
+            }
+            RelayToAgent::AvoidRelay(_) if self.session.is_none() => self.uplinks.record_refusal(link, now),
+            RelayToAgent::AvoidRelay(address) => {
+                self.uplinks.avoid_relay(&address, now);
+                self.fetches.requests.request_check();
+            }
+        }
+        self.reconcile(now);
+    }
+
+    pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
+        let revision = self.session.as_ref().map_or(0, |session| session.received);
+        for (policy, version, index) in self.cache.handle_built(build, index) {
+            self.vms.supply_index(&policy, version, &index, revision);
+        }
+        self.reconcile(now);
+    }
+
+    /// Returns the rules of `policy` as last received.
+    pub fn get_policy_rules(&self, policy: &Id) -> Option<RuleSet> {
+        self.cache.get_content(&DependencyId::Policy(policy.clone()))?.as_rules().cloned()
+    }
+
+    fn reconcile(&mut self, now: Time) {
+        self.vms.add_versions(&self.cache);
+        self.derive_actions(now);
+    }
+
+    /// Leaves the gates of outdated VMs as they are, and reports their changes as lagging.
+    fn derive_actions(&mut self, now: Time) {
+        self.measure_outage(now);
+        self.update_gates(now);
+        let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();
+        let is_lagging = self.session.as_ref().and_then(session::Session::get_closing_deadline).is_some();
+        let lease = self.get_renewer().map_or(Time::MAX, Renewer::get_lease_duration);
+        self.uplinks.check_progress(
+            is_behind,
+            is_lagging && self.fetches.requests.has_foreground_request(),
+            lease,
+            now,
+        );
+        self.uplinks.check_session(self.has_session(), now);
+        self.uplinks.select_links(now, &mut self.actions);
+        self.uplinks.sample_round_trips(now, &mut self.actions);
+        self.send_reports(now);
+        self.send_session_request(now);
+        self.renew_lease(now);
+        self.request_rules();
+        self.fetches.requests.send_requests(&mut self.uplinks, now, &mut self.actions);
+    }
+}

@@ -1,0 +1,85 @@
+//! What a VM's table lacks of the connections of its previous hosts.
+
+use std::collections::BTreeMap;
+
+use epochwall_policy::Id;
+use epochwall_protocol::messages::TableCaveats;
+use epochwall_protocol::{Epoch, Revision, Time};
+use serde::{Deserialize, Serialize};
+
+use super::TABLE_DELIVERY_TIMEOUT;
+
+/// The hosts that held an older epoch than this host's newest, and have not delivered their whole table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Predecessors {
+    /// This host's newest epoch.
+    pub epoch: Epoch,
+    /// Once a host's grant is removed, it has the time until which its table is admitted.
+    pub hosts: BTreeMap<Id, Option<Time>>,
+    /// The epoch of the earliest live migration whose entries may be missing. `None` after a cold move.
+    pub staged_epoch: Option<Epoch>,
+    /// Set if a source was fenced during the staging. Its last entries never arrive, and count as late until then.
+    pub loss_deadline: Option<Time>,
+    /// No other host has forwarded under a rule version after this revision. `None` while one may forward.
+    pub fence_revision: Option<Revision>,
+    /// The host and staged epoch that `epoch` was released to, until the cutover. An abort makes that host a predecessor.
+    pub undecided_target: Option<(Id, Epoch)>,
+}
+
+impl Predecessors {
+    /// Adds what the table still lacked at its `earlier` epoch, and the target of a migration that was aborted since.
+    pub fn inherit_missing_entries(&mut self, earlier: &Self, is_staged: bool, now: Time) {
+        let mut add_host = |host: &Id, deadline| _ = self.hosts.entry(host.clone()).or_insert(deadline);
+        let target = earlier.undecided_target.as_ref().filter(|_| !is_staged);
+        target.iter().for_each(|(host, _)| add_host(host, Some(now + TABLE_DELIVERY_TIMEOUT)));
+        let mut late_epoch = None;
+        if earlier.staged_epoch.is_some() {
+            for (host, deadline) in earlier.hosts.iter().filter(|(host, _)| earlier.is_awaited(host, now)) {
+                add_host(host, *deadline);
+                late_epoch = earlier.staged_epoch;
+            }
+            self.loss_deadline = earlier.loss_deadline.filter(|&deadline| now < deadline);
+            late_epoch = late_epoch.or(self.loss_deadline.and(earlier.staged_epoch));
+        }
+        self.staged_epoch =
+            [self.staged_epoch, late_epoch, target.map(|(_, epoch)| *epoch)].into_iter().flatten().min();
+    }
+
+    /// Whether a live migration's entries are missing at `now`. After a cold move the guest has no connection to continue.
+    pub fn is_migration_late(&self, now: Time) -> bool {
+        self.staged_epoch.is_some() && self.get_delivery_deadline().is_some_and(|deadline| now < deadline)
+    }
+
+    /// Returns the time until which the table counts as late, or `None` if it is complete.
+    pub fn get_delivery_deadline(&self) -> Option<Time> {
+        let deadlines = self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX));
+        deadlines.filter(|time| !time.is_zero()).chain(self.loss_deadline).max()
+    }
+
+    /// Whether `host` has lost its grant, and may still deliver its table.
+    pub fn is_awaited(&self, host: &Id, now: Time) -> bool {
+        self.hosts.get(host).copied().flatten().is_some_and(|deadline| now < deadline)
+    }
+
+    /// Whether a handoff for `epoch` passes only connections. An aborted target that missed the abort names the staged
+    /// epoch, and so does a host that passes a late table on.
+    pub fn is_earlier_epoch(&self, epoch: Epoch) -> bool {
+        self.staged_epoch.is_some_and(|staged_epoch| staged_epoch <= epoch) && epoch < self.epoch
+    }
+
+    pub fn record_delivery(&mut self, sender: &Id, caveats: TableCaveats, now: Time) {
+        self.hosts.remove(sender);
+        if let Some((epoch, remaining_time)) = caveats.missing_entries {
+            self.hosts.insert(sender.clone(), Some(now + remaining_time.min(TABLE_DELIVERY_TIMEOUT)));
+            self.staged_epoch = Some(self.staged_epoch.map_or(epoch, |own| own.min(epoch)));
+        }
+    }
+
+    /// Returns what `receiver` must know of this host's table.
+    pub fn compute_caveats(&self, receiver: &Id, now: Time) -> TableCaveats {
+        let is_outdated = self.hosts.get(receiver) == Some(&Some(Time::ZERO));
+        let deadline = self.get_delivery_deadline().filter(|&deadline| now < deadline && !is_outdated);
+        let remaining_time = deadline.map(|deadline| (deadline - now).min(TABLE_DELIVERY_TIMEOUT));
+        TableCaveats { missing_entries: self.staged_epoch.zip(remaining_time), is_outdated }
+    }
+}

@@ -1,0 +1,406 @@
+//! Decides which VM a connection table belongs to, and how long it is kept.
+//!
+//! A table is dropped only once the next host has confirmed its copy, or its VM has left. It never passes to another VM
+//! with the same id.
+
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_protocol::lineage::Era;
+use epochwall_protocol::messages::{GrantState, GrantView, Handoff, Peer, VmView};
+use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
+use serde::{Deserialize, Serialize};
+
+use super::predecessors::Predecessors;
+use super::{Agent, AgentAction, RuleIndex};
+
+/// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
+/// after its grant is removed. By then a Linux peer has given up on a connection whose segments are dropped.
+pub const TABLE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(16 * 60);
+/// How long a new session keeps the table of a VM that its view lacks. The source of a staged migration gets its VM back
+/// only after the target has answered, or has been silent for a lease.
+pub const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
+
+/// What a later process needs to use a table. Keep it with the table's file, for [`Agent::inherit_table`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableLabel {
+    /// 0 if it is unknown.
+    pub history: HistoryId,
+    pub epoch: Epoch,
+    pub tenant: Option<Id>,
+    /// A VM with the same id that already existed at this version is the same VM.
+    spec_version: Option<Revision>,
+    predecessors: Predecessors,
+    delivery: Option<Delivery>,
+    /// The source of the undecided migration whose handoff this host holds. An abort returns the VM there.
+    source: Option<Peer>,
+    /// The handoff of a table that lacked late entries. Its receiver gets them if they arrive before its deadline.
+    relay: Option<Delivery>,
+    /// The last epoch that this process has released to its own next one, and that next epoch.
+    #[serde(skip)]
+    consecutive_epochs: Option<[Epoch; 2]>,
+}
+
+impl TableLabel {
+    /// Returns the label of a table of which nothing else is known.
+    pub fn new(history: HistoryId, epoch: Epoch) -> Self {
+        Self { history, epoch, ..Self::default() }
+    }
+
+    /// Returns a label with only the fields that [`Agent::may_be_same_vm`] reads.
+    pub fn to_identity(&self) -> Self {
+        Self { tenant: self.tenant.clone(), spec_version: self.spec_version, ..Self::new(self.history, self.epoch) }
+    }
+
+    fn is_same_vm(&self, view: &VmView) -> bool {
+        let existed_since = view.modified.min(view.spec_version);
+        self.spec_version.is_some_and(|version| existed_since <= version.max(self.epoch))
+    }
+
+    /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
+    pub fn get_delivery_deadline(&self) -> Option<Time> {
+        self.predecessors.get_delivery_deadline()
+    }
+
+    /// Whether the right to forward has passed from `earlier_epoch` to `self.epoch` without leaving this host.
+    pub fn continues_epoch(&self, earlier_epoch: Epoch) -> bool {
+        self.consecutive_epochs == Some([earlier_epoch, self.epoch])
+    }
+
+    /// Whether this host may still deliver the table to one that forwards without it.
+    pub fn may_deliver_table(&self) -> bool {
+        self.delivery.is_some() || self.relay.is_some() || self.source.is_some()
+    }
+
+    /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
+    pub fn get_fence_time(&self) -> Time {
+        self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
+    }
+}
+
+/// A handoff that its target has not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Delivery {
+    peer: Peer,
+    handoff: Handoff,
+    /// Another era may issue the handoff's epoch again.
+    era: Era,
+    deadline: Time,
+}
+
+/// A VM that has a connection table on this host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ConnectionTableRecord {
+    /// The epoch that the table belongs to.
+    pub epoch: Epoch,
+    /// The VM has forwarded here, and has not been released since.
+    pub is_running: bool,
+    #[serde(skip)]
+    pub state: TableState,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TableState {
+    label: TableLabel,
+    /// The table is from a session that has ended, and no view has had its VM since.
+    is_orphan: bool,
+    /// Set by the first view that lacks an orphan's VM.
+    orphan_deadline: Option<Time>,
+}
+
+impl ConnectionTableRecord {
+    pub fn new(epoch: Epoch, is_running: bool) -> Self {
+        Self { epoch, is_running, state: TableState::default() }
+    }
+
+    pub fn get_predecessors(&self) -> &Predecessors {
+        &self.state.label.predecessors
+    }
+
+    /// A table passes to a newer epoch if one view shows both, which a reused VM id cannot. Without such a view, it passes
+    /// only if it may have connections that no other host has. The source of a staged grant has them all.
+    fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
+        let TableState { label, is_orphan, .. } = &self.state;
+        let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
+        [0, history].contains(&label.history)
+            && (view.find_own_grant(self.epoch).is_some() || is_only_copy && label.is_same_vm(view))
+    }
+
+    fn list_deadlines(&self) -> impl Iterator<Item = Time> {
+        let TableLabel { delivery, relay, .. } = &self.state.label;
+        delivery.iter().chain(relay).map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
+    }
+
+    /// Returns whether an earlier session had the VM, and provably has not released it to an undecided migration.
+    fn is_unreleased_orphan(&self, history: HistoryId) -> bool {
+        let TableState { label, is_orphan, .. } = &self.state;
+        // A table of release 0.2 has no `spec_version`, and no record of a release.
+        *is_orphan
+            && label.history == history
+            && label.spec_version.is_some()
+            && label.predecessors.undecided_target.is_none()
+    }
+
+    /// Call this before the label gets `next_epoch`.
+    pub fn record_consecutive_epochs(&mut self, released_epoch: Epoch, next_epoch: Epoch) {
+        self.state.label.consecutive_epochs = Some([released_epoch, next_epoch]);
+    }
+
+    pub fn has_relay(&self) -> bool {
+        self.state.label.relay.is_some()
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// Takes a table that an earlier process left. The caller has given it to `vm`, which had none.
+    pub fn inherit_table(&mut self, vm: Id, label: TableLabel, now: Time) {
+        let (epoch, orphan_deadline) = (label.epoch, self.has_session().then_some(now + ORPHAN_RETENTION));
+        let state = TableState { label, is_orphan: true, orphan_deadline };
+        self.table_records.insert(vm.clone(), ConnectionTableRecord { epoch, is_running: false, state });
+        self.resume_table(&vm, now);
+        self.update_unreleased_orphans();
+        self.reconcile(now);
+    }
+
+    pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
+        self.table_records.get(vm).map(|record| &record.state.label)
+    }
+
+    /// Whether `label` may be that of the VM that now has the id `vm`. Within one tenant, a view does not distinguish a
+    /// recreated VM from one whose specification and grant have both changed.
+    pub fn may_be_same_vm(&self, vm: &Id, label: &TableLabel) -> bool {
+        self.vms.get(vm).zip(label.tenant.as_ref()).is_none_or(|(vm, tenant)| {
+            vm.view.tenant == *tenant || self.get_current_history() == Some(label.history) && label.is_same_vm(&vm.view)
+        })
+    }
+
+    /// Gives this process the label and the unconfirmed handoff of an earlier one.
+    pub(super) fn resume_table(&mut self, id: &Id, now: Time) {
+        let record = self.table_records.get_mut(id).expect("the caller names a table");
+        let label = &mut record.state.label;
+        label.epoch = record.epoch;
+        label.delivery.take_if(|delivery| now >= delivery.deadline);
+        self.actions.push_back(AgentAction::LabelTable { vm: id.clone(), label: Box::new(label.clone()) });
+        if let Some(Delivery { peer, handoff, .. }) = label.delivery.clone() {
+            let handoff = Handoff { caveats: label.predecessors.compute_caveats(&peer.host, now), ..handoff };
+            self.actions.push_back(AgentAction::SendHandoff { peer, handoff });
+        }
+        self.table_deadline = record.list_deadlines().chain(self.table_deadline).min();
+    }
+
+    /// Call this when the session's VMs are discarded. The next session may get them back at other epochs.
+    pub(super) fn orphan_tables(&mut self) {
+        for record in self.table_records.values_mut() {
+            (record.state.is_orphan, record.state.orphan_deadline) = (true, None);
+        }
+    }
+
+    /// Call this when a view has changed.
+    pub(super) fn update_table_records(&mut self, now: Time) {
+        let Some((history, era)) = self.session.as_ref().map(|session| (session.key.history, session.era)) else {
+            return;
+        };
+        let (mut obsolete_deliveries, mut returns) = (Vec::new(), Vec::new());
+        for (id, record) in &mut self.table_records {
+            let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
+            if own.is_none() {
+                record.is_running = false;
+                if record.state.is_orphan {
+                    record.state.orphan_deadline.get_or_insert(now + ORPHAN_RETENTION);
+                    let label = &mut record.state.label;
+                    if let Some(source) =
+                        label.source.take().filter(|_| label.history == history && label.delivery.is_none())
+                    {
+                        returns.push((
+                            source,
+                            Handoff {
+                                history,
+                                vm: id.clone(),
+                                epoch: record.epoch,
+                                version: 0,
+                                caveats: Default::default(),
+                            },
+                        ));
+                    }
+                }
+            }
+            let TableLabel { delivery, relay, .. } = &record.state.label;
+            let Some(Delivery { handoff, era: release_era, .. }) = delivery.as_ref().or(relay.as_ref()) else {
+                continue;
+            };
+            // An aborted migration back to this host leaves a revoked grant, and the peer still lacks the table.
+            let is_owner = |own: &GrantView| matches!(own.state, GrantState::Pending | GrantState::Active);
+            let has_returned = own.is_some_and(|own| own.epoch > handoff.epoch && is_owner(own));
+            if has_returned || (handoff.history, *release_era) != (history, era) {
+                obsolete_deliveries.push(id.clone());
+            }
+        }
+        for (id, vm) in self.vms.iter() {
+            let Some(own) = vm.view.get_newest_own_grant() else { continue };
+            match self.table_records.get_mut(id) {
+                Some(record) if record.belongs_to(history, &vm.view, own) => {
+                    record.epoch = own.epoch;
+                    (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
+                }
+                record => {
+                    let old_label = record.map(|record| &record.state.label);
+                    if old_label.is_some_and(|label| label.delivery.is_some()) {
+                        self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+                    }
+                    let mut new_record = ConnectionTableRecord::new(own.epoch, false);
+                    // Late entries that this host would have passed on still arrive here.
+                    if let Some(label) = old_label.filter(|label| label.relay.is_some())
+                        && label.history == history
+                        && label.is_same_vm(&vm.view)
+                    {
+                        new_record.state.label.predecessors = label.predecessors.clone();
+                        new_record.state.label.relay = label.relay.clone().filter(|_| own.state == GrantState::Staged);
+                    }
+                    self.table_records.insert(id.clone(), new_record);
+                    self.actions.push_back(AgentAction::CreateTable(id.clone()));
+                }
+            }
+        }
+        obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
+        // The migration may have been aborted while this host had no session. Otherwise its source refuses the table.
+        returns.into_iter().for_each(|(source, handoff)| self.start_delivery(source, handoff, era, now));
+        self.drop_unused_tables(now);
+    }
+
+    /// Call this when a VM's view or predecessors have changed.
+    pub(super) fn update_table_label(&mut self, id: &Id) {
+        let (Some(session), Some(vm), Some(record)) = (&self.session, self.vms.get(id), self.table_records.get(id))
+        else {
+            return;
+        };
+        let is_undecided = vm.view.find_own_grant(record.epoch).is_some_and(|own| own.state == GrantState::Staged);
+        let is_same_epoch = record.state.label.epoch == record.epoch;
+        let source = match vm.grants.permitted_epoch == Some(record.epoch) {
+            true => vm.view.grants.first().and_then(|grant| grant.peer.clone()),
+            false => None,
+        };
+        let label = TableLabel {
+            source: source
+                .or_else(|| record.state.label.source.clone().filter(|_| is_same_epoch))
+                .filter(|_| is_undecided),
+            history: session.key.history,
+            epoch: record.epoch,
+            tenant: Some(vm.view.tenant.clone()),
+            spec_version: Some(vm.view.spec_version),
+            predecessors: vm.grants.predecessors.clone(),
+            delivery: record.state.label.delivery.clone(),
+            consecutive_epochs: record.state.label.consecutive_epochs,
+            // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.
+            relay: record
+                .state
+                .label
+                .relay
+                .clone()
+                .filter(|_| (is_same_epoch || is_undecided) && vm.grants.permitted_epoch.is_none()),
+        };
+        self.edit_table_label(id, |old| *old = label);
+    }
+
+    /// Sends the table with `handoff`, and keeps it until `peer` confirms that, even if the VM leaves the view.
+    pub(super) fn start_delivery(&mut self, peer: Peer, handoff: Handoff, era: Era, now: Time) {
+        let (id, deadline) = (handoff.vm.clone(), now + TABLE_DELIVERY_TIMEOUT);
+        let predecessors = self.table_records[&id].get_predecessors();
+        let caveats = predecessors.compute_caveats(&peer.host, now);
+        let is_awaiting = predecessors.hosts.keys().any(|host| predecessors.is_awaited(host, now));
+        let relay_deadline =
+            caveats.missing_entries.filter(|_| is_awaiting).map(|(_, remaining_time)| now + remaining_time);
+        self.deferred_actions
+            .push(AgentAction::SendHandoff { peer: peer.clone(), handoff: Handoff { caveats, ..handoff.clone() } });
+        let delivery = Delivery { peer, handoff, era, deadline };
+        self.edit_table_label(&id, |label| {
+            label.relay = relay_deadline.map(|deadline| Delivery { deadline, ..delivery.clone() });
+            label.delivery = Some(delivery);
+        });
+        self.table_deadline = self.table_deadline.into_iter().chain(relay_deadline).chain([deadline]).min();
+    }
+
+    /// Whether `sender` has late entries for a VM that this host has since handed off.
+    pub(super) fn is_table_relayed(&self, sender: &Id, id: &Id, epoch: Epoch, now: Time) -> bool {
+        self.table_records.get(id).is_some_and(|record| {
+            let predecessors = record.get_predecessors();
+            record.has_relay()
+                && predecessors.is_awaited(sender, now)
+                && (epoch == record.epoch || predecessors.is_earlier_epoch(epoch))
+        })
+    }
+
+    /// Confirms the late `handoff` of [`Self::is_table_relayed`], and sends the merged table to the VM's next host.
+    pub(super) fn relay_table(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) {
+        let TableLabel { delivery, relay, predecessors, .. } = self.table_records[&handoff.vm].state.label.clone();
+        let (Some(relay), Some(epoch)) = (relay, predecessors.staged_epoch) else { return };
+        if let Some(vm) = self.vms.get_mut(&handoff.vm) {
+            vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+        }
+        self.edit_table_label(&handoff.vm, |label| label.predecessors.record_delivery(sender, handoff.caveats, now));
+        // An unconfirmed handoff still has to pass the right to forward.
+        let next_handoff = delivery.map_or(Handoff { epoch, ..relay.handoff }, |delivery| delivery.handoff);
+        self.start_delivery(relay.peer, next_handoff, relay.era, now);
+        self.deferred_actions.push(AgentAction::ConfirmHandoff(link));
+        self.reconcile(now);
+    }
+
+    pub(super) fn finish_delivery(&mut self, id: &Id, epoch: Epoch, now: Time) {
+        self.edit_table_label(id, |label| drop(label.delivery.take_if(|delivery| delivery.handoff.epoch == epoch)));
+        self.drop_unused_tables(now);
+    }
+
+    fn cancel_delivery(&mut self, id: &Id) {
+        if self.table_records[id].state.label.delivery.is_some() {
+            self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+        }
+        self.edit_table_label(id, |label| (label.delivery, label.relay) = (None, None));
+    }
+
+    pub(super) fn drop_unused_tables(&mut self, now: Time) {
+        let is_overdue = |(_, record): &(&Id, &ConnectionTableRecord)| {
+            record.state.label.delivery.as_ref().is_some_and(|delivery| now >= delivery.deadline)
+        };
+        for id in Vec::from_iter(self.table_records.iter().filter(is_overdue).map(|(id, _)| id.clone())) {
+            self.cancel_delivery(&id);
+        }
+        let is_unused = |id: &Id, ConnectionTableRecord { state, .. }: &mut ConnectionTableRecord| {
+            state.is_orphan &= state.orphan_deadline.take_if(|deadline| now >= *deadline).is_none();
+            state.label.relay.take_if(|relay| now >= relay.deadline);
+            !state.is_orphan
+                && state.label.relay.is_none()
+                && state.label.delivery.is_none()
+                && !self.vms.contains_key(id)
+        };
+        self.deferred_actions
+            .extend(self.table_records.extract_if(.., is_unused).map(|(id, _)| AgentAction::DropTable(id)));
+        self.table_deadline = self.table_records.values().flat_map(ConnectionTableRecord::list_deadlines).min();
+        self.update_unreleased_orphans();
+    }
+
+    /// Unlike the list for the leader, this needs no session.
+    pub(super) fn has_unreleased_orphan(&self, id: &Id) -> bool {
+        self.table_records.get(id).is_some_and(|record| {
+            record.is_unreleased_orphan(self.get_current_history().unwrap_or(record.state.label.history))
+        })
+    }
+
+    pub(super) fn update_unreleased_orphans(&mut self) {
+        let history = self.get_session_key().map(|key| key.history);
+        let is_listed = |(id, record): &(&Id, &ConnectionTableRecord)| {
+            history.is_some_and(|history| record.is_unreleased_orphan(history)) && !self.vms.contains_key(*id)
+        };
+        self.unreleased_orphans =
+            self.table_records.iter().filter(is_listed).map(|(id, record)| (id.clone(), record.epoch)).collect();
+    }
+
+    fn edit_table_label(&mut self, id: &Id, edit: impl FnOnce(&mut TableLabel)) {
+        let Some(TableState { label, .. }) = self.table_records.get_mut(id).map(|record| &mut record.state) else {
+            return;
+        };
+        let old_label = label.clone();
+        edit(label);
+        if *label != old_label {
+            self.deferred_actions.push(AgentAction::LabelTable { vm: id.clone(), label: Box::new(label.clone()) });
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The tag of every [`Extension`](crate::Extension) field. A released tag keeps its field and its type for ever.
+
+/// Defines the constants. They are the discriminants of an enum, so a repeated value does not compile.
+macro_rules! define_tags {
+    ($($name:ident = $value:literal,)+) => {
+        #[expect(dead_code, non_camel_case_types)]
+        enum Tag {
+            $($name = $value,)+
+        }
+        $(pub const $name: u32 = $value;)+
+    };
+}
+
+define_tags! {
+    // The encoding itself, and feature levels.
+    NESTED_TRAILER = 0,
+
+    // Connection tables, from 10.
+
+    // Revocation records, from 30.
+
+    // Revisions, from 50.
+
+    // Witnesses, from 60.
+
+    // Restores and credentials, from 80.
+
+    // Ports and migrations, from 100.
+}

@@ -1,0 +1,408 @@
+//! The leader's part in leases: it raises floors, waits out fences, and manages probation and the witness sets.
+//!
+//! Its state is soft, and lasts one term. What it concludes follows from committed entries and stays true, so its
+//! commands and actions are safe in any term.
+
+mod congestion;
+mod floors;
+mod membership;
+mod probation;
+mod recent_leases;
+mod round_trips;
+mod stated_serials;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use az::Az;
+use congestion::Congestion;
+use epochwall_policy::Id;
+use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
+use floors::Floors;
+use membership::Membership;
+
+use super::datagram::SerialDigest;
+use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
+use super::table::{LeaseCommand, LeaseTable};
+use super::timing::{
+    AGE_LIFETIME, AGE_QUERY_INTERVAL_PER_HOST, BACKLOG_TIMEOUT, MAX_AGE_QUERY_INTERVAL, MAX_TICK_GAP, PROPOSAL_TIMEOUT,
+    STATUS_INTERVAL,
+};
+use epochwall_protocol::messages::MemberTag;
+pub use membership::WitnessHealth;
+use probation::{Probation, list_overdue_hosts};
+use recent_leases::RecentLeases;
+use round_trips::RoundTrips;
+use stated_serials::StatedSerials;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FencerConfig {
+    /// The most dedicated witnesses in a set. Below 3, only the store voters renew.
+    pub witness_limit: usize,
+    /// The lease of a host on probation. `None` turns probation off.
+    pub probation_lease: Option<Duration>,
+}
+
+impl Default for FencerConfig {
+    fn default() -> Self {
+        Self { witness_limit: 5, probation_lease: Some(Duration::from_millis(200)) }
+    }
+}
+
+/// A live session that something waits on.
+#[derive(Clone, Debug)]
+pub struct LateHost {
+    pub host: HostIndex,
+    pub session: SessionId,
+    pub failure_domain: Arc<str>,
+    /// The revision through which the host itself last reported that it enforces.
+    pub reported_revision: Revision,
+    /// `None` if only a new agent waits. A revocation is awaited until its grant is removed.
+    pub awaited: Option<AwaitedChanges>,
+    /// A revoked grant or a new agent waits. [`FencerAction::Enforced`] helps neither.
+    pub needs_expiry: bool,
+    /// One of the host's relays has answered the leader promptly throughout the wait.
+    pub is_path_healthy: bool,
+    /// The certificate that the host last stated or reported is revoked, and no working route shows that it has another.
+    pub is_revoked: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AwaitedChanges {
+    pub oldest: Revision,
+    /// When the wait for `oldest` began.
+    pub since: Time,
+    /// The newest change that has waited for [`BACKLOG_TIMEOUT`], or else `oldest`.
+    pub overdue: Revision,
+    pub newest: Revision,
+    /// The revision through which the host has reported its changes received.
+    pub received: Revision,
+}
+
+impl AwaitedChanges {
+    /// Returns whether the host has received `oldest`, and is building its indexes.
+    fn has_received(&self) -> bool {
+        self.received >= self.oldest
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FencerInput<'a> {
+    /// The hosts awaited for [`LISTING_DELAY`](super::LISTING_DELAY), and at once those that need expiry or are in
+    /// [`Fencer::list_watched_hosts`].
+    pub late_hosts: &'a [LateHost],
+    /// False while the control plane may be what keeps changes from the hosts. Only silent and revoked hosts are fenced then.
+    pub can_blame_hosts: bool,
+    pub session_count: usize,
+    pub voters: &'a [Id],
+    /// Every change to the witness view at or below this revision is acknowledged.
+    pub acknowledged_view_revision: Revision,
+    /// Every voter has stored the log through this revision. `None` below feature level 3, which announces no set.
+    pub stored_revision: Option<Revision>,
+    /// Enough hosts have received each of this leader's announcements to prove its loss.
+    pub are_hosts_informed: bool,
+    /// Two dedicated witnesses then are what is left of a larger set.
+    pub had_dedicated_set: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FencerAction {
+    Propose(LeaseCommand),
+    Send(LinkId, StoreToWitness),
+    /// The session forwards nothing under state older than `revision`, now or later.
+    Enforced {
+        host: HostIndex,
+        session: SessionId,
+        revision: Revision,
+    },
+    /// The session holds no lease and gets none. Repeated until [`Fencer::handle_session_end`].
+    Expire {
+        host: HostIndex,
+        session: SessionId,
+    },
+}
+
+/// What the fencer knows of a late host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FenceStatus {
+    /// How long a majority of every set has not heard from the host. `None` until they have answered.
+    pub silence: Option<Duration>,
+    pub is_barred: bool,
+    /// The host has an unmet floor, and no lease.
+    pub is_fenced: bool,
+    /// The members that have not answered, in the sets of which no majority has.
+    pub blocking_witnesses: BTreeSet<Id>,
+}
+
+/// What the fencer's parts share during one call.
+struct Context<'a> {
+    table: &'a LeaseTable,
+    /// The tags of the members of each of the table's sets.
+    sets: &'a [Vec<MemberTag>],
+    actions: &'a mut VecDeque<FencerAction>,
+    now: Time,
+}
+
+impl Context<'_> {
+    fn propose(&mut self, command: LeaseCommand) {
+        self.actions.push_back(FencerAction::Propose(command));
+    }
+}
+
+/// Since when lateness is the hosts' own.
+#[derive(Clone, Copy, Debug)]
+struct Blame {
+    /// Since when [`FencerInput::can_blame_hosts`] has held.
+    since: Time,
+    /// Since when the leader has also ticked without a gap.
+    steady_since: Time,
+}
+
+/// Each witness's latest approval ages, with their arrival time.
+type ApprovalAges = BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>;
+
+#[derive(Clone, Debug)]
+pub struct Fencer {
+    config: FencerConfig,
+    floors: Floors,
+    membership: Membership,
+    probation: Probation,
+    congestion: Congestion,
+    round_trips: RoundTrips,
+    stated_serials: StatedSerials,
+    blame: Option<Blame>,
+    started_at: Time,
+    ticked_at: Time,
+    approval_ages: ApprovalAges,
+    age_query_at: Time,
+    /// The members of the table's sets, and their tags.
+    sets: (Vec<Vec<Member>>, Vec<Vec<MemberTag>>),
+    actions: VecDeque<FencerAction>,
+}
+
+impl Fencer {
+    /// The caller has applied the first entry of its term.
+    pub fn new(config: FencerConfig, now: Time) -> Self {
+        Self {
+            config,
+            floors: Floors::default(),
+            membership: Membership::new(now),
+            probation: Probation::default(),
+            congestion: Congestion::default(),
+            round_trips: RoundTrips::default(),
+            stated_serials: StatedSerials::default(),
+            blame: None,
+            started_at: now,
+            ticked_at: now,
+            approval_ages: BTreeMap::new(),
+            age_query_at: now,
+            sets: Default::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Call this every 10 to 20 ms, and after a lease command is applied.
+    pub fn handle_tick(&mut self, table: &LeaseTable, input: &FencerInput, now: Time) {
+        let mut blame = self.blame.unwrap_or(Blame { since: now, steady_since: now });
+        if now > std::mem::replace(&mut self.ticked_at, now) + MAX_TICK_GAP {
+            blame.steady_since = now;
+        }
+        self.blame = input.can_blame_hosts.then_some(blame);
+        self.stated_serials.expire_statements(table.get_lease(), now);
+        let input = &FencerInput { late_hosts: &self.round_trips.adjust_waits(input.late_hosts), ..*input };
+        self.update_tags(table);
+        let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
+        let is_store_set_used =
+            || 2 * count_store_set_users(&self.sets.1, table, &self.approval_ages) >= input.session_count;
+        self.membership.update_sets(context, input, self.config.witness_limit, is_store_set_used);
+        self.congestion.record_hosts(list_overdue_hosts(context, input).map(|(late, _)| late), now);
+        self.floors.update_hosts(context, input);
+        if !self.membership.is_installing(now) {
+            self.floors.raise_floors(context, input, self.blame, &self.congestion);
+        }
+        let mut queries = Vec::from_iter(self.floors.poll_query(table, now).map(StoreToWitness::Query));
+        queries.extend(self.floors.poll_tentative_floors(now));
+        if now >= self.age_query_at {
+            self.round_trips.remove_expired(now);
+            self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
+            // A new leader asks again as soon as witnesses may have reported to it.
+            let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count.az::<u32>() };
+            self.age_query_at =
+                now + (AGE_QUERY_INTERVAL_PER_HOST * host_count).clamp(STATUS_INTERVAL, MAX_AGE_QUERY_INTERVAL);
+            queries.extend([StoreToWitness::QueryApprovalAges, StoreToWitness::QueryRoundTrips]);
+        }
+        for query in queries {
+            for link in self.membership.list_member_links(context.sets) {
+                context.actions.push_back(FencerAction::Send(link, query.clone()));
+            }
+        }
+        self.probation.record_floor_delays(&self.floors, self.blame, now);
+        self.probation.update_hosts(
+            context,
+            input,
+            self.blame,
+            &self.congestion,
+            &self.round_trips,
+            self.config.probation_lease,
+        );
+    }
+
+    /// `id` and `kind` follow from the peer's certificate.
+    pub fn handle_message(
+        &mut self,
+        table: &LeaseTable,
+        link: LinkId,
+        id: &Id,
+        kind: SetKind,
+        message: &WitnessToStore,
+        now: Time,
+    ) {
+        self.update_tags(table);
+        let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
+        match message {
+            WitnessToStore::Status(status) => self.membership.handle_status(context, link, id, kind, status),
+            WitnessToStore::ApprovalAges(report) => {
+                if let Some(tag) = self.membership.get_tag(link).filter(|_| report.history == table.get_history()) {
+                    self.approval_ages.insert(tag, (now, report.ages.clone()));
+                }
+            }
+            WitnessToStore::RoundTrips(round_trips) => self.round_trips.record_report(round_trips, now),
+            WitnessToStore::Serials { history, statements } => {
+                if *history == table.get_history() {
+                    self.stated_serials.record_statements(statements, now);
+                }
+            }
+            WitnessToStore::Answer(answer) => {
+                if let Some(tag) = self.membership.get_tag(link).filter(|_| answer.history == table.get_history()) {
+                    self.floors.handle_answers(context, tag, &answer.hosts);
+                }
+            }
+        }
+    }
+
+    /// Asks the witnesses for the certificates of `hosts`. Unless it `is_urgent`, a query soon after the last is dropped.
+    pub fn query_serials(&mut self, hosts: Vec<HostIndex>, is_urgent: bool, now: Time) {
+        let Some(query) = self.stated_serials.poll_query(hosts, is_urgent, now) else { return };
+        for link in self.membership.list_member_links(&self.sets.1) {
+            self.actions.push_back(FencerAction::Send(link, query.clone()));
+        }
+    }
+
+    /// Returns the certificate that `session` has last stated, as far as [`Self::query_serials`] has shown.
+    pub fn get_stated_serial(&self, host: HostIndex, session: SessionId) -> Option<SerialDigest> {
+        self.stated_serials.get_digest(host, session)
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.membership.remove_link(link);
+    }
+
+    pub fn handle_session_end(&mut self, host: HostIndex) {
+        self.floors.forget_host(host, self.ticked_at);
+    }
+
+    /// Bars the session, and expires it after the longest lease even without the witnesses' confirmation.
+    ///
+    /// This is safe only if the host is stopped, or the witnesses that do not confirm are.
+    pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {
+        self.floors.force_expiry(host, session);
+    }
+
+    /// Returns the hosts whose floors rise before [`LISTING_DELAY`](super::LISTING_DELAY): those on probation, and those below a floor.
+    pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
+        table.list_probation_hosts().chain(self.floors.list_hosts_below_floor()).collect()
+    }
+
+    pub fn poll_action(&mut self) -> Option<FencerAction> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the time since the host's last approval as of about a second ago, or `None` if no witness knows of one.
+    pub fn get_silence(&self, host: HostIndex, now: Time) -> Option<Duration> {
+        let reports = self.approval_ages.values().filter(|(received_at, _)| now < *received_at + AGE_LIFETIME);
+        reports.filter_map(|(_, ages)| ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
+    }
+
+    /// Returns how long a healthy host's last approval may lie back: the longest lease that it may hold.
+    pub fn get_silence_limit(&self, table: &LeaseTable, now: Time) -> Duration {
+        // An earlier leader may have just shortened the lease.
+        let longest = table.get_longest_lease();
+        if now < self.started_at + longest { longest } else { self.floors.get_silence_limit(table, now) }
+    }
+
+    /// Returns the highest revision that a late `session` has reported or claimed at a witness.
+    pub fn get_stated_revision(&self, host: HostIndex, session: SessionId) -> Option<Revision> {
+        self.floors.get_stated_revision(host, session)
+    }
+
+    /// Returns when the oldest current report of approval ages arrived, or `None` while some set has a majority without
+    /// one. That majority may be renewing a host whatever [`Self::get_silence`] says.
+    pub fn get_complete_ages_time(&self, now: Time) -> Option<Time> {
+        let mut times = Vec::new();
+        for tags in &self.sets.1 {
+            let reports = tags.iter().filter_map(|tag| self.approval_ages.get(tag));
+            let earlier_count = times.len();
+            times.extend(reports.map(|(received_at, _)| *received_at).filter(|&time| now < time + AGE_LIFETIME));
+            if 2 * (times.len() - earlier_count) < tags.len() {
+                return None;
+            }
+        }
+        times.into_iter().min()
+    }
+
+    /// Returns `None` unless the host is late or fenced.
+    pub fn get_host_status(&self, table: &LeaseTable, host: HostIndex, now: Time) -> Option<FenceStatus> {
+        self.floors.get_status(table, &compute_tags(table), host, now)
+    }
+
+    /// Returns the members of every set, and the other witnesses that have a link.
+    pub fn list_witnesses(&self, table: &LeaseTable, now: Time) -> Vec<WitnessHealth> {
+        self.membership.list_witnesses(table, now)
+    }
+
+    /// Returns the time until [`Self::list_witnesses`] can tell a stopped witness from one that has yet to report.
+    pub fn get_witness_wait(&self, now: Time) -> Duration {
+        self.membership.get_status_wait(now)
+    }
+
+    /// Returns whether the last tick has chosen a better dedicated set than the current one.
+    pub fn has_chosen_set(&self) -> bool {
+        !self.membership.chosen_members.is_empty()
+    }
+
+    fn update_tags(&mut self, table: &LeaseTable) {
+        let members = table.list_sets().iter().map(|set| &set.members);
+        if !members.clone().eq(&self.sets.0) {
+            self.sets = (members.cloned().collect(), compute_tags(table));
+        }
+    }
+}
+
+/// Returns the number of hosts that a store node has approved within the last lease. `tags` are those of the table's sets.
+fn count_store_set_users(tags: &[Vec<MemberTag>], table: &LeaseTable, approval_ages: &ApprovalAges) -> usize {
+    let store_tags = table.list_sets().iter().zip(tags).filter(|(set, _)| set.kind == SetKind::Store);
+    let reports = store_tags.flat_map(|(_, tags)| tags).filter_map(|tag| approval_ages.get(tag));
+    let is_recent = |(_, age): &(usize, &u32)| age.checked_sub(1).is_some_and(|age| AGE_UNIT * age < table.get_lease());
+    let hosts = reports.flat_map(|(_, ages)| ages.iter().enumerate().filter(is_recent)).map(|(host, _)| host);
+    hosts.collect::<BTreeSet<_>>().len()
+}
+
+fn compute_tags(table: &LeaseTable) -> Vec<Vec<MemberTag>> {
+    table.list_sets().iter().map(|set| set.members.iter().map(Member::compute_tag).collect()).collect()
+}
+
+/// Returns whether a proposal is due, and if so records it.
+fn claim_proposal(proposed_at: &mut Option<Time>, now: Time) -> bool {
+    let is_due = proposed_at.is_none_or(|time| now >= time + PROPOSAL_TIMEOUT);
+    if is_due {
+        *proposed_at = Some(now);
+    }
+    is_due
+}
+
+/// Removes the entries whose proposals may be repeated.
+fn expire_proposals<K: Ord>(proposals: &mut BTreeMap<K, Time>, now: Time) {
+    proposals.retain(|_, time| now < *time + PROPOSAL_TIMEOUT);
+}

@@ -1,0 +1,99 @@
+//! An agent's work beside VMs that have many sets.
+
+use epochwall_address_set::AddressSet;
+use epochwall_policy::{Id, Reference};
+use epochwall_protocol::content::{Content, DependencyId};
+use epochwall_protocol::messages::*;
+
+use super::count_allocated_bytes;
+use crate::agent_fixture::*;
+use crate::fixture::*;
+
+const VMS: [&str; 4] = ["vm-0", "vm-1", "vm-2", "vm-3"];
+
+pub(super) fn list_references(set_count: usize) -> Vec<(Id, Vec<Reference>)> {
+    vec![(parse_id(POLICY), (0..set_count).map(|index| reference_set(&format!("acme.s{index:05}"))).collect())]
+}
+
+/// Places [`VMS`] under a policy that names `set_count` sets, and supplies every body.
+fn load_vms(set_count: usize) -> AgentFixture {
+    load_named_vms(&VMS, set_count)
+}
+
+pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
+    let mut fixture = AgentFixture::open_session();
+    let mut changes = fixture.describe_vm(vms[0], &[POLICY]);
+    changes.vms = vms.iter().map(|id| (parse_id(id), changes.vms[0].1.clone())).collect();
+    changes.references = list_references(set_count);
+    for reference in &changes.references[0].1 {
+        let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: 5, token: [7; 16] };
+        changes.dependencies.push(Announcement { body, source: ContentSource::Body });
+    }
+    fixture.send_changes(changes);
+    while let Some((link, key)) = fixture.fetches.pop() {
+        let content = match key.id {
+            DependencyId::Policy(_) => Content::Rules(build_rules([1])),
+            _ => Content::Addresses(AddressSet::default()),
+        };
+        fixture.receive(link, RelayToAgent::Body(Body { rules: Some((key.revision, content)), key }));
+    }
+    fixture.finish_build(&[1]);
+    while fixture.agent.get_next_deadline() <= fixture.now {
+        fixture.run_timer();
+    }
+    assert_eq!(fixture.gates.len(), vms.len());
+    fixture
+}
+
+/// Returns an edit that adds `priority` to the policy, which then names `set_count` sets.
+pub(super) fn append_reference_edit(fixture: &mut AgentFixture, priority: u32, set_count: usize) -> ChainedEffect {
+    let mut chained = fixture.append_edit(POLICY, &[], &[priority]);
+    let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut chained.effect).kind else { unreachable!() };
+    changes.references = list_references(set_count);
+    chained
+}
+
+#[test]
+fn loading_sets_takes_linear_work() {
+    let [small, large] = [500, 2_000].map(|set_count| count_allocated_bytes(|| drop(load_vms(set_count))));
+    assert!(large < 5 * small, "{small} bytes for 500 sets, and {large} for 2,000");
+}
+
+#[test]
+fn edit_of_a_vm_does_not_visit_the_sets_of_other_vms() {
+    let [small, large] = [10, 1_000].map(|set_count| {
+        let mut fixture = load_vms(set_count);
+        fixture.place_vm("other", &["globex.web"]);
+        fixture.supply_rules(&[2]);
+        count_allocated_bytes(|| fixture.place_vm("other", &["globex.web"]))
+    });
+    assert!(large < 2 * small, "{small} bytes beside 10 sets, and {large} beside 1,000");
+}
+
+#[test]
+fn backlog_of_reference_edits_rebuilds_each_gate_once() {
+    let [single, backlog] = [1, 16].map(|edit_count| {
+        let mut fixture = load_vms(1_000);
+        let append_edit = |index: u32| append_reference_edit(&mut fixture, 2 + index, 999 - index as usize);
+        let effects = (0..edit_count).map(append_edit).collect();
+        let size_bytes = count_allocated_bytes(|| fixture.receive(0, RelayToAgent::Update(effects)));
+        let expected_gate = Some((fixture.revision, Vec::from_iter(1..2 + edit_count)));
+        assert!(VMS.iter().all(|vm| fixture.get_gate(vm) == expected_gate));
+        size_bytes
+    });
+    assert!(backlog < 3 * single, "{single} bytes for one edit, and {backlog} for 16");
+}
+
+#[test]
+fn change_that_a_partial_update_defers_is_not_reported_as_enforced() {
+    let mut fixture = load_vms(100);
+    let loaded_revision = fixture.revision;
+    let effect = append_reference_edit(&mut fixture, 2, 99);
+    fixture.agent.handle_partial_update(vec![effect], fixture.now);
+    fixture.poll();
+    assert_eq!(fixture.get_report().received, fixture.revision);
+    assert_eq!(fixture.get_report().get_enforced_revision(), fixture.get_gate(VMS[0]).unwrap().0);
+    fixture.run_timer();
+    assert_eq!(fixture.get_gate(VMS[0]), Some((loaded_revision + 1, vec![1, 2])));
+    assert_eq!(fixture.get_report().get_enforced_revision(), fixture.revision);
+}

@@ -1,0 +1,385 @@
+//! An agent's work in one event, when many VMs share many sets.
+
+use std::time::Duration;
+
+use epochwall_address_set::AddressSet;
+use epochwall_agent_core::TransferAdmission;
+use epochwall_policy::{Action, PortBlocks, PortRange, Rule, RuleDelta, RuleSet, protocol};
+use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
+use epochwall_protocol::messages::{GrantState, *};
+
+use super::agent::{append_reference_edit, list_references, load_named_vms};
+use super::count_allocated_bytes;
+use crate::agent_fixture::*;
+use crate::fixture::*;
+
+const SET_COUNT: usize = 1_000;
+
+fn load_vms(vm_count: usize) -> AgentFixture {
+    let ids = Vec::from_iter((0..vm_count).map(|index| format!("vm-{index:03}")));
+    load_named_vms(&Vec::from_iter(ids.iter().map(String::as_str)), SET_COUNT)
+}
+
+/// Adds `priority` to the policy, and removes one more set from it.
+fn remove_reference(fixture: &mut AgentFixture, priority: u32) {
+    let effect = append_reference_edit(fixture, priority, SET_COUNT - priority as usize);
+    fixture.send_effect(effect);
+}
+
+#[track_caller]
+fn assert_report_is_true(fixture: &AgentFixture) {
+    let enforced = fixture.get_report().get_enforced_revision();
+    assert!(fixture.gates.values().all(|(version, _)| *version >= enforced), "a gate is older than {enforced}");
+}
+
+/// Runs the timer until the agent enforces the current revision.
+#[track_caller]
+fn finish_update(fixture: &mut AgentFixture) {
+    for _ in 0..100 {
+        assert_report_is_true(fixture);
+        if fixture.get_report().get_enforced_revision() == fixture.revision {
+            return;
+        }
+        assert!(fixture.agent.get_next_deadline() <= fixture.now);
+        fixture.run_timer();
+    }
+    panic!("the update did not end");
+}
+
+#[test]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let size_bytes = count_allocated_bytes(|| remove_reference(&mut fixture, 2));
+        assert_eq!(fixture.get_report().received, fixture.revision);
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT + 1);
+        let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
+        let id = DependencyId::Set(parse_id(&format!("acme.s{SET_COUNT:05}")));
+        let body = BodyKey { id, revision: 5, token: [7; 16] };
+        changes.dependencies.push(Announcement { body, source: ContentSource::Body });
+        fixture.send_effect(effect);
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        let (link, key) = fixture.take_only_fetch();
+        let body = Body { key, rules: Some((5, Content::Addresses(AddressSet::default()))) };
+        let size_bytes = count_allocated_bytes(|| fixture.receive(link, RelayToAgent::Body(body)));
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        let view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
+        let vms = fixture.gates.keys().map(|id| (id.clone(), view.clone())).collect();
+        let size_bytes = count_allocated_bytes(|| fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() }));
+        finish_update(&mut fixture);
+        assert_eq!(fixture.gates.len(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn vm_that_gains_many_sets_in_a_longer_update_is_reported_as_lagging_until_its_turn() {
+    // With 2 sets, the first effect gives the VM a rule version at once, and the last defers its gate.
+    [2, 102].into_iter().for_each(check_vm_that_gains_many_sets);
+}
+
+fn check_vm_that_gains_many_sets(first_set_count: u32) {
+    let (mut fixture, policy) = (load_vms(80), "acme.small");
+    fixture.place_vm("vm-040-small", &[policy]);
+    fixture.supply_rules(&[1]);
+    let append_small_edit = |fixture: &mut AgentFixture, priority: u32, set_count: u32| {
+        let mut chained = fixture.append_edit(policy, &[], &[priority]);
+        let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut chained.effect).kind else {
+            unreachable!()
+        };
+        let references = (0..set_count).map(|index| reference_set(&format!("acme.s{index:05}")));
+        changes.references = vec![(parse_id(policy), references.collect())];
+        chained
+    };
+    let effects = vec![
+        append_small_edit(&mut fixture, 2, first_set_count),
+        append_reference_edit(&mut fixture, 2, SET_COUNT - 1),
+        append_small_edit(&mut fixture, 3, 103),
+    ];
+    let first_revision = effects[0].effect.revision;
+    fixture.receive(0, RelayToAgent::Update(effects));
+    assert!(fixture.get_gate("vm-040-small").unwrap().0 < first_revision);
+    assert!(fixture.get_report().get_enforced_revision() < first_revision);
+}
+
+#[test]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_closed_gates() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = AgentFixture::open_session();
+        let mut changes = fixture.describe_vm("vm", &[POLICY]);
+        let view = changes.vms[0].1.clone();
+        changes.vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index:03}")), view.clone())).collect();
+        changes.references = list_references(SET_COUNT);
+        fixture.send_changes(changes);
+        count_allocated_bytes(|| remove_reference(&mut fixture, 2))
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+#[test]
+fn successor_opens_every_gate_without_a_timer() {
+    let mut successor = load_vms(80).resume_successor();
+    successor.finish_build(&[1]);
+    assert_eq!(successor.gates.len(), 80);
+}
+
+#[test]
+fn continuous_reference_edits_starve_no_vm_and_block_no_takeover() {
+    let mut fixture = load_vms(80);
+    let loaded_revision = fixture.revision;
+    for priority in 2..22 {
+        remove_reference(&mut fixture, priority);
+        assert_report_is_true(&fixture);
+    }
+    assert!((loaded_revision + 10..fixture.revision).contains(&fixture.get_report().get_enforced_revision()));
+    assert!(fixture.agent.is_resumable());
+}
+
+#[test]
+fn gates_that_wait_for_their_turn_close_before_a_floor_ends_the_lease() {
+    let mut fixture = load_vms(200);
+    remove_reference(&mut fixture, 2);
+    fixture.raise_floor();
+    let mut lowest_gate_count = usize::MAX;
+    for _ in 0..30 {
+        fixture.now += Duration::from_millis(500);
+        fixture.run_timer();
+        assert!(fixture.agent.has_lease(fixture.now));
+        assert_report_is_true(&fixture);
+        lowest_gate_count = lowest_gate_count.min(fixture.gates.len());
+    }
+    assert!(lowest_gate_count < 200);
+    assert_eq!(fixture.gates.len(), 200);
+}
+
+#[test]
+fn loading_vms_takes_linear_work() {
+    let [small, large] = [500, 2_000].map(|vm_count| {
+        let mut fixture = AgentFixture::open_gate();
+        let mut changes = fixture.describe_vm("vm", &[POLICY]);
+        let ids = Vec::from_iter((0..vm_count).map(|index| parse_id(&format!("vm-{index:04}"))));
+        changes.vms = ids.iter().map(|id| (id.clone(), changes.vms[0].1.clone())).collect();
+        count_allocated_bytes(|| {
+            fixture.send_changes(changes);
+            assert_eq!(fixture.gates.len(), vm_count + 1);
+            fixture.send_changes(RuleChanges { removed_vms: ids, ..RuleChanges::default() });
+            assert_eq!(fixture.gates.len(), 1);
+        })
+    });
+    assert!(large < 5 * small, "{small} bytes for 500 VMs, and {large} for 2,000");
+}
+
+#[test]
+fn work_of_a_policy_that_gains_its_sets_in_one_event_does_not_grow_with_the_vms() {
+    let [few, many] = [10, 80].map(|vm_count| {
+        let mut fixture = load_vms(vm_count);
+        // This VM keeps the sets in use.
+        let mut changes = fixture.describe_vm("other", &["acme.other"]);
+        changes.references = vec![(parse_id("acme.other"), list_references(SET_COUNT).remove(0).1)];
+        fixture.send_changes(changes);
+        fixture.supply_rules(&[1]);
+        let effect = append_reference_edit(&mut fixture, 2, 10);
+        fixture.send_effect(effect);
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        let effect = append_reference_edit(&mut fixture, 3, SET_COUNT);
+        let size_bytes = count_allocated_bytes(|| fixture.send_effect(effect));
+        (0..vm_count).for_each(|_| fixture.run_timer());
+        assert_eq!(fixture.get_report().get_enforced_revision(), fixture.revision);
+        assert_eq!(fixture.gates.values().filter(|(version, _)| *version == fixture.revision).count(), vm_count);
+        size_bytes
+    });
+    assert!(many < 2 * few, "{few} bytes for 10 VMs, and {many} for 80");
+}
+
+const STAGED_EPOCH: u64 = 9;
+
+/// Gives the VMs of `load_vms` a staged migration, from this host if `is_source`, and otherwise to it.
+fn send_staged_views(fixture: &mut AgentFixture, vm_count: usize, is_source: bool) {
+    let mut view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
+    let peer = Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() };
+    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    view.grants[usize::from(is_source)].peer = Some(peer);
+    let vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index:03}")), view.clone())).collect();
+    fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
+}
+
+fn load_staged_vms(vm_count: usize, is_source: bool) -> AgentFixture {
+    let mut fixture = load_vms(vm_count);
+    send_staged_views(&mut fixture, vm_count, is_source);
+    finish_update(&mut fixture);
+    assert_eq!(fixture.gates.len(), if is_source { vm_count } else { 0 });
+    fixture
+}
+
+#[track_caller]
+fn assert_staged_work_is_bounded(send_change: impl Fn(&mut AgentFixture, usize, bool)) {
+    for is_source in [true, false] {
+        let [few, many] = [10, 80].map(|vm_count| {
+            let mut fixture = load_staged_vms(vm_count, is_source);
+            let size_bytes = count_allocated_bytes(|| send_change(&mut fixture, vm_count, is_source));
+            finish_update(&mut fixture);
+            size_bytes
+        });
+        assert!(many < 2 * few, "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}");
+    }
+}
+
+#[test]
+fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations() {
+    assert_staged_work_is_bounded(|fixture, _, _| remove_reference(fixture, 2));
+}
+
+#[test]
+fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
+    assert_staged_work_is_bounded(send_staged_views);
+}
+
+#[test]
+fn target_defers_its_staged_vms_after_a_takeover() {
+    let mut successor = load_staged_vms(80, false).resume_successor();
+    successor.finish_build(&[1]);
+    assert_eq!(successor.agent.get_staged_version(&parse_id("vm-079"), STAGED_EPOCH), Some(11));
+    assert!(successor.agent.get_next_deadline() <= successor.now, "no VM is deferred");
+}
+
+#[test]
+fn release_closes_a_deferred_gate_in_the_same_event() {
+    let mut fixture = load_staged_vms(80, true);
+    remove_reference(&mut fixture, 2);
+    // The middle one is not among the next VMs to be updated.
+    let deferred_vms = Vec::from_iter(fixture.gates.iter().filter(|(_, gate)| gate.0 < fixture.revision));
+    let (vm, version) = (deferred_vms[35].0.clone(), deferred_vms[35].1.0);
+    fixture.agent.handle_peer_version(&vm, STAGED_EPOCH, Some(version));
+    fixture.agent.release_for_cutover(&vm, STAGED_EPOCH, fixture.now).unwrap();
+    fixture.poll();
+    assert!(!fixture.gates.contains_key(&vm));
+    assert_report_is_true(&fixture);
+}
+
+#[test]
+fn handoff_opens_a_deferred_gate_in_the_same_event() {
+    for index in [0, 40, 79] {
+        let mut fixture = load_staged_vms(80, false);
+        remove_reference(&mut fixture, 2);
+        let (vm, version) = (parse_id(&format!("vm-{index:03}")), fixture.revision);
+        let handoff = Handoff { history: 1, vm: vm.clone(), epoch: STAGED_EPOCH, version, caveats: Default::default() };
+        let admission = fixture.agent.handle_handoff(7, &parse_id(HOSTS[1]), &handoff, fixture.now);
+        assert_eq!(admission, TransferAdmission::Accepted);
+        fixture.poll();
+        assert_eq!(fixture.get_gate(vm.as_str()), Some((version, vec![1, 2])));
+    }
+}
+
+/// A deferred VM gets one version for all changes since its last turn.
+#[test]
+fn late_table_knows_a_version_that_a_deferred_target_skipped() {
+    let mut fixture = load_staged_vms(80, false);
+    let rule = Rule {
+        protocol: Some(protocol::UDP),
+        destination_ports: PortRange::single(51_820),
+        ..build_rules([2]).iter().next().unwrap()
+    };
+    let rules = RuleSet::from_rules(vec![Rule { action: Action::Allow, ..rule }]).unwrap();
+    let grant = RuleDelta { added: rules.clone(), removed: RuleSet::default() };
+    let edit_policy = |fixture: &mut AgentFixture, base, delta| {
+        let edit = Edit { base, version: fixture.revision + 1, delta: Delta::Rules(delta) };
+        fixture.announce_version(POLICY, ContentSource::Edit(std::sync::Arc::new(edit)));
+    };
+    edit_policy(&mut fixture, 10, grant.clone());
+    let version = fixture.revision;
+    let is_deferred = |id: &String| fixture.agent.get_staged_version(&parse_id(id), STAGED_EPOCH) < Some(version);
+    let id = parse_id(&(0..80).map(|index| format!("vm-{index:03}")).filter(is_deferred).nth(35).unwrap());
+    edit_policy(&mut fixture, version, grant.invert());
+    (0..80).for_each(|_| fixture.run_timer());
+    fixture.finish_build(&[1]);
+    finish_update(&mut fixture);
+    let summary = fixture.summaries[&id];
+    assert_eq!((summary.first_missing_version, summary.covered_revision), (0, fixture.revision));
+    assert_eq!(summary.revocable_ports, PortBlocks::default().add_rules(&rules));
+    assert_eq!(summary.allowed_ports.merge_ports(summary.revocable_ports), summary.allowed_ports);
+}
+
+#[test]
+fn late_table_knows_that_a_whole_state_has_merged_versions() {
+    for (has_change, expected_version) in [(false, u64::MAX), (true, 0)] {
+        let mut fixture = AgentFixture::open_session();
+        let mut state = fixture.describe_vm("vm", &[POLICY]);
+        let grants = &mut state.vms[0].1.grants;
+        grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
+        grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+        fixture.send_changes(state.clone());
+        fixture.supply_rules(&[1]);
+        fixture.revision += 5;
+        if has_change {
+            state.dependencies[0].body.revision = fixture.revision;
+        }
+        fixture.send_state(state);
+        let summary = fixture.summaries[&parse_id("vm")];
+        assert_eq!(summary.first_missing_version, expected_version);
+        assert_eq!(summary.revocable_ports == PortBlocks::ALL, has_change);
+    }
+}
+
+/// Stages one VM of `tenant` on this host, and returns the most events for which it lacks an edit of the shared policy.
+fn count_events_until_staged_version(mut fixture: AgentFixture, tenant: &str) -> usize {
+    let id = parse_id("vm-040-incoming");
+    let mut view = fixture.describe_vm(id.as_str(), &[POLICY]).vms.remove(0).1;
+    view.tenant = parse_id(tenant);
+    view.grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
+    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT - 2);
+    let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
+    changes.vms.push((id.clone(), view));
+    fixture.send_effect(effect);
+    let mut versions = Vec::new();
+    for priority in 3..33 {
+        remove_reference(&mut fixture, priority);
+        assert_report_is_true(&fixture);
+        versions.push(fixture.agent.get_staged_version(&id, STAGED_EPOCH).unwrap());
+    }
+    assert!(fixture.get_report().get_enforced_revision() + 25 > fixture.revision, "another VM is starved");
+    versions.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn incoming_vm_does_not_wait_for_running_vms() {
+    assert_eq!(count_events_until_staged_version(load_vms(80), "acme"), 1);
+}
+
+#[test]
+fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_another_tenant() {
+    for tenant in ["aaa", "globex"] {
+        let event_count = count_events_until_staged_version(load_staged_vms(80, false), tenant);
+        assert!(event_count <= 2, "{tenant} waited for {event_count} events");
+    }
+}
+
+/// A known issue: a release that waits does not give its VM priority on the target.
+#[test]
+#[should_panic(expected = "waited for")]
+fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_its_own_tenant() {
+    let event_count = count_events_until_staged_version(load_staged_vms(80, false), "acme");
+    assert!(event_count <= 2, "the VM waited for {event_count} events");
+}

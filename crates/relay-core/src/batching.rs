@@ -1,0 +1,158 @@
+//! Gathers what the hosts tell the leader into few messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use az::Az;
+use epochwall_pacing::RateLimiter;
+use epochwall_protocol::messages::{AbandonedSession, Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
+use epochwall_protocol::timing::{
+    LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, SESSION_REPEAT_BURST, SESSION_REPEAT_COST,
+};
+use epochwall_protocol::{Revision, Time};
+
+/// A confirmation joins one of this many latest groups, or starts its own.
+const GROUP_SEARCH_LIMIT: usize = 8;
+
+/// Lasts for one leader.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ReportBatcher {
+    batch: HostBatch,
+    /// When the batch is sent if the budget allows, unless it is empty.
+    due_at: Option<Time>,
+    /// When the report behind each of `batch.timings` was read.
+    answer_times: Vec<Time>,
+    budget: RateLimiter,
+    /// The number of relays that shared the leader at the last batch.
+    relay_count: u32,
+    /// The nonce of each host's last request for a session.
+    requested_nonces: BTreeMap<Slot, [u8; 32]>,
+    /// Each host's last notice, and whether a repeat of it is held. A notice may prove that the store has lost entries,
+    /// so the request that follows it never travels without it.
+    notices: BTreeMap<Slot, (AbandonedSession, bool)>,
+    repeat_budget: RateLimiter,
+}
+
+impl ReportBatcher {
+    /// Drops a repeated request for a session that exceeds the budget. When a whole fleet restarts, the repeats would
+    /// otherwise queue in front of the leader until each session expired before its host heard of it.
+    pub fn add_event(&mut self, slot: Slot, event: HostEvent, hold_limit: Duration, now: Time) {
+        match &event {
+            HostEvent::Abandoned(notice) => {
+                let is_repeat = self.notices.get(&slot).is_some_and(|(previous, _)| {
+                    previous.position == notice.position && previous.witnesses == notice.witnesses
+                });
+                self.notices.insert(slot, (notice.clone(), is_repeat));
+                if is_repeat {
+                    return;
+                }
+            }
+            HostEvent::Open(request) => {
+                if self.requested_nonces.insert(slot, request.nonce) == Some(request.nonce) {
+                    if !self.repeat_budget.is_available(SESSION_REPEAT_BURST, now) {
+                        return;
+                    }
+                    self.repeat_budget.charge(SESSION_REPEAT_COST * self.relay_count.max(1), now);
+                }
+                if let Some((notice, is_held)) = self.notices.get_mut(&slot)
+                    && std::mem::take(is_held)
+                {
+                    self.batch.events.push((slot, HostEvent::Abandoned(notice.clone())));
+                }
+            }
+            HostEvent::Detached => {
+                self.requested_nonces.remove(&slot);
+                self.notices.remove(&slot);
+            }
+            _ => {}
+        }
+        self.batch.events.push((slot, event));
+        self.schedule_batch(hold_limit, now);
+    }
+
+    pub fn add_confirmation(&mut self, slot: Slot, revision: Revision, hold_limit: Duration, now: Time) {
+        let mut groups = self.batch.confirmations.iter_mut().rev().take(GROUP_SEARCH_LIMIT);
+        match groups.find(|group| group.revision == revision) {
+            Some(group) => group.slots.push(slot),
+            None => self.batch.confirmations.push(Confirmation { revision, slots: vec![slot] }),
+        }
+        self.schedule_batch(hold_limit, now);
+    }
+
+    pub fn add_timings(&mut self, timings: Vec<(Revision, RelayTiming)>, now: Time) {
+        self.batch.timings.extend(timings);
+        self.answer_times.resize(self.batch.timings.len(), now);
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.due_at.map(|due_at| due_at.max(self.budget.get_available_time(LEADER_MESSAGE_BURST)))
+    }
+
+    /// `relay_count` relays share the leader. Under overload, their batches wait and grow.
+    pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
+        self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
+        self.relay_count = relay_count.az::<u32>();
+        self.budget.charge(LEADER_MESSAGE_COST * self.relay_count, now);
+        for ((_, timing), answered_at) in self.batch.timings.iter_mut().zip(self.answer_times.drain(..)) {
+            timing.batch_us = to_microseconds(now.saturating_sub(answered_at));
+        }
+        Some(std::mem::take(&mut self.batch))
+    }
+
+    fn schedule_batch(&mut self, hold_limit: Duration, now: Time) {
+        let due_at = now + hold_limit;
+        self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
+    }
+}
+
+pub(super) fn to_microseconds(duration: Duration) -> u32 {
+    u32::try_from(duration.as_micros()).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_protocol::lineage::Position;
+    use epochwall_protocol::messages::SessionRequest;
+    use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
+
+    use super::*;
+
+    fn create_notice(revision: Revision) -> HostEvent {
+        let position = Position { history: 1, era: 0, revision, term: 0 };
+        HostEvent::Abandoned(AbandonedSession { position, witnesses: Default::default() })
+    }
+
+    #[test]
+    fn only_repeated_session_requests_are_limited_and_each_follows_its_notice() {
+        let mut batcher = ReportBatcher::default();
+        for (round, nonce, expected_count) in [(0, 1, 1000), (1, 1, 100), (2, 1, 100), (3, 2, 1000)] {
+            let now = SESSION_RETRY_INTERVAL * round;
+            let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
+            let request = SessionRequest { nonce: [nonce; 32], abandoned_secrets, failure_domain, handoff_address };
+            for slot in 0..1000 {
+                batcher.add_event(slot, create_notice(5), Duration::ZERO, now);
+                batcher.add_event(slot, HostEvent::Open(request.clone()), Duration::ZERO, now);
+            }
+            let events = batcher.take_due_batch(4, now).unwrap().events;
+            assert_eq!(events.len(), 2 * expected_count, "round {round}");
+            for pair in events.chunks(2) {
+                assert!(
+                    matches!(pair, [(left, HostEvent::Abandoned(_)), (right, HostEvent::Open(_))] if left == right)
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_notice_does_not_wait_for_a_request() {
+        let mut batcher = ReportBatcher::default();
+        for revision in [9, 9, 5] {
+            batcher.add_event(0, create_notice(revision), Duration::ZERO, Time::ZERO);
+        }
+        let events = batcher.take_due_batch(1, Time::ZERO).unwrap().events;
+        let [(0, HostEvent::Abandoned(first)), (0, HostEvent::Abandoned(second))] = &events[..] else {
+            panic!("{events:?}")
+        };
+        assert_eq!((first.position.revision, second.position.revision), (9, 5));
+    }
+}

@@ -1,0 +1,188 @@
+//! What requests have been answered since a restore. A write that changed nothing is an answer too, so versions cannot
+//! replace this record. It is empty unless a restore was made at [`LEVEL_3`](epochwall_protocol::feature_level::LEVEL_3).
+
+use epochwall_policy::{Id, NicIdentity};
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::{HistoryId, Revision};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::vm_edits::SPEC_FIELD_COUNT;
+use super::{NicAnswers, State, Tables};
+use crate::command::{Command, LostWrite};
+
+/// Beyond this many records, a deleted policy or address set gets none, and reconciliation may name it again.
+const DEPENDENCY_LIMIT: usize = 100_000;
+
+/// The revision of the last answer about each part of a VM, or 0.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VmAnswers {
+    /// In the order of [`VmEdit::list_given_fields`](super::VmEdit::list_given_fields).
+    pub fields: [Revision; SPEC_FIELD_COUNT],
+    pub placement: Revision,
+    pub deletion: Revision,
+    /// Of a write of the whole specification, which decides every additional NIC.
+    pub replacement: Revision,
+    /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client may send the whole
+    /// list to change one NIC, so an edit answers only what differs from this.
+    pub unedited_nics: Option<(Revision, Vec<(Id, NicIdentity)>)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Answers {
+    pub vms: OrdMap<Id, VmAnswers>,
+    /// For each of `vms` that reconciliation has written, its answers without those writes. They only repeat one host's
+    /// claim, so they must not hide the newer claim of a host that reports later.
+    pub reconciled_vms: OrdMap<Id, VmAnswers>,
+    /// The additional NICs of each of `vms` that a request has named, with the latest answer last.
+    pub nics: OrdMap<Id, Vec<(Id, NicAnswers)>>,
+    /// The revision of each last replacement or deletion. A patch says nothing about the other rules.
+    pub dependencies: OrdMap<DependencyId, Revision>,
+    /// The revision of the last replacement of the list of fleet policies.
+    pub fleet: Option<Revision>,
+    /// The last history in which a reconciliation was finished, which covers every earlier one.
+    pub reconciled_history: Option<HistoryId>,
+}
+
+impl Answers {
+    fn update_vm(&mut self, id: Id, is_reconciliation: bool, update: impl Fn(&mut VmAnswers)) {
+        if !is_reconciliation {
+            self.reconciled_vms.get_mut(&id).into_iter().for_each(&update);
+        }
+        update(self.vms.entry(id).or_default());
+    }
+
+    /// Forgets the answers up to `revision`.
+    pub(super) fn remove_through(&mut self, revision: Revision) {
+        let is_later = |answers: &VmAnswers| {
+            answers.fields.iter().chain([&answers.placement, &answers.deletion]).any(|&other| other > revision)
+        };
+        self.vms = std::mem::take(&mut self.vms).into_iter().filter(|(_, answers)| is_later(answers)).collect();
+        self.nics = std::mem::take(&mut self.nics).into_iter().filter(|(id, _)| self.vms.contains_key(id)).collect();
+        self.reconciled_vms =
+            std::mem::take(&mut self.reconciled_vms).into_iter().filter(|(id, _)| self.vms.contains_key(id)).collect();
+        self.dependencies =
+            std::mem::take(&mut self.dependencies).into_iter().filter(|&(_, other)| other > revision).collect();
+    }
+}
+
+/// What an accepted command confirms.
+pub(super) enum Subject {
+    /// Marks the subjects that follow it as those of a reconciliation of this VM.
+    Reconciliation(Id),
+    Fields(Id, [bool; SPEC_FIELD_COUNT]),
+    /// The additional NICs before an edit of them.
+    UneditedNics(Id, Vec<(Id, NicIdentity)>),
+    Placement(Id),
+    Dependency(DependencyId),
+    Fleet,
+}
+
+impl Tables {
+    pub fn get_vm_answers(&self, id: &Id) -> VmAnswers {
+        self.answers.vms.get(id).cloned().unwrap_or_default()
+    }
+
+    /// Like [`Self::get_vm_answers`], without the writes of reconciliation.
+    pub fn get_request_answers(&self, id: &Id) -> VmAnswers {
+        self.answers.reconciled_vms.get(id).cloned().unwrap_or_else(|| self.get_vm_answers(id))
+    }
+
+    /// Returns whether [`Command::RecordReplacement`] would tell reconciliation anything about `id`.
+    pub fn needs_replacement_record(&self, id: &DependencyId) -> bool {
+        !self.restore_sources.is_empty() && self.answers.dependencies.get(id).is_none_or(|&last| last < self.history)
+    }
+}
+
+impl State {
+    /// The API proposes no other command that writes a VM's specification, but `EditNics`, which records its own answers.
+    pub(super) fn list_subjects(&self, command: &Command) -> Vec<Subject> {
+        if self.restore_sources.is_empty() {
+            return Vec::new();
+        }
+        match command {
+            // A tenant may repeat the other fields, but does not decide them.
+            Command::EditVm { id, edit, tenant: Some(_) } => {
+                let edit = super::VmEdit { policies: edit.policies.clone(), ..Default::default() };
+                vec![Subject::Fields(id.clone(), edit.list_given_fields())]
+            }
+            Command::EditVm { id, edit, tenant: None } => self.list_edit_subjects(id, edit).collect(),
+            Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
+                [Subject::Reconciliation(id.clone())].into_iter().chain(self.list_edit_subjects(id, edit)).collect()
+            }
+            Command::ReconcileVm { id, write: LostWrite::Place { .. } } => {
+                vec![Subject::Reconciliation(id.clone()), Subject::Placement(id.clone())]
+            }
+            Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
+            Command::PlaceVm { id, .. }
+            | Command::PrepareMigration { id, .. }
+            | Command::PrepareMigrationAtEpoch { id, .. }
+            | Command::FinishMigration { id, .. }
+            | Command::RestageMigration { id, .. }
+            | Command::RevertMigration { id, .. }
+            | Command::CutOverAtVersion { id, .. } => vec![Subject::Placement(id.clone())],
+            Command::EditBulk(bulk) => {
+                let sets = bulk.address_sets.iter().map(|(id, _)| DependencyId::Set(id.clone()));
+                let policies = bulk.policies.iter().map(|(id, _)| DependencyId::Policy(id.clone()));
+                let fields = bulk.vms.iter().flat_map(|(id, edit, _)| self.list_edit_subjects(id, edit));
+                let placed_vms = bulk.vms.iter().filter(|(.., host)| host.is_some());
+                let placements = placed_vms.map(|(id, ..)| Subject::Placement(id.clone()));
+                sets.chain(policies).map(Subject::Dependency).chain(fields).chain(placements).collect()
+            }
+            Command::PutPolicy { .. }
+            | Command::DeletePolicy { .. }
+            | Command::PutAddressSet { .. }
+            | Command::DeleteAddressSet { .. } => Vec::from_iter(command.get_dependency_id().map(Subject::Dependency)),
+            Command::SetFleetPolicies { .. } => vec![Subject::Fleet],
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn list_edit_subjects(&self, id: &Id, edit: &super::VmEdit) -> impl Iterator<Item = Subject> {
+        let vm = self.get_vm(id.as_str()).filter(|_| edit.additional_nics.is_some());
+        let nics = vm.map(|vm| Subject::UneditedNics(id.clone(), vm.spec.identity.additional_nics.clone()));
+        nics.into_iter().chain([Subject::Fields(id.clone(), edit.list_given_fields())])
+    }
+
+    pub(super) fn record_answers(&mut self, subjects: impl IntoIterator<Item = Subject>) {
+        if self.restore_sources.is_empty() {
+            return;
+        }
+        let (revision, history) = (self.revision, self.history);
+        let mut is_reconciliation = false;
+        for subject in subjects {
+            match subject {
+                Subject::Reconciliation(id) => {
+                    is_reconciliation = true;
+                    let request_answers = self.get_request_answers(&id);
+                    self.tables.answers.reconciled_vms.insert(id, request_answers);
+                }
+                Subject::Fields(id, given_fields) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    let VmAnswers { fields, replacement, unedited_nics, .. } = answers;
+                    if !given_fields.contains(&false) {
+                        (*replacement, *unedited_nics) = (revision, None);
+                    }
+                    fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given).for_each(|(last, _)| {
+                        *last = revision;
+                    });
+                }),
+                Subject::UneditedNics(id, nics) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    if answers.unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < history) {
+                        answers.unedited_nics = Some((revision, nics.clone()));
+                    }
+                }),
+                Subject::Placement(id) => {
+                    self.tables.answers.update_vm(id, is_reconciliation, |answers| answers.placement = revision);
+                }
+                Subject::Dependency(id) => {
+                    if self.get_version(&id) == 0 && self.answers.dependencies.len() >= DEPENDENCY_LIMIT {
+                        self.tables.answers.dependencies.remove(&id);
+                    } else {
+                        self.tables.answers.dependencies.insert(id, revision);
+                    }
+                }
+                Subject::Fleet => self.tables.answers.fleet = Some(revision),
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The indexes from a policy or a tenant to its VMs' hosts.
+
+use std::collections::HashMap;
+
+use az::Az;
+use epochwall_policy::Id;
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::messages::VmSpec;
+
+use super::groups::GroupSize;
+use super::indexes::Indexes;
+use super::{State, Tables, Vm};
+
+/// The number of grants that each host holds on some VMs.
+///
+/// Sorted and contiguous, because every change to a policy reads all of it before any host is told.
+#[derive(Clone, Debug, Default)]
+pub(super) struct GrantCounts(Vec<(HostIndex, u32)>);
+
+impl GrantCounts {
+    /// Sorts the hosts once, where [`Self::add_grants`] would search them for every VM.
+    fn from_hosts(mut hosts: Vec<HostIndex>) -> Self {
+        hosts.sort_unstable();
+        Self(hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len().az::<u32>())).collect())
+    }
+
+    fn find_host(&self, host: HostIndex) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&host, |&(other, _)| other)
+    }
+
+    fn list_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        self.0.iter().map(|&(host, _)| host)
+    }
+
+    fn add_grants(&mut self, vm: &Vm) {
+        for grant in &vm.grants {
+            match self.find_host(grant.host) {
+                Ok(position) => self.0[position].1 += 1,
+                Err(position) => self.0.insert(position, (grant.host, 1)),
+            }
+        }
+    }
+
+    fn remove_grants(&mut self, vm: &Vm) {
+        for grant in &vm.grants {
+            let position = self.find_host(grant.host).expect("add_attachments indexed every grant");
+            self.0[position].1 -= 1;
+            if self.0[position].1 == 0 {
+                self.0.remove(position);
+            }
+        }
+    }
+}
+
+/// The VMs that one policy is attached to.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Attachments {
+    vm_count: usize,
+    /// The number of those that have the policy in `operator_policies`.
+    operator_vm_count: usize,
+    grant_counts: GrantCounts,
+    /// Sorted by tenant.
+    group_sizes: Vec<(Id, GroupSize)>,
+}
+
+impl Attachments {
+    fn find_tenant(&self, tenant: &Id) -> Result<usize, usize> {
+        self.group_sizes.binary_search_by(|(other, _)| other.cmp(tenant))
+    }
+
+    fn add_spec(&mut self, policy: &Id, spec: &VmSpec) {
+        self.vm_count += 1;
+        self.operator_vm_count += usize::from(spec.operator_policies.contains(policy));
+        let position = self.find_tenant(&spec.tenant).unwrap_or_else(|position| {
+            // Nearly every policy has one tenant.
+            self.group_sizes.reserve_exact(usize::from(self.group_sizes.is_empty()));
+            self.group_sizes.insert(position, (spec.tenant.clone(), GroupSize::default()));
+            position
+        });
+        self.group_sizes[position].1.add_vm(spec);
+    }
+
+    fn remove_spec(&mut self, policy: &Id, spec: &VmSpec) {
+        self.vm_count -= 1;
+        self.operator_vm_count -= usize::from(spec.operator_policies.contains(policy));
+        let position = self.find_tenant(&spec.tenant).expect("add_spec indexed every tenant");
+        self.group_sizes[position].1.remove_vm(spec);
+        if self.group_sizes[position].1.vm_count == 0 {
+            self.group_sizes.remove(position);
+        }
+    }
+}
+
+pub(super) fn build_attachments(tables: &Tables) -> HashMap<Id, Attachments> {
+    let mut policies: HashMap<&Id, (Attachments, Vec<HostIndex>)> = HashMap::new();
+    for vm in tables.vms.values() {
+        for policy in vm.spec.list_policies() {
+            let (counts, hosts) = policies.entry(policy).or_default();
+            counts.add_spec(policy, &vm.spec);
+            hosts.extend(vm.grants.iter().map(|grant| grant.host));
+        }
+    }
+    let count_grants = |(policy, (counts, hosts)): (&Id, _)| {
+        (policy.clone(), Attachments { grant_counts: GrantCounts::from_hosts(hosts), ..counts })
+    };
+    policies.into_iter().map(count_grants).collect()
+}
+
+pub(super) fn build_tenant_hosts(tables: &Tables) -> HashMap<Id, GrantCounts> {
+    let mut tenants: HashMap<&Id, Vec<HostIndex>> = HashMap::new();
+    for vm in tables.vms.values().filter(|vm| !vm.grants.is_empty()) {
+        tenants.entry(&vm.spec.tenant).or_default().extend(vm.grants.iter().map(|grant| grant.host));
+    }
+    tenants.into_iter().map(|(tenant, hosts)| (tenant.clone(), GrantCounts::from_hosts(hosts))).collect()
+}
+
+impl Indexes {
+    pub fn add_attachments(&mut self, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.entry(policy.clone()).or_default();
+            attachments.add_spec(policy, &vm.spec);
+            attachments.grant_counts.add_grants(vm);
+        }
+        if !vm.grants.is_empty() {
+            self.tenant_hosts.entry(vm.spec.tenant.clone()).or_default().add_grants(vm);
+        }
+    }
+
+    pub fn remove_attachments(&mut self, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
+            attachments.remove_spec(policy, &vm.spec);
+            attachments.grant_counts.remove_grants(vm);
+            if attachments.vm_count == 0 {
+                self.attachments.remove(policy);
+            }
+        }
+        if let Some(grant_counts) = self.tenant_hosts.get_mut(&vm.spec.tenant) {
+            grant_counts.remove_grants(vm);
+            if grant_counts.0.is_empty() {
+                self.tenant_hosts.remove(&vm.spec.tenant);
+            }
+        }
+    }
+}
+
+impl State {
+    /// Returns the number of VMs that the policy is attached to.
+    pub fn count_policy_vms(&self, policy: &str) -> usize {
+        self.indexes.attachments.get(policy).map_or(0, |attachments| attachments.vm_count)
+    }
+
+    /// Returns the number of VMs that have the policy in `policies`.
+    pub(super) fn count_tenant_tier_vms(&self, policy: &Id) -> usize {
+        self.indexes.attachments.get(policy).map_or(0, |counts| counts.vm_count - counts.operator_vm_count)
+    }
+
+    /// Returns whether the policy is a fleet policy, or in any VM's `operator_policies`.
+    pub fn is_operator_policy(&self, policy: &Id) -> bool {
+        self.is_fleet_policy(policy.as_str())
+            || self.indexes.attachments.get(policy).is_some_and(|attachments| attachments.operator_vm_count > 0)
+    }
+
+    fn is_fleet_policy(&self, policy: &str) -> bool {
+        self.fleet.policies.iter().any(|other| other.as_str() == policy)
+    }
+
+    /// Returns the hosts that hold any grant, in order.
+    pub fn list_occupied_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        (0..).zip(&self.indexes.host_vms).filter(|(_, vms)| !vms.is_empty()).map(|(host, _)| host)
+    }
+
+    pub(super) fn list_attachment_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
+        let grant_counts = self.indexes.attachments.get(policy).map_or(&[][..], |entry| &entry.grant_counts.0);
+        grant_counts.iter().map(|&(host, _)| host)
+    }
+
+    /// Returns the hosts that hold a grant on a VM that the policy applies to, in order.
+    pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
+        let fleet_hosts = self.is_fleet_policy(policy).then(|| self.list_occupied_hosts());
+        let attachment_hosts = fleet_hosts.is_none().then(|| self.list_attachment_hosts(policy));
+        fleet_hosts.into_iter().flatten().chain(attachment_hosts.into_iter().flatten())
+    }
+
+    pub fn is_policy_on_host(&self, policy: &Id, host: HostIndex) -> bool {
+        match self.is_fleet_policy(policy.as_str()) {
+            true => !self.get_host_vms(host).is_empty(),
+            false => {
+                self.indexes.attachments.get(policy).is_some_and(|entry| entry.grant_counts.find_host(host).is_ok())
+            }
+        }
+    }
+
+    /// Returns, in order, the tenants that may have a placed VM which the policy applies to.
+    pub fn list_policy_tenants(&self, policy: &Id) -> Vec<&Id> {
+        let mut tenants: Vec<_> = match self.is_fleet_policy(policy.as_str()) {
+            true => self.indexes.tenant_hosts.keys().collect(),
+            false => self.list_group_sizes(policy).iter().map(|(tenant, _)| tenant).collect(),
+        };
+        tenants.sort_unstable();
+        tenants
+    }
+
+    /// Returns, in order, the hosts that have both `policy` and a VM of `tenant`, if the policy applies to any such VM.
+    pub fn list_tenant_policy_hosts(&self, policy: &Id, tenant: &Id) -> Vec<HostIndex> {
+        let Some(tenant_hosts) = self.indexes.tenant_hosts.get(tenant) else { return Vec::new() };
+        if self.is_fleet_policy(policy.as_str()) {
+            return tenant_hosts.list_hosts().collect();
+        }
+        let attachments = self.indexes.attachments.get(policy).filter(|entry| entry.find_tenant(tenant).is_ok());
+        let Some(Attachments { grant_counts, group_sizes, .. }) = attachments else { return Vec::new() };
+        if group_sizes.len() == 1 {
+            return grant_counts.list_hosts().collect();
+        }
+        let mut lists = [grant_counts, tenant_hosts];
+        lists.sort_by_key(|list| list.0.len());
+        lists[0].list_hosts().filter(|&host| lists[1].find_host(host).is_ok()).collect()
+    }
+
+    pub(super) fn list_group_sizes(&self, policy: &Id) -> &[(Id, GroupSize)] {
+        self.indexes.attachments.get(policy).map_or(&[], |attachments| &attachments.group_sizes)
+    }
+
+    pub(super) fn get_group_size(&self, policy: &Id, tenant: &Id) -> GroupSize {
+        let find_size = |entry: &Attachments| Some(entry.group_sizes[entry.find_tenant(tenant).ok()?].1);
+        self.indexes.attachments.get(policy).and_then(find_size).unwrap_or_default()
+    }
+}

@@ -1,0 +1,581 @@
+//! Log entries and their results. Their encoding is log format 2, or 3 if they have an extension field.
+
+pub use crate::refusal_code::RefusalCode;
+use bytes::Bytes;
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_encoding::{decode, decode_prefix, encode_into};
+use epochwall_lease::LeaseCommand;
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{
+    Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_ADDRESSES_PER_SET, Reference, RuleError, RulePatch, RuleSet,
+};
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_2, LEVEL_4};
+use epochwall_protocol::lineage::{Era, Proof};
+use epochwall_protocol::messages::{HandoffResult, Member, SessionRequest, VmSpec};
+use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AuditNote, BulkEdit, Decision, Dependent, NicEdit, NodeCertificate, Quota, QuotaEdit, Token, UploadChunk, UploadId,
+    VmEdit, released,
+};
+
+/// Starts an entry of format 2. No entry of format 1 starts with a byte above 0x7f.
+const FORMAT_TAG: u8 = 0x82;
+/// Starts an entry of format 3: the request, its optional origin, and the trailer.
+const EXTENDED_FORMAT_TAG: u8 = 0x83;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the entry has feature level {0}, and this release supports up to {FEATURE_LEVEL}; upgrade this node")]
+    UnsupportedLevel(FeatureLevel),
+    #[error("the entry is malformed: {0}")]
+    Malformed(#[from] epochwall_encoding::DecodeError),
+}
+
+/// The payload of one log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Raises the state's level before the command is applied. It is the first field in every release.
+    pub feature_level: FeatureLevel,
+    pub command: Command,
+    /// `None` for the leader's own entries.
+    pub author: Option<Author>,
+    pub idempotency: Option<Idempotency>,
+    /// The request is refused unless the policy, address set, VM or list that it names has this version.
+    pub expected_version: Option<Revision>,
+    /// The request is refused unless a recent request with this [`Idempotency::key`] was accepted.
+    pub predecessor: Option<u128>,
+    /// Recorded if the request has an author and an idempotency key, and changes anything.
+    pub audit: Option<Box<AuditNote>>,
+    /// Follows the other fields if it is set. Release 0.2 ignores those bytes, and so does a state below [`LEVEL_3`].
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+}
+
+/// What the API knew when it proposed a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The key in [`Tables::tokens`](crate::Tables::tokens) of the author's token, whose id may be reused.
+    pub token_digest: [u8; 32],
+    pub time: ClockReading,
+}
+
+/// A reading of one process's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Random. Only readings with the same id are compared.
+    pub clock_id: u64,
+    pub time_ms: u64,
+}
+
+impl Request {
+    pub fn encode(&self) -> Bytes {
+        self.encode_at_level(FEATURE_LEVEL)
+    }
+
+    /// Omits the extension fields if `state_level` is below [`LEVEL_4`], because a replica may be unable to decode them.
+    pub fn encode_at_level(&self, state_level: FeatureLevel) -> Bytes {
+        let mut bytes = vec![FORMAT_TAG];
+        let base_end = encode_into(self, &mut bytes);
+        if base_end < bytes.len() && state_level >= LEVEL_4 {
+            bytes = vec![EXTENDED_FORMAT_TAG];
+            encode_into(&(self, self.origin), &mut bytes);
+        } else {
+            bytes.truncate(base_end);
+            self.origin.iter().for_each(|origin| _ = encode_into(origin, &mut bytes));
+        }
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let [tag @ (FORMAT_TAG | EXTENDED_FORMAT_TAG), body @ ..] = bytes else {
+            return released::log::decode_request(bytes).map_err(|error| DecodeError::Malformed(error.into()));
+        };
+        let (level, _) = decode_prefix(body)?;
+        if level > FEATURE_LEVEL {
+            return Err(DecodeError::UnsupportedLevel(level));
+        }
+        let (request, origin) = match *tag {
+            FORMAT_TAG => match decode_prefix(body)? {
+                (request, []) => (request, None),
+                (request, rest) => (request, Some(decode(rest)?)),
+            },
+            _ => decode(body)?,
+        };
+        Ok(Self { origin, ..request })
+    }
+}
+
+impl From<Command> for Request {
+    fn from(command: Command) -> Self {
+        Self {
+            feature_level: if matches!(command, Command::RaiseFeatureLevel) { FEATURE_LEVEL } else { LEVEL_2 },
+            command,
+            author: None,
+            idempotency: None,
+            expected_version: None,
+            predecessor: None,
+            audit: None,
+            origin: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// The id of the token that made the request.
+    pub name: Id,
+    /// Whether tenant quotas apply.
+    pub is_tenant: bool,
+    pub unix_time_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Idempotency {
+    /// A digest of the caller's identity and its idempotency key.
+    pub key: u128,
+    /// A digest of the request, which detects a key that is reused for a different request.
+    pub fingerprint: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    PutPolicy {
+        id: Id,
+        rules: RuleSet,
+    },
+    PatchPolicy {
+        id: Id,
+        patch: RulePatch,
+    },
+    /// Restores the rules of an earlier `version` as a new version.
+    RollbackPolicy {
+        id: Id,
+        version: Revision,
+    },
+    DeletePolicy {
+        id: Id,
+    },
+    /// Creates a VM or replaces its specification.
+    PutVm {
+        id: Id,
+        spec: VmSpec,
+    },
+    /// A tenant's edit of its own VM. It may attach only its own policies.
+    SetVmPolicies {
+        id: Id,
+        tenant: Id,
+        policies: Vec<Id>,
+    },
+    DeleteVm {
+        id: Id,
+    },
+    /// A first placement (`expected_epoch` 0), a cold move or a recovery.
+    PlaceVm {
+        id: Id,
+        host: Id,
+        expected_epoch: Epoch,
+    },
+    PrepareMigration {
+        id: Id,
+        target: Id,
+    },
+    FinishMigration {
+        id: Id,
+        epoch: Epoch,
+        decision: Decision,
+    },
+    /// Puts all policies, then all VMs, or nothing.
+    BulkLoad {
+        policies: Vec<(Id, RuleSet)>,
+        vms: Vec<BulkVm>,
+    },
+    /// `tenant` is set for a tenant's edit of its own VM, which may change only `policies`.
+    EditVm {
+        id: Id,
+        edit: Box<VmEdit>,
+        tenant: Option<Id>,
+    },
+    EditBulk(BulkEdit),
+    /// Starts an upload that will leave `id` with `item_count` rules or prefixes. The entry's revision identifies it.
+    BeginUpload {
+        id: DependencyId,
+        base: Revision,
+        item_count: u64,
+    },
+    ExtendUpload {
+        upload: UploadId,
+        chunk: UploadChunk,
+    },
+    /// Has the hosts that use the upload's policy or set index its content, which is complete.
+    PrepareUpload {
+        upload: UploadId,
+    },
+    /// Has the hosts of `dependent` index `dependencies`, which a later entry will give it.
+    PrepareAttachment {
+        dependent: Dependent,
+        dependencies: Vec<DependencyId>,
+    },
+    /// Void unless `id` still has version `base`, and the upload exists and its chunks have `digest`.
+    CommitUpload {
+        id: DependencyId,
+        base: Revision,
+        upload: UploadId,
+        digest: [u8; 32],
+    },
+    FreeUpload {
+        upload: UploadId,
+    },
+    OpenSession {
+        host: Id,
+        request: SessionRequest,
+    },
+    /// The agent has closed its gates and drained its workers.
+    EndSession {
+        host: HostIndex,
+        session: SessionId,
+    },
+    /// Void unless appended in `term`, the term that measured the wait.
+    ExpireSessions {
+        term: Term,
+        sessions: Vec<(HostIndex, SessionId)>,
+    },
+    /// Removes a revoked grant whose holder reported the revocation applied.
+    RetireGrant {
+        vm: Id,
+        epoch: Epoch,
+        handoff: Option<HandoffResult>,
+    },
+    /// Every change up to `through` is acknowledged, apart from those in the sorted list `except`.
+    Acknowledge {
+        through: Revision,
+        except: Vec<Revision>,
+    },
+    Lease(LeaseCommand),
+    /// This entry and the next exist only in log format 1, whose witnesses were relays.
+    InstallReleasedWitnesses {
+        members: Vec<Member>,
+    },
+    RetireReleasedWitnesses {
+        generation: Revision,
+    },
+    CreateToken {
+        digest: [u8; 32],
+        token: Token,
+    },
+    RevokeToken {
+        id: Id,
+    },
+    RevokeCertificate {
+        serial: String,
+    },
+    /// `None` restores the default quota.
+    SetQuota {
+        tenant: Id,
+        quota: Option<Quota>,
+    },
+    /// Gives the source of the migration at `epoch` a new epoch, and revokes the target. Void unless the source has lost
+    /// its grant. The migration stays undecided, so its caller can still cut over.
+    RecoverSource {
+        id: Id,
+        epoch: Epoch,
+    },
+    /// No host forwards under entries that were lost before `era` began.
+    VerifyHistory {
+        era: Era,
+    },
+    /// Void if the log contains the position after all.
+    StopHistory {
+        proof: Proof,
+    },
+    /// Refused while the host has a grant, an undecided migration, or a session other than `silent_session`, which ends.
+    RemoveHost {
+        id: Id,
+        silent_session: Option<SessionId>,
+    },
+    /// A cordoned host gets no further VM, by placement or by migration.
+    SetCordon {
+        host: Id,
+        is_cordoned: bool,
+    },
+    /// Notes the certificate that a node uses. Void if a later one has superseded it. `node` is `ROLE/ID`.
+    RecordCertificate {
+        node: String,
+        certificate: NodeCertificate,
+    },
+    PutAddressSet {
+        id: Id,
+        addresses: AddressSet,
+    },
+    /// Removals apply first, and each must name a member.
+    PatchAddressSet {
+        id: Id,
+        patch: AddressDelta,
+    },
+    DeleteAddressSet {
+        id: Id,
+    },
+    SetFleetPolicies {
+        policies: Vec<Id>,
+    },
+    /// Repeats a write that a restore lost. Refused if that would override a write since the restore.
+    ReconcileVm {
+        id: Id,
+        write: LostWrite,
+    },
+    /// Only carries its entry's level. Release 0.2 cannot decode this command or any below it.
+    RaiseFeatureLevel,
+    /// Always refused, which records under the request's idempotency key a refusal that the API has decided.
+    Refuse(RefusalCode),
+    /// Precedes a change of the voters or of the leader, which is not an entry of this state.
+    BeginMembershipChange,
+    EditQuota {
+        tenant: Id,
+        edit: QuotaEdit,
+    },
+    /// Like `PrepareMigration`, and refused unless `expected_epoch` is the VM's latest.
+    PrepareMigrationAtEpoch {
+        id: Id,
+        target: Id,
+        expected_epoch: Epoch,
+    },
+    /// Moves a restored history that has never served to the id `history`, which exceeds what other nodes hold.
+    /// For one that has stopped, it is an operator's attestation.
+    RestartHistory {
+        history: epochwall_protocol::HistoryId,
+    },
+    /// After a restore, follows an upload or a patch whose author decided the whole content of `id`.
+    RecordReplacement {
+        id: DependencyId,
+    },
+    /// Decides the pending placement writes at these revisions.
+    RecordPlacements(Vec<(Revision, crate::PlacementOutcome)>),
+    /// Notes that the source of the open migration at `epoch` has released the VM. Only existing logs have it.
+    RecordRelease {
+        id: Id,
+        epoch: Epoch,
+    },
+    /// Like the cutover of `FinishMigration`, and refused unless the VM's rules still have `version`.
+    CutOverAtVersion {
+        id: Id,
+        epoch: Epoch,
+        version: Revision,
+    },
+    EditNics {
+        id: Id,
+        edit: Box<NicEdit>,
+    },
+    /// Advances the position of every session. Nothing waits for it.
+    InformHosts,
+    /// Drops the [`Tables::recent_joins`](crate::Tables::recent_joins) up to the revision `through`.
+    RecordInformedHosts {
+        through: Revision,
+    },
+    /// Advances the revision beyond every one that was issued before `era` began. Void after the era's first skip.
+    SkipRevisions {
+        era: Era,
+        unix_time_us: u64,
+    },
+    /// Like `PrepareMigrationAtEpoch`, and replaces a recovered migration to the same `target`.
+    RestageMigration {
+        id: Id,
+        target: Id,
+        expected_epoch: Epoch,
+    },
+    /// Like the abort of `FinishMigration`, and also returns a VM that is placed by the cutover of `epoch`.
+    RevertMigration {
+        id: Id,
+        epoch: Epoch,
+    },
+    /// Like `SkipRevisions`. Only the entries through `committed_revision` are known to have committed before the recovery, so
+    /// lost entries may have had the revisions and audit sequences of the later ones.
+    SkipRevisionsAfter {
+        era: Era,
+        unix_time_us: u64,
+        committed_revision: Revision,
+    },
+    /// Changes nothing, and has the outcome of the open staging on `target` at `epoch`, which the request's idempotency key keeps.
+    RepeatStaging {
+        id: Id,
+        target: Id,
+        epoch: Epoch,
+    },
+    /// The operator has checked each host that may have missed changes of an earlier history.
+    FinishReconciliation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LostWrite {
+    Create(Box<VmEdit>),
+    Edit(Box<VmEdit>),
+    Place { host: Id },
+    Delete,
+}
+
+impl Command {
+    /// Returns the policy or address set that the command writes, unless it is a bulk load.
+    pub fn get_dependency_id(&self) -> Option<DependencyId> {
+        match self {
+            Self::PutPolicy { id, .. }
+            | Self::PatchPolicy { id, .. }
+            | Self::RollbackPolicy { id, .. }
+            | Self::DeletePolicy { id } => Some(DependencyId::Policy(id.clone())),
+            Self::PutAddressSet { id, .. } | Self::PatchAddressSet { id, .. } | Self::DeleteAddressSet { id } => {
+                Some(DependencyId::Set(id.clone()))
+            }
+            Self::BeginUpload { id, .. } | Self::CommitUpload { id, .. } => Some(id.clone()),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulkVm {
+    pub id: Id,
+    pub spec: VmSpec,
+    /// The first placement. A VM that is already placed must be on this host.
+    pub host: Option<Id>,
+}
+
+/// The result of an accepted request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The revision to wait for. For a repeat or a no-op, it is the earlier revision that the request depends on.
+    pub revision: Revision,
+    /// The epoch that a placement or migration call staged or is opening.
+    pub epoch: Option<Epoch>,
+}
+
+/// Why a request changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("policy {0} does not exist")]
+    PolicyNotFound(Id),
+    #[error("VM {0} does not exist")]
+    VmNotFound(Id),
+    #[error("token {0} does not exist")]
+    TokenNotFound(Id),
+    #[error("host {0} is unknown; a host exists once its agent has connected")]
+    UnknownHost(Id),
+    #[error("VM {vm} names policy {policy}, which does not exist")]
+    UnknownPolicy { vm: Id, policy: Id },
+    #[error("VM {vm} names policy {policy} more than once")]
+    RepeatedPolicy { vm: Id, policy: Id },
+    #[error("VM {vm} has {count} policies in one list; the limit is {limit}")]
+    TooManyPolicies { vm: Id, count: usize, limit: usize },
+    #[error("VM {vm} has no such additional NIC: {nic}")]
+    UnknownNic { vm: Id, nic: Id },
+    #[error("VM {0} would have more than {MAX_ADDITIONAL_NICS_PER_VM} additional NICs")]
+    TooManyNics(Id),
+    #[error("tenant {tenant} cannot attach policy {policy}, which is not named {tenant}.*")]
+    ForeignPolicy { tenant: Id, policy: Id },
+    #[error("policy {0} is a fleet policy or in a VM's operator_policies, so only an operator token can change it")]
+    OperatorPolicy(Id),
+    #[error("only an operator token can change {0}")]
+    OperatorField(&'static str),
+    #[error(
+        "{kind} {id}: expected version {expected}, but the current version is {actual} (0 means that it does not exist)"
+    )]
+    ItemVersionMismatch { kind: &'static str, id: Id, expected: Revision, actual: Revision },
+    #[error("{0} changed while its new content was uploaded")]
+    BaseMoved(DependencyId),
+    #[error("the upload lacks a chunk, or was freed")]
+    UploadIncomplete,
+    #[error("the request lists {0} more than once")]
+    RepeatedId(Id),
+    #[error(transparent)]
+    InvalidRules(#[from] RuleError),
+    #[error("version {version} of {id} is not in its retained history")]
+    UnknownVersion { id: DependencyId, version: Revision },
+    #[error("expected version {expected}, but the current version is {actual} (0 means that it does not exist)")]
+    VersionMismatch { expected: Revision, actual: Revision },
+    #[error("policy {policy} is attached to {vm_count} VM{}; detach it first", if *vm_count == 1 { "" } else { "s" })]
+    PolicyAttached { policy: Id, vm_count: usize },
+    #[error("a deleted VM with id {0} is not yet fenced on its host; retry shortly")]
+    VmBeingDeleted(Id),
+    #[error("VM {vm} has latest_epoch {actual}, but expected_epoch is {expected}")]
+    EpochMismatch { vm: Id, expected: Epoch, actual: Epoch },
+    #[error("VM {0} is not placed on a host")]
+    NotPlaced(Id),
+    #[error("VM {vm} is already placed on host {host}")]
+    AlreadyPlaced { vm: Id, host: Id },
+    #[error("VM {vm} already has a migration staged at epoch {epoch}; cut it over or abort it")]
+    MigrationInProgress { vm: Id, epoch: Epoch },
+    #[error("the previous host of VM {0} is not yet fenced; retry shortly")]
+    Settling(Id),
+    #[error("the rules of VM {0} have changed since its target confirmed them")]
+    RulesChanged(Id),
+    #[error("epoch {epoch} of VM {vm} is not staged")]
+    NotStaged { vm: Id, epoch: Epoch },
+    #[error("the migration of VM {vm} at epoch {epoch} already ended with {decision}")]
+    AlreadyDecided { vm: Id, epoch: Epoch, decision: Decision },
+    #[error("tenant {tenant} would have {count} {resource}; its quota is {limit}")]
+    QuotaExceeded { tenant: Id, resource: &'static str, count: u64, limit: u64 },
+    #[error("the request encodes to {0} bytes, which is more than one log entry holds; split it")]
+    TooLarge(usize),
+    #[error("the idempotency key was already used for a different request")]
+    IdempotencyKeyReused,
+    #[error("the write that Epochwall-After names has not taken effect: it was refused, or has not arrived")]
+    PredecessorMissing,
+    #[error("token {0} already exists")]
+    TokenExists(Id),
+    #[error("token {0} is the last operator token that never expires; create another one first")]
+    LastOperatorToken(Id),
+    #[error("host {0} already has a live session")]
+    SessionLive(Id),
+    #[error("host {0} does not exist")]
+    HostNotFound(Id),
+    #[error("host {0} has a session; stop its agent first")]
+    HostHasSession(Id),
+    #[error(
+        "host {host} still holds {vm_count} VM{}, such as {vm}; run `epochwall host evacuate {host}` (with --cold if the \
+         host is dead) or delete them, and wait until that is enforced",
+        if *vm_count == 1 { "" } else { "s" }
+    )]
+    HostHasVms { host: Id, vm: Id, vm_count: usize },
+    #[error("the migration of VM {vm} could still move it to host {host}; cut it over or abort it")]
+    HostInMigration { host: Id, vm: Id },
+    #[error("host {0} is cordoned; choose another host, or run `epochwall host uncordon {0}`")]
+    HostCordoned(Id),
+    #[error("address set {0} does not exist")]
+    AddressSetNotFound(Id),
+    #[error("address set {set} has no member {prefix}; a removal must name a prefix exactly as the set lists it")]
+    UnknownAddress { set: Id, prefix: IpNet },
+    #[error("address set {set} would have {count} prefixes; the limit is {MAX_ADDRESSES_PER_SET}")]
+    TooManyAddresses { set: Id, count: usize },
+    #[error("a fleet or operator policy names address set {0}, so only an operator token can change it")]
+    OperatorSet(Id),
+    #[error("policy {policy} names {reference}, which does not exist or has another owner")]
+    UnknownReference { policy: Id, reference: Reference },
+    #[error(
+        "{} names {reference}; remove those rules first",
+        policy.as_ref().map_or("an operator's policy".to_owned(), |id| format!("policy {id}"))
+    )]
+    Referenced { reference: Reference, policy: Option<Id> },
+    #[error("group {policy} of tenant {tenant} would have {count} {resource}; the limit is {limit}")]
+    GroupTooLarge { policy: Id, tenant: Id, resource: &'static str, count: usize, limit: usize },
+    #[error(
+        "policy {0} cannot both have a pass rule and be in a VM's policies; pass is for fleet and operator policies"
+    )]
+    PassInTenantPolicy(Id),
+    #[error("policy {0} is a fleet policy; remove it from the fleet policies first")]
+    FleetPolicy(Id),
+    #[error("invalid fleet policies: {0}")]
+    InvalidFleetPolicies(String),
+    #[error("the store has had no recent restore to reconcile")]
+    NotRestored,
+    #[error("VM {vm} was {change} after the restore")]
+    WrittenSinceRestore { vm: Id, change: &'static str },
+    #[error("the token was revoked, or expired, before the write was committed")]
+    TokenInvalid,
+    #[error("an earlier attempt with this idempotency key was refused as {}; use a new key to try again", .0.name)]
+    Recorded(RefusalCode),
+    #[error("an earlier attempt had this idempotency key, and later writes have evicted its result; read the resource")]
+    ResultEvicted,
+    #[error("the entry is stale or repeated")]
+    Void,
+    #[error("the VMs of host {host} would take {size_bytes} bytes; the limit is {limit_bytes}. Use another host")]
+    HostFull { host: Id, size_bytes: usize, limit_bytes: usize },
+}

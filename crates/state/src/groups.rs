@@ -1,0 +1,236 @@
+//! Groups: for a policy and a tenant, the addresses of that tenant's VMs that have the policy attached.
+//!
+//! Most policies are named by no rule, so their members are not kept. From the first reference on, a policy's groups are
+//! *tracked*: each entry that changes a VM also edits them. They stay tracked without a reference, because finding the
+//! members again would take time in proportion to the group for every rule that a tenant adds and removes.
+
+use std::collections::{BTreeMap, HashSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, MAX_VMS_PER_GROUP, Reference};
+use epochwall_protocol::Revision;
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::VmSpec;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Detachment, State, Tables, Versioned, Vm};
+use crate::command::Refusal;
+
+/// A policy and a tenant.
+pub type GroupKey = (Id, Id);
+/// By how much the number of VMs with each address changes, in each group.
+pub(super) type MemberChanges = BTreeMap<GroupKey, BTreeMap<IpNet, i64>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    members: Arc<Versioned<AddressSet>>,
+    /// The number of uses of each address that has more than one.
+    shared_counts: OrdMap<IpNet, i64>,
+}
+
+impl Group {
+    /// `addresses` has a shared address once for each use.
+    fn new(mut addresses: Vec<IpNet>, version: Revision) -> Self {
+        let members = AddressSet::from_prefixes(&addresses);
+        let mut shared_counts = OrdMap::new();
+        if members.len() < addresses.len() {
+            addresses.sort_unstable();
+            for pair in addresses.windows(2).filter(|pair| pair[0] == pair[1]) {
+                *shared_counts.entry(pair[0]).or_insert(1) += 1;
+            }
+        }
+        Self { members: Arc::new(Versioned::new(members, version, None)), shared_counts }
+    }
+
+    /// Returns the edit of the members that `changes` amount to.
+    fn count_uses(&mut self, changes: &BTreeMap<IpNet, i64>) -> AddressDelta {
+        let mut delta = AddressDelta::default();
+        for (&address, change) in changes {
+            let is_member = self.members.content.contains_prefix(address);
+            let old_count = self.shared_counts.get(&address).copied().unwrap_or(is_member.into());
+            let new_count = old_count + change;
+            if new_count > 1 {
+                self.shared_counts.insert(address, new_count);
+            } else if old_count > 1 {
+                self.shared_counts.remove(&address);
+            }
+            match (is_member, new_count > 0) {
+                (true, false) => delta.removed.push(address),
+                (false, true) => delta.added.push(address),
+                _ => {}
+            }
+        }
+        delta
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct GroupSize {
+    pub vm_count: usize,
+    /// Counts a shared address for each of its VMs.
+    address_count: usize,
+}
+
+impl GroupSize {
+    pub fn add_vm(&mut self, spec: &VmSpec) {
+        self.vm_count += 1;
+        self.address_count += spec.list_addresses().count();
+    }
+
+    pub fn remove_vm(&mut self, spec: &VmSpec) {
+        self.vm_count -= 1;
+        self.address_count -= spec.list_addresses().count();
+    }
+
+    pub fn check_limits(self, policy: &Id, tenant: &Id) -> Result<(), Refusal> {
+        let limits =
+            [("VMs", self.vm_count, MAX_VMS_PER_GROUP), ("addresses", self.address_count, MAX_ADDRESSES_PER_SET)];
+        match limits.into_iter().find(|(_, count, limit)| count > limit) {
+            Some((resource, count, limit)) => {
+                Err(Refusal::GroupTooLarge { policy: policy.clone(), tenant: tenant.clone(), resource, count, limit })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Tables {
+    /// Returns `None` unless the policy's groups are tracked.
+    pub(super) fn find_group(&self, policy: &Id, tenant: &Id) -> Option<Arc<Versioned<AddressSet>>> {
+        match self.groups.get(&(policy.clone(), tenant.clone())) {
+            Some(group) => Some(group.members.clone()),
+            None => Some(Arc::new(Versioned::new(AddressSet::default(), *self.tracked_groups.get(policy)?, None))),
+        }
+    }
+}
+
+impl State {
+    /// Collects what a new specification of a VM changes in groups. [`Self::update_groups`] applies that.
+    pub(super) fn collect_member_changes(&mut self, old: Option<&VmSpec>, new: &Vm) {
+        // Whoever gets an address must not inherit its previous owner's access. A deletion frees all of the VM's.
+        let has_same_addresses = old.is_some_and(|old| old.list_addresses().eq(new.spec.list_addresses()));
+        let old_addresses: HashSet<_> =
+            old.filter(|_| !has_same_addresses).into_iter().flat_map(VmSpec::list_addresses).collect();
+        let is_kept = |address: &IpNet| has_same_addresses || old_addresses.contains(address);
+        for address in new.spec.list_addresses().filter(|address| new.is_deleted || !is_kept(address)) {
+            self.effects.prerequisites.extend(self.indexes.list_address_removals(address));
+        }
+        let has_policy = |spec: &VmSpec, policy: &Id| spec.list_policies().any(|other| other == policy);
+        let is_unchanged = |policy: &&Id| {
+            has_same_addresses
+                && has_policy(&new.spec, policy)
+                && old.is_some_and(|old| old.tenant == new.spec.tenant && has_policy(old, policy))
+        };
+        let specs = old.map(|old| (old, -1)).into_iter().chain([(&new.spec, 1)]);
+        for (spec, change) in specs.filter(|(spec, _)| spec.list_addresses().next().is_some()) {
+            for policy in spec.list_policies().filter(|policy| !is_unchanged(policy)) {
+                // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
+                let removal = || Detachment::Reference(Reference::Group(policy.clone()));
+                if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {
+                    let changes = self.effects.member_changes.entry((policy.clone(), spec.tenant.clone())).or_default();
+                    spec.list_addresses().for_each(|address| *changes.entry(address).or_default() += change);
+                }
+            }
+        }
+    }
+
+    /// Gives each group that the current entry changes one new version.
+    pub(super) fn update_groups(&mut self) {
+        for ((policy, tenant), mut changes) in std::mem::take(&mut self.effects.member_changes) {
+            changes.retain(|_, change| *change != 0);
+            if changes.is_empty() {
+                continue;
+            }
+            let removed = changes.iter().filter(|(_, change)| **change < 0);
+            self.effects.detachments.extend(removed.map(|(&address, _)| Detachment::Address(address)));
+            // A group that a rule names cannot have exceeded its limits.
+            if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant).is_err() {
+                self.stop_tracking_groups(&policy);
+            }
+            self.edit_group(policy, tenant, &changes);
+        }
+        let references = self.effects.added_references.values().flatten();
+        let groups = references.filter(|reference| matches!(reference, Reference::Group(_))).map(Reference::get_id);
+        for policy in groups.cloned().collect::<Vec<_>>() {
+            if !self.tracked_groups.contains_key(&policy) {
+                self.start_tracking_groups(policy);
+            }
+        }
+    }
+
+    /// See [`Self::renumber_skipped_versions`].
+    pub(super) fn renumber_skipped_groups(&mut self) {
+        let groups = self.groups.iter().filter(|(_, group)| self.is_skipped(group.members.get_version()));
+        for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
+            Arc::make_mut(&mut self.tables.groups[&key].members).renumber_version(self.tables.revision);
+            self.effects.changed.push(DependencyId::Group { policy: key.0, tenant: key.1 });
+        }
+    }
+
+    fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
+        let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
+        if let Some(members) = self.find_group(&policy, &tenant) {
+            let create_group = move || Group { members, shared_counts: OrdMap::new() };
+            let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
+            let delta = group.count_uses(changes);
+            if !delta.is_empty() {
+                let Ok(_dropped) = Arc::make_mut(&mut group.members).add_version(revision, None, false, |members| {
+                    *members = members.apply_delta(&delta);
+                    Ok::<_, Infallible>(delta)
+                });
+                return self.effects.changed.push(id);
+            }
+            // Another VM brought the same address, and that change may be unacknowledged.
+            self.effects.prerequisites.push(group.members.get_version());
+        }
+        self.effects.prerequisites.extend(self.list_detachments(&id));
+    }
+
+    /// Returns each VM that has `policy` and an address once, among others: the VMs of the policy's tenants or, if those are
+    /// more, the VMs of its hosts and the unplaced ones of its tenants.
+    fn list_member_candidates(&self, policy: &Id) -> Vec<&Arc<Vm>> {
+        let tenants = self.list_group_sizes(policy).iter().map(|(tenant, _)| tenant);
+        let tenant_vms = tenants.clone().map(|tenant| &self.indexes.tenant_vms[tenant]);
+        let list_hosts = || self.list_attachment_hosts(policy.as_str());
+        let hosted_count: usize = list_hosts().map(|host| self.get_host_vms(host).len()).sum();
+        if tenant_vms.clone().map(|vms| vms.len()).sum::<usize>() < hosted_count {
+            return tenant_vms.flatten().map(|id| &self.vms[id]).collect();
+        }
+        let placed = list_hosts().flat_map(|host| {
+            let vms = self.get_host_vms(host).iter().map(|id| &self.vms[id]);
+            // A migrating VM is on several hosts.
+            vms.filter(move |vm| vm.grants[0].host == host)
+        });
+        let unplaced = tenants.filter_map(|tenant| self.indexes.unplaced_vms.get(tenant)).flatten();
+        placed.chain(unplaced.map(|id| &self.vms[id])).collect()
+    }
+
+    fn start_tracking_groups(&mut self, policy: Id) {
+        let mut tenant_addresses: BTreeMap<Id, Vec<IpNet>> = BTreeMap::new();
+        for Vm { spec, .. } in self.list_member_candidates(&policy).into_iter().map(Arc::as_ref) {
+            if spec.list_policies().any(|id| *id == policy) && spec.list_addresses().next().is_some() {
+                tenant_addresses.entry(spec.tenant.clone()).or_default().extend(spec.list_addresses());
+            }
+        }
+        for (tenant, addresses) in tenant_addresses {
+            self.tables.groups.insert((policy.clone(), tenant), Group::new(addresses, self.tables.revision));
+        }
+        self.tables.tracked_groups.insert(policy, self.tables.revision);
+    }
+
+    pub(super) fn stop_tracking_groups(&mut self, policy: &Id) {
+        if self.tables.tracked_groups.remove(policy).is_none() {
+            return;
+        }
+        let lowest_id = "0".parse().expect("the id is valid");
+        let keys = self.groups.range((policy.clone(), lowest_id)..).map(|(key, _)| key.clone());
+        for key in keys.take_while(|(other, _)| other == policy).collect::<Vec<_>>() {
+            let group = self.tables.groups.remove(&key).expect("the key was listed");
+            self.effects.discard(group.members.get_size_bytes(), group);
+        }
+    }
+}

@@ -1,0 +1,472 @@
+//! The replicated state. Store nodes and relays apply the same entries to it, with the same results.
+
+#![forbid(unsafe_code)]
+
+mod access;
+mod address_sets;
+mod answers;
+mod attachments;
+mod audit;
+mod changes;
+pub mod command;
+mod content;
+mod continuity;
+mod evicted_keys;
+mod groups;
+mod history;
+mod host_sizes;
+mod indexes;
+mod key_map;
+mod nic_edits;
+mod owner_index;
+mod placement;
+mod placement_outcomes;
+mod policies;
+mod preparations;
+pub mod reconciliation;
+mod records;
+mod references;
+mod refusal_code;
+mod refusals;
+pub mod released;
+mod request_clock;
+mod requests;
+mod restore;
+mod rule_writes;
+mod sessions;
+mod skipped_revisions;
+mod snapshot;
+mod uploads;
+mod validation;
+mod versions;
+mod vm_edits;
+mod vms;
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_address_set::AddressSet;
+use epochwall_policy::{Id, Reference, RuleSet};
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+pub use self::access::{NodeCertificate, QuotaEdit};
+pub use self::answers::VmAnswers;
+pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
+pub use self::content::{Collection, Table};
+pub use self::nic_edits::{NicAnswers, NicEdit};
+pub use self::placement::PlacementWrite;
+pub use self::placement_outcomes::{PlacementOutcome, PlacementOutcomes, PlacementRecord};
+pub use self::preparations::{Dependent, Preparation};
+pub use self::records::*;
+pub use self::references::VersionCache;
+use self::requests::AcceptedRequest;
+pub use self::restore::{Restore, RestoreSource};
+use self::snapshot::Record;
+pub use self::snapshot::SnapshotError;
+pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
+pub use self::validation::may_reference;
+pub use self::versions::{HISTORY_LIMIT, Policy, PolicyEdit, PolicyVersion, Version, Versioned};
+pub use self::vm_edits::{BulkEdit, VmEdit};
+use epochwall_lease::LeaseTable;
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_3};
+use epochwall_protocol::lineage::{Continuity, Lineage};
+use epochwall_protocol::messages::{FleetPolicies, Member};
+use epochwall_protocol::{HistoryId, HostIndex, Revision, Term};
+
+use crate::command::{Command, Outcome, Refusal, Request};
+
+/// Freeing rules of this size takes over 10 µs.
+const GARBAGE_THRESHOLD_BYTES: usize = 256 << 10;
+
+/// Everything that a snapshot holds. Cloning takes constant time, so long reads work on a clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tables {
+    /// The highest level of any entry so far, which selects the rules for the next. It is the first field in every release.
+    pub feature_level: FeatureLevel,
+    pub history: HistoryId,
+    pub revision: Revision,
+    pub lineage: Lineage,
+    pub leases: LeaseTable,
+    #[serde(skip)]
+    pub policies: Table<RuleSet>,
+    #[serde(skip)]
+    pub address_sets: Table<AddressSet>,
+    pub fleet: FleetPolicies,
+    /// The policies whose groups are tracked, each with the revision since which they are.
+    tracked_groups: OrdMap<Id, Revision>,
+    /// Lacks the tracked groups that have had no member.
+    #[serde(skip)]
+    groups: OrdMap<groups::GroupKey, groups::Group>,
+    /// Includes deleted VMs that still have grants.
+    #[serde(skip)]
+    pub vms: OrdMap<Id, Arc<Vm>>,
+    pub hosts: Vector<Arc<Host>>,
+    pub cordoned_hosts: OrdSet<HostIndex>,
+    pub unacknowledged: OrdMap<Revision, Arc<Change>>,
+    /// The witness sets of log format 1, each with the revision that installed it. [`Self::leases`] inherits them.
+    released_witness_sets: Vec<(Revision, Vec<Member>)>,
+    /// Keyed by the SHA-256 digest of the token's secret.
+    pub tokens: OrdMap<[u8; 32], Token>,
+    pub revoked_serials: OrdSet<String>,
+    /// The certificate that each node last reported, keyed by `ROLE/ID`.
+    pub certificates: OrdMap<String, NodeCertificate>,
+    pub quotas: OrdMap<Id, Quota>,
+    pub audit: AuditLog,
+    pub restore: Option<Restore>,
+    /// What `restore` and the restores before it started from, oldest first. Empty after a restore by release 0.2.
+    #[serde(skip)]
+    pub restore_sources: Vector<RestoreSource>,
+    #[serde(skip)]
+    pub(crate) answers: answers::Answers,
+    #[serde(skip)]
+    pub placement_outcomes: PlacementOutcomes,
+    /// Large writes that have not taken effect.
+    #[serde(skip)]
+    pub uploads: OrdMap<UploadId, Arc<Upload>>,
+    /// Oldest first.
+    #[serde(skip)]
+    recent_requests: Vector<requests::AcceptedRequest>,
+    #[serde(skip)]
+    retained_requests: requests::RetainedRequests,
+    /// This field and the next four stay empty below [`LEVEL_3`].
+    #[serde(skip)]
+    pub refused_requests: refusals::RefusedRequests,
+    #[serde(skip)]
+    evicted_keys: evicted_keys::EvictedKeys,
+    #[serde(skip)]
+    request_clock: Option<request_clock::RequestClock>,
+    /// The revision of the last [`Command::BeginMembershipChange`].
+    #[serde(skip)]
+    pub last_membership_request: Option<Revision>,
+    /// Whether a dedicated witness set has been in use at feature level 3.
+    #[serde(skip)]
+    pub had_dedicated_set: bool,
+    /// The revision at which each listed host joined or rejoined, until a majority of the hosts that were listed before it has
+    /// received a later entry. Empty below feature level 3.
+    #[serde(skip)]
+    pub recent_joins: OrdMap<HostIndex, Revision>,
+    /// The revision at which each VM that has had another tenant got its current one.
+    #[serde(skip)]
+    pub tenant_changes: OrdMap<Id, Revision>,
+    /// For each VM whose specification has changed at level 3: its version before the first such change.
+    #[serde(skip)]
+    pub first_spec_versions: OrdMap<Id, Revision>,
+    /// The revisions that the recoveries of this history may have lost, oldest first. Empty below feature level 3.
+    #[serde(skip)]
+    skipped_revisions: Vector<Range<Revision>>,
+    /// The same for the histories before a restore, whose versions the policies and address sets keep.
+    #[serde(skip)]
+    inherited_skipped_revisions: Vector<Range<Revision>>,
+}
+
+impl Tables {
+    pub fn new(history: HistoryId, lease: Duration) -> Self {
+        Self {
+            feature_level: FEATURE_LEVEL,
+            history,
+            revision: 0,
+            lineage: Lineage::new(Continuity::Verified),
+            leases: LeaseTable::new(history, lease),
+            policies: OrdMap::new(),
+            address_sets: OrdMap::new(),
+            fleet: FleetPolicies::default(),
+            tracked_groups: OrdMap::new(),
+            groups: OrdMap::new(),
+            vms: OrdMap::new(),
+            hosts: Vector::new(),
+            cordoned_hosts: OrdSet::new(),
+            unacknowledged: OrdMap::new(),
+            released_witness_sets: Vec::new(),
+            tokens: OrdMap::new(),
+            revoked_serials: OrdSet::new(),
+            certificates: OrdMap::new(),
+            quotas: OrdMap::new(),
+            audit: AuditLog::default(),
+            restore: None,
+            restore_sources: Vector::new(),
+            answers: Default::default(),
+            placement_outcomes: Default::default(),
+            uploads: OrdMap::new(),
+            recent_requests: Vector::new(),
+            retained_requests: Default::default(),
+            refused_requests: OrdMap::new(),
+            evicted_keys: Vector::new(),
+            request_clock: None,
+            last_membership_request: None,
+            had_dedicated_set: false,
+            recent_joins: OrdMap::new(),
+            tenant_changes: OrdMap::new(),
+            first_spec_versions: OrdMap::new(),
+            skipped_revisions: Vector::new(),
+            inherited_skipped_revisions: Vector::new(),
+        }
+    }
+
+    /// Returns the VM unless it is deleted.
+    pub fn get_vm(&self, id: &str) -> Option<&Arc<Vm>> {
+        self.vms.get(id).filter(|vm| !vm.is_deleted)
+    }
+
+    pub fn get_host(&self, host: HostIndex) -> &Host {
+        &self.hosts[host as usize]
+    }
+
+    /// Returns 0 for a policy that does not exist.
+    pub fn get_policy_version(&self, id: &Id) -> Revision {
+        self.policies.get(id).map_or(0, |policy| policy.get_version())
+    }
+
+    pub fn get_quota(&self, tenant: &str) -> Quota {
+        self.quotas.get(tenant).copied().unwrap_or_default()
+    }
+}
+
+pub type Garbage = Vec<Arc<dyn Debug + Send + Sync>>;
+
+/// What one entry changed.
+#[derive(Clone, Debug, Default)]
+pub struct Effects {
+    /// The dependencies that have a new version, or that were deleted.
+    pub changed: Vec<DependencyId>,
+    /// Each policy whose set of references has changed, with the new ones among them.
+    pub added_references: BTreeMap<Id, Vec<Reference>>,
+    /// Set if the fleet's list has changed.
+    pub added_fleet_policies: Option<Vec<Id>>,
+    /// Each changed VM with each host that held a grant on it before or after the entry.
+    pub vms: Vec<(HostIndex, Id)>,
+    /// Each changed VM that had a grant, as it was before the entry.
+    pub previous_vms: BTreeMap<Id, Arc<Vm>>,
+    /// The number of writes to the VM table, which include VMs that no host holds.
+    pub vm_write_count: usize,
+    /// Hosts whose session opened or ended.
+    pub sessions: Vec<HostIndex>,
+    /// Set if the entry must be acknowledged.
+    pub change: Option<Arc<Change>>,
+    /// Large values that the entry removed from the state. The caller drops them outside its lock.
+    pub garbage: Garbage,
+    /// Every live session must confirm the witness sets, because they have changed or a certificate was revoked.
+    pub has_new_witnesses: bool,
+    /// The entry is sent to every live session, and awaits none.
+    pub is_notice: bool,
+    pub has_new_secret: bool,
+    pub has_new_era: bool,
+    pub preparation: Option<Preparation>,
+    /// The revision that prepared the content which this entry put in force.
+    pub prepared_at: Option<Revision>,
+    detachments: Vec<Detachment>,
+    /// Each written VM, after each tenant that it had before or after the entry.
+    tenant_vms: Vec<(Id, Id)>,
+    /// Earlier changes that the entry repeats or relies on. They may be acknowledged.
+    prerequisites: Vec<Revision>,
+    member_changes: groups::MemberChanges,
+}
+
+impl Effects {
+    fn discard(&mut self, size_bytes: usize, value: impl Debug + Send + Sync + 'static) {
+        if size_bytes >= GARBAGE_THRESHOLD_BYTES {
+            self.garbage.push(Arc::new(value));
+        }
+    }
+}
+
+/// The tables, and the indexes that are derived from them.
+#[derive(Clone, Debug)]
+pub struct State {
+    tables: Tables,
+    indexes: indexes::Indexes,
+    /// The key in [`Tables::tokens`] of each token id.
+    token_digests: OrdMap<Id, [u8; 32]>,
+    /// Accumulates while an entry is applied.
+    effects: Effects,
+}
+
+impl std::ops::Deref for State {
+    type Target = Tables;
+
+    fn deref(&self) -> &Tables {
+        &self.tables
+    }
+}
+
+impl From<Tables> for State {
+    fn from(tables: Tables) -> Self {
+        let token_digests = tables.tokens.iter().map(|(&digest, token)| (token.id.clone(), digest)).collect();
+        Self { indexes: indexes::Indexes::build(&tables), token_digests, tables, effects: Effects::default() }
+    }
+}
+
+impl State {
+    /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
+    pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
+        let is_new_era = self.tables.lineage.record_term(term, self.tables.revision);
+        self.tables.revision += 1;
+        if is_new_era {
+            self.start_era();
+        }
+        self.free_uploads_of_other_terms(term);
+        if let Some(request) = &request {
+            self.tables.feature_level = self.feature_level.max(request.feature_level);
+        }
+        self.record_last_term(term);
+        let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
+        if self.feature_level >= LEVEL_3 && self.effects.change.is_none() {
+            self.record_activations();
+        }
+        (result, std::mem::take(&mut self.effects))
+    }
+
+    /// Each command validates before it mutates, so that a refusal changes nothing.
+    fn execute(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        // "Not found" would say that no host forwards under the subject any more.
+        if self.feature_level >= LEVEL_3
+            && let Some(revision) = self.find_pending_deletion(&request.command)
+        {
+            return Ok(Outcome { revision, epoch: None });
+        }
+        if let Some(expected) = request.expected_version
+            && let Some(actual) = self.get_subject_version(&request.command)
+            && actual != expected
+        {
+            return Err(Refusal::VersionMismatch { expected, actual });
+        }
+        let author = request.author.as_ref();
+        if let Some(id) = request.command.get_dependency_id() {
+            self.check_author(&id, author)?;
+            // "Not found" also tells the caller that it is gone.
+            if matches!(request.command, Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. })
+                && self.get_version(&id) == 0
+            {
+                self.record_answers([answers::Subject::Dependency(id)]);
+            }
+        }
+        let subjects = self.list_subjects(&request.command);
+        let placed_vm = request.command.find_placed_vm();
+        let outcome = match request.command {
+            Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
+            Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
+            Command::RollbackPolicy { id, version } => self.roll_back_policy(id, version, author),
+            Command::DeletePolicy { id } => self.delete_policy(id, author),
+            Command::PutAddressSet { id, addresses } => self.put_address_set(id, addresses, author),
+            Command::PatchAddressSet { id, patch } => self.patch_address_set(id, &patch, author),
+            Command::DeleteAddressSet { id } => self.delete_address_set(id, author),
+            Command::SetFleetPolicies { policies } => self.set_fleet_policies(policies),
+            Command::PutVm { id, spec } => self.put_vm(id, spec),
+            Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
+            Command::DeleteVm { id } => self.delete_vm(id),
+            Command::PlaceVm { id, host, expected_epoch } => self.place_vm_unless_migrating(id, &host, expected_epoch),
+            Command::ReconcileVm { id, write } => self.reconcile_vm(id, write),
+            Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
+            Command::PrepareMigrationAtEpoch { id, target, expected_epoch } => {
+                self.prepare_migration_at_epoch(id, &target, expected_epoch)
+            }
+            Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
+            Command::CutOverAtVersion { id, epoch, version } => self.cut_over_at_version(id, epoch, version),
+            Command::RestageMigration { id, target, expected_epoch } => {
+                self.restage_migration(id, &target, expected_epoch)
+            }
+            Command::RevertMigration { id, epoch } => self.revert_migration(id, epoch),
+            Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
+            Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
+            Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
+            Command::EditNics { id, edit } => self.edit_nics(id, *edit),
+            Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
+            Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
+            Command::Lease(command) => self.apply_lease_command(&command),
+            Command::RevokeCertificate { serial } => self.revoke_certificate(serial),
+            // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
+            Command::BeginUpload { id, base, item_count } => {
+                return self.begin_upload(term, id, base, item_count, author);
+            }
+            Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
+            Command::RaiseFeatureLevel => return self.accept(),
+            Command::Refuse(code) => return Err(Refusal::Recorded(code)),
+            Command::BeginMembershipChange => {
+                self.tables.last_membership_request = Some(self.revision);
+                return self.accept();
+            }
+            Command::EditQuota { tenant, edit } => {
+                let quota = edit.apply_to(self.get_quota(tenant.as_str()));
+                return self.set_quota(tenant, Some(quota));
+            }
+            Command::RecordReplacement { id } => {
+                self.record_answers([answers::Subject::Dependency(id)]);
+                return self.accept();
+            }
+            Command::FinishReconciliation => return self.finish_reconciliation(),
+            Command::FreeUpload { upload } => return self.free_upload(upload),
+            Command::OpenSession { host, request } => return self.open_session(host, request),
+            Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),
+            Command::EndSession { host, session } => return self.end_sessions(&[(host, session)]),
+            Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
+            Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
+            Command::RecordPlacements(outcomes) => return self.record_placements(&outcomes),
+            Command::RecordRelease { id, epoch } => return self.record_release(id, epoch),
+            Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
+            Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
+            Command::VerifyHistory { era } => return self.verify_history(era),
+            Command::RestartHistory { history } => return self.restart_history(term, history),
+            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us, None),
+            Command::SkipRevisionsAfter { era, unix_time_us, committed_revision } => {
+                return self.skip_revisions(era, unix_time_us, Some(committed_revision));
+            }
+            Command::RepeatStaging { id, target, epoch } => {
+                return self.find_open_staging(&id, &target, epoch).ok_or(Refusal::NotStaged { vm: id, epoch });
+            }
+            Command::InformHosts => return self.inform_hosts(),
+            Command::RecordInformedHosts { through } => return self.record_informed_hosts(through),
+            Command::StopHistory { proof } => return self.stop_history(proof),
+            Command::PrepareUpload { upload } => return self.prepare_upload(upload),
+            Command::PrepareAttachment { dependent, dependencies } => {
+                return self.prepare_attachment(&dependent, dependencies);
+            }
+            Command::InstallReleasedWitnesses { members } => return self.install_released_witnesses(members),
+            Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
+            Command::CreateToken { digest, token } => return self.create_token(digest, token),
+            Command::RevokeToken { id } => return self.revoke_token(id),
+            Command::RecordCertificate { node, certificate } => return self.record_certificate(node, certificate),
+            Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
+            Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
+        }?;
+        self.record_answers(subjects);
+        self.track_placement(placed_vm, outcome);
+        self.update_groups();
+        self.record_change();
+        Ok(outcome)
+    }
+
+    /// Returns the version that `expected_version` is compared with.
+    fn get_subject_version(&self, command: &Command) -> Option<Revision> {
+        match command {
+            // A tenant must not learn the version of another tenant's VM.
+            Command::SetVmPolicies { id, tenant, .. } | Command::EditVm { id, tenant: Some(tenant), .. } => {
+                self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == *tenant).map(|vm| self.get_vm_version(vm))
+            }
+            Command::PutVm { id, .. }
+            | Command::EditVm { id, .. }
+            | Command::EditNics { id, .. }
+            | Command::DeleteVm { id }
+            | Command::PlaceVm { id, .. }
+            | Command::PrepareMigration { id, .. }
+            | Command::PrepareMigrationAtEpoch { id, .. }
+            | Command::RestageMigration { id, .. }
+            | Command::RepeatStaging { id, .. }
+            | Command::RevertMigration { id, .. }
+            | Command::CutOverAtVersion { id, .. }
+            | Command::FinishMigration { id, .. } => {
+                Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
+            }
+            Command::SetFleetPolicies { .. } => Some(self.fleet.version),
+            _ => command.get_dependency_id().map(|id| self.get_version(&id)),
+        }
+    }
+
+    /// Returns the outcome of a request that took effect in the current entry.
+    fn accept(&self) -> Result<Outcome, Refusal> {
+        Ok(Outcome { revision: self.revision, epoch: None })
+    }
+}

@@ -1,0 +1,122 @@
+//! Edits of single additional NICs. They need no condition, and tell reconciliation which fields were decided.
+
+use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, NicIdentity};
+use epochwall_protocol::Revision;
+use serde::{Deserialize, Serialize};
+
+use super::answers::Subject;
+use super::{State, Tables, VmEdit};
+use crate::command::{Outcome, Refusal};
+
+const NIC_FIELD_COUNT: usize = 7;
+/// Beyond this many NICs of one VM, the oldest answers are forgotten, and reconciliation may name those NICs again.
+const ANSWERED_NIC_LIMIT: usize = 4 * MAX_ADDITIONAL_NICS_PER_VM;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NicEdit {
+    /// Applied first. Each must exist.
+    pub removed: Vec<Id>,
+    /// The additional NIC that gets the fields of a NIC in `fields`, instead of the primary one. A missing one is added.
+    pub nic: Option<Id>,
+    /// Its `additional_nics` is ignored.
+    pub fields: VmEdit,
+}
+
+/// The revision of the last answer about each part of an additional NIC, or 0.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NicAnswers {
+    /// In the order of the fields of a [`NicIdentity`].
+    pub fields: [Revision; NIC_FIELD_COUNT],
+    /// Of any edit of the NIC, which confirms that it exists.
+    pub edit: Revision,
+    /// Also of one that was refused because the NIC was missing.
+    pub removal: Revision,
+}
+
+/// Moves the fields of a NIC from `edit` to `nic`, and returns which of them were given.
+fn move_nic_fields(edit: &mut VmEdit, nic: &mut NicIdentity) -> [bool; NIC_FIELD_COUNT] {
+    fn move_field<T>(value: &mut Option<T>, field: &mut T) -> bool {
+        value.take().map(|value| *field = value).is_some()
+    }
+    // The pattern is exhaustive, so that a new field cannot be left out.
+    let NicIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
+        nic;
+    [
+        move_field(&mut edit.mac, mac),
+        move_field(&mut edit.addresses, addresses),
+        move_field(&mut edit.source_check, source_check),
+        move_field(&mut edit.additional_macs, additional_macs),
+        move_field(&mut edit.dhcp_servers, dhcp_servers),
+        move_field(&mut edit.serves_dhcp, serves_dhcp),
+        move_field(&mut edit.advertises_routers, advertises_routers),
+    ]
+}
+
+impl Tables {
+    pub fn get_nic_answers(&self, vm: &Id, nic: &Id) -> NicAnswers {
+        let mut nics = self.answers.nics.get(vm).into_iter().flatten();
+        nics.find(|(id, _)| id == nic).map(|&(_, answers)| answers).unwrap_or_default()
+    }
+}
+
+impl State {
+    pub(super) fn edit_nics(&mut self, id: Id, edit: NicEdit) -> Result<Outcome, Refusal> {
+        let NicEdit { removed, nic, mut fields } = edit;
+        let mut nics = self
+            .get_vm(id.as_str())
+            .ok_or_else(|| Refusal::VmNotFound(id.clone()))?
+            .spec
+            .identity
+            .additional_nics
+            .clone();
+        let list_edit = VmEdit { additional_nics: Some(Vec::new()), ..VmEdit::default() };
+        let list_subjects = Vec::from_iter(self.list_edit_subjects(&id, &list_edit));
+        let missing: Vec<_> = removed.iter().filter(|nic| nics.iter().all(|(other, _)| other != *nic)).collect();
+        if let Some(&nic) = missing.first() {
+            // The refusal also tells the caller that they are gone.
+            self.record_answers(list_subjects);
+            missing.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
+            return Err(Refusal::UnknownNic { vm: id, nic: nic.clone() });
+        }
+        nics.retain(|(nic, _)| !removed.contains(nic));
+        let edited = nic.map(|nic| {
+            let index = nics.iter().position(|(other, _)| *other == nic).unwrap_or_else(|| {
+                nics.push((nic.clone(), NicIdentity::default()));
+                nics.len() - 1
+            });
+            (nic, move_nic_fields(&mut fields, &mut nics[index].1))
+        });
+        if nics.len() > MAX_ADDITIONAL_NICS_PER_VM {
+            return Err(Refusal::TooManyNics(id));
+        }
+        // The list is a subject of its own, so that no edit passes for a replacement of the whole specification.
+        let fields = VmEdit { additional_nics: None, can_create: false, ..fields };
+        let subjects = [Subject::Fields(id.clone(), fields.list_given_fields())].into_iter().chain(list_subjects);
+        let outcome = self.edit_vm(id.clone(), VmEdit { additional_nics: Some(nics), ..fields }, None)?;
+        self.record_answers(subjects);
+        removed.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
+        edited.into_iter().for_each(|(nic, given_fields)| self.record_nic_answer(&id, &nic, Some(given_fields)));
+        Ok(outcome)
+    }
+
+    /// `given_fields` is `None` for a removal.
+    fn record_nic_answer(&mut self, vm: &Id, nic: &Id, given_fields: Option<[bool; NIC_FIELD_COUNT]>) {
+        if self.restore_sources.is_empty() {
+            return;
+        }
+        let (revision, mut answers) = (self.revision, self.get_nic_answers(vm, nic));
+        match given_fields {
+            None => answers.removal = revision,
+            Some(given_fields) => {
+                answers.edit = revision;
+                for (last, _) in answers.fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given) {
+                    *last = revision;
+                }
+            }
+        }
+        let nics = self.tables.answers.nics.entry(vm.clone()).or_default();
+        nics.retain(|(id, _)| id != nic);
+        nics.push((nic.clone(), answers));
+        nics.drain(..nics.len().saturating_sub(ANSWERED_NIC_LIMIT));
+    }
+}

@@ -1,0 +1,180 @@
+//! The records of the replicated state. Their encoding is the snapshot format.
+
+use std::fmt;
+
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, Reference};
+use epochwall_protocol::messages::{GrantState, HandoffResult, VmSpec};
+use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vm {
+    pub spec: VmSpec,
+    /// The revision of the last change to `spec`.
+    pub spec_version: Revision,
+    /// The revision of the last change to any field.
+    pub modified: Revision,
+    /// A deleted VM has no policies, and stays only until its grants are removed.
+    pub is_deleted: bool,
+    /// In epoch order. At most one is `Staged` or `Pending`, and at most one is `Active`.
+    pub grants: Vec<Grant>,
+    /// 0 until the first placement.
+    pub latest_epoch: Epoch,
+    /// The latest migration, open or finished.
+    pub migration: Option<Box<Migration>>,
+}
+
+impl Vm {
+    pub fn find_grant(&self, state: GrantState) -> Option<&Grant> {
+        self.grants.iter().find(|grant| grant.state == state)
+    }
+
+    /// Returns the grant of the host that the VM is placed on. A migration that lost its source has none.
+    pub fn get_placement(&self) -> Option<&Grant> {
+        self.find_grant(GrantState::Active).or_else(|| self.find_grant(GrantState::Pending))
+    }
+
+    /// Returns the migration that awaits its cutover or abort.
+    pub fn get_open_migration(&self) -> Option<&Migration> {
+        self.migration.as_deref().filter(|_| self.find_grant(GrantState::Staged).is_some())
+    }
+
+    /// Returns whether no grant awaits a fence.
+    pub fn is_settled(&self) -> bool {
+        self.grants.iter().all(|grant| matches!(grant.state, GrantState::Active | GrantState::Staged))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub host: HostIndex,
+    pub epoch: Epoch,
+    pub state: GrantState,
+    /// The revision at which the grant entered `state`.
+    pub since: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Migration {
+    pub source: HostIndex,
+    pub target: HostIndex,
+    /// The epoch that was staged.
+    pub epoch: Epoch,
+    /// The decision and its revision. A recovery of the source revokes the staged grant without deciding.
+    pub result: Option<(Decision, Revision)>,
+    /// Set when the source's grant is retired after a handoff to the target.
+    pub handoff: Option<HandoffResult>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decision {
+    Cutover,
+    Abort,
+}
+
+impl fmt::Display for Decision {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Cutover => "a cutover",
+            Self::Abort => "an abort",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Host {
+    pub id: Id,
+    pub failure_domain: String,
+    pub handoff_address: String,
+    pub session: Option<Session>,
+    /// The record stays, so that no index changes. A host that joins again with this id gets it back.
+    pub is_removed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub id: SessionId,
+    pub nonce: [u8; 32],
+}
+
+/// A committed change that the log does not yet record as acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// The hosts whose session, live at the change's revision, held a grant on an affected VM. Sorted.
+    pub holders: Vec<HostIndex>,
+    /// Earlier changes that made a relevant detachment, or that this change repeats.
+    pub prerequisites: Vec<Revision>,
+    pub detachments: Vec<Detachment>,
+}
+
+/// Something that a change has removed, and that a host may use until the change is acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Detachment {
+    /// From a VM, or from the fleet's list.
+    Policy(Id),
+    /// The change has detached a policy that has references from a VM of this tenant.
+    Tenant(Id),
+    /// The change has edited the fleet's list, which applies to every tenant.
+    Fleet,
+    /// From a policy's rules.
+    Reference(Reference),
+    /// From a group.
+    Address(IpNet),
+    /// The VM's previous specification, which hosts other than its own may use through a group.
+    Vm(Id),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub id: Id,
+    pub role: TokenRole,
+    pub created_unix_time_ms: u64,
+    /// The API compares this with its wall clock, and the log with the time in a request's author.
+    pub expires_unix_time_ms: Option<u64>,
+    /// The token reads what `role` reads, and changes nothing.
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenRole {
+    Operator,
+    Orchestrator,
+    Tenant(Id),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub max_policies: u64,
+    pub max_rules: u64,
+    /// This rate and the next two are enforced by the API before a request reaches the log.
+    pub changes_per_second: u32,
+    /// The rules that the tenant's writes may make one host index.
+    pub indexed_rules_per_second: u32,
+    /// The CPU time that the leader may spend on the tenant's large requests and responses.
+    pub cpu_ms_per_second: u32,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self {
+            max_policies: 10_000,
+            max_rules: 2_000_000,
+            changes_per_second: 200,
+            indexed_rules_per_second: 200_000,
+            cpu_ms_per_second: 500,
+        }
+    }
+}
+
+/// What a tenant counts against its quota. An address set counts as a policy, and each of its prefixes as a rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub policy_count: u64,
+    pub rule_count: u64,
+    /// By how many rules the last edit shrank each policy. Its history keeps them in memory until the next edit.
+    pub dropped_rule_count: u64,
+    pub rule_bytes: u64,
+    /// The size of each policy's versions before its last one.
+    pub older_history_bytes: u64,
+}

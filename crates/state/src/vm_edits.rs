@@ -1,0 +1,175 @@
+//! Partial and conditional writes of VMs. They are resolved when the entry is applied, so no stale read decides them.
+
+use epochwall_address_set::AddressSet;
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
+use epochwall_protocol::Revision;
+use epochwall_protocol::messages::VmSpec;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::references::VersionCache;
+use crate::command::{Author, BulkVm, Outcome, Refusal};
+
+/// The fields of a [`VmSpec`] to change. `None` keeps the current value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VmEdit {
+    /// Whether a missing VM is created, with the default of each omitted field. That needs `tenant`.
+    pub can_create: bool,
+    pub tenant: Option<Id>,
+    pub operator_policies: Option<Vec<Id>>,
+    pub policies: Option<Vec<Id>>,
+    pub mac: Option<Option<MacAddress>>,
+    pub addresses: Option<Vec<IpNet>>,
+    pub source_check: Option<bool>,
+    pub additional_macs: Option<Vec<MacAddress>>,
+    pub dhcp_servers: Option<Vec<std::net::IpAddr>>,
+    pub serves_dhcp: Option<bool>,
+    pub advertises_routers: Option<bool>,
+    pub additional_nics: Option<Vec<(Id, NicIdentity)>>,
+}
+
+pub(super) const SPEC_FIELD_COUNT: usize = 11;
+
+/// Defines what depends on the order of the fields, which snapshots store. A field of a specification has the path given.
+macro_rules! define_field_order {
+    ($($field:ident: $($path:ident).+),+) => {
+        impl VmEdit {
+            /// Returns for each field whether the edit sets it.
+            pub fn list_given_fields(&self) -> [bool; SPEC_FIELD_COUNT] {
+                // The pattern is exhaustive, so that a new field cannot be left out.
+                let Self { can_create: _, $($field),+ } = self;
+                [$($field.is_some()),+]
+            }
+        }
+
+        /// Replaces the `selected` fields of `spec` with those of `other`.
+        pub(crate) fn copy_fields(mut spec: VmSpec, other: &VmSpec, selected: [bool; SPEC_FIELD_COUNT]) -> VmSpec {
+            let [$($field),+] = selected;
+            $(if $field {
+                spec.$($path).+.clone_from(&other.$($path).+);
+            })+
+            spec
+        }
+    };
+}
+
+define_field_order!(
+    tenant: tenant,
+    operator_policies: operator_policies,
+    policies: policies,
+    mac: identity.primary_nic.mac,
+    addresses: identity.primary_nic.addresses,
+    source_check: identity.primary_nic.source_check,
+    additional_macs: identity.primary_nic.additional_macs,
+    dhcp_servers: identity.primary_nic.dhcp_servers,
+    serves_dhcp: identity.primary_nic.serves_dhcp,
+    advertises_routers: identity.primary_nic.advertises_routers,
+    additional_nics: identity.additional_nics
+);
+
+impl VmEdit {
+    pub(super) fn apply_to(self, old: VmSpec) -> VmSpec {
+        let VmIdentity { primary_nic: old_nic, additional_nics } = old.identity;
+        VmSpec {
+            tenant: self.tenant.unwrap_or(old.tenant),
+            operator_policies: self.operator_policies.unwrap_or(old.operator_policies),
+            policies: self.policies.unwrap_or(old.policies),
+            identity: VmIdentity {
+                primary_nic: NicIdentity {
+                    mac: self.mac.unwrap_or(old_nic.mac),
+                    addresses: self.addresses.unwrap_or(old_nic.addresses),
+                    source_check: self.source_check.unwrap_or(old_nic.source_check),
+                    additional_macs: self.additional_macs.unwrap_or(old_nic.additional_macs),
+                    dhcp_servers: self.dhcp_servers.unwrap_or(old_nic.dhcp_servers),
+                    serves_dhcp: self.serves_dhcp.unwrap_or(old_nic.serves_dhcp),
+                    advertises_routers: self.advertises_routers.unwrap_or(old_nic.advertises_routers),
+                },
+                additional_nics: self.additional_nics.unwrap_or(additional_nics),
+            },
+        }
+    }
+}
+
+/// Puts all address sets and policies, then edits all VMs, or changes nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BulkEdit {
+    pub address_sets: Vec<(Id, AddressSet)>,
+    pub policies: Vec<(Id, RuleSet)>,
+    /// Each VM with its edit and its first placement, as in [`BulkVm`].
+    pub vms: Vec<(Id, VmEdit, Option<Id>)>,
+    /// The versions that policies and VMs must have before the entry. 0 means that one must not exist.
+    pub expected_policy_versions: Vec<(Id, Revision)>,
+    pub expected_vm_versions: Vec<(Id, Revision)>,
+}
+
+impl State {
+    /// With `tenant`, the VM must be that tenant's, and only its `policies` may change.
+    pub(super) fn edit_vm(&mut self, id: Id, edit: VmEdit, tenant: Option<Id>) -> Result<Outcome, Refusal> {
+        let Some(tenant) = tenant else {
+            let spec = self.resolve_edit(&id, edit)?;
+            return self.put_vm(id, spec);
+        };
+        let vm = self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == tenant);
+        let old = &vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
+        let new = edit.apply_to(old.clone());
+        match find_changed_operator_field(old, &new) {
+            Some(field) => Err(Refusal::OperatorField(field)),
+            None => self.set_vm_policies(id, tenant, new.policies),
+        }
+    }
+
+    pub(super) fn edit_bulk(&mut self, bulk: BulkEdit, author: Option<&Author>) -> Result<Outcome, Refusal> {
+        let check_version = |kind, (id, expected): &(Id, Revision), actual| match *expected == actual {
+            true => Ok(()),
+            false => Err(Refusal::ItemVersionMismatch { kind, id: id.clone(), expected: *expected, actual }),
+        };
+        for item in &bulk.expected_policy_versions {
+            check_version("policy", item, self.get_policy_version(&item.0))?;
+        }
+        let mut cache = VersionCache::default();
+        for item in &bulk.expected_vm_versions {
+            let version = self.get_vm(item.0.as_str()).map_or(0, |vm| self.get_cached_vm_version(vm, &mut cache));
+            check_version("VM", item, version)?;
+        }
+        let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
+        let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;
+        self.load_bulk(bulk.address_sets, bulk.policies, vms, author)
+    }
+
+    fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {
+        let old = match (self.get_vm(id.as_str()), &edit.tenant) {
+            (Some(vm), _) => vm.spec.clone(),
+            (None, Some(tenant)) if edit.can_create => VmSpec {
+                tenant: tenant.clone(),
+                operator_policies: Vec::new(),
+                policies: Vec::new(),
+                identity: VmIdentity::default(),
+            },
+            (None, _) => return Err(Refusal::VmNotFound(id.clone())),
+        };
+        Ok(edit.apply_to(old))
+    }
+}
+
+fn find_changed_operator_field(old: &VmSpec, new: &VmSpec) -> Option<&'static str> {
+    // The patterns are exhaustive, so that a new field cannot be left out.
+    let VmSpec { tenant, operator_policies, policies: _, identity } = old;
+    let VmIdentity { primary_nic, additional_nics } = identity;
+    let new_nic = &new.identity.primary_nic;
+    let NicIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
+        primary_nic;
+    let differences = [
+        ("tenant", *tenant != new.tenant),
+        ("operator_policies", *operator_policies != new.operator_policies),
+        ("mac", *mac != new_nic.mac),
+        ("addresses", *addresses != new_nic.addresses),
+        ("source_check", *source_check != new_nic.source_check),
+        ("additional_macs", *additional_macs != new_nic.additional_macs),
+        ("dhcp_servers", *dhcp_servers != new_nic.dhcp_servers),
+        ("serves_dhcp", *serves_dhcp != new_nic.serves_dhcp),
+        ("advertises_routers", *advertises_routers != new_nic.advertises_routers),
+        ("additional_nics", *additional_nics != new.identity.additional_nics),
+    ];
+    differences.into_iter().find_map(|(field, is_changed)| is_changed.then_some(field))
+}

@@ -1,0 +1,159 @@
+//! Derives the effects of one entry. Hosts that are told the same share one effect, however many they are.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use az::Az;
+use epochwall_policy::{Id, Reference};
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::{ContentSource, EffectKind, RuleChanges};
+use epochwall_state::{Effects, State};
+
+use super::views::{announce_dependency, build_body_key, build_rule_changes, list_references};
+
+/// One part of what the entry changes, with the sorted hosts that need it.
+struct Audience {
+    changes: RuleChanges,
+    hosts: Vec<HostIndex>,
+}
+
+/// Returns each effect of the current entry with its sorted hosts. Once the effects have `limit_bytes`, the remaining hosts
+/// get `None`: they need their whole state, which is built later and is usually smaller.
+pub fn derive_effects(
+    state: &State,
+    changed: &Effects,
+    limit_bytes: usize,
+) -> Vec<(Option<EffectKind>, Vec<HostIndex>)> {
+    // A session that this entry opened gets its whole state.
+    let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
+    if changed.has_new_witnesses || changed.is_notice {
+        let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
+        return vec![(Some(EffectKind::Witnesses(state.leases.get_witness_view())), hosts)];
+    }
+    if let Some(preparation) = &changed.preparation {
+        let keys = preparation.bodies.iter().map(|(id, revision)| build_body_key(state, id, *revision));
+        let hosts = preparation.hosts.iter().copied().filter(is_addressed).collect();
+        return vec![(Some(EffectKind::Prepare(keys.collect())), hosts)];
+    }
+    let mut audiences = list_audiences(state, changed);
+    audiences.iter_mut().for_each(|audience| audience.hosts.retain(is_addressed));
+    if audiences.len() == 1 && changed.vms.is_empty() {
+        return audiences
+            .into_iter()
+            .map(|audience| (Some(EffectKind::Rules(audience.changes)), audience.hosts))
+            .collect();
+    }
+    let mut host_vms: BTreeMap<HostIndex, Vec<&Id>> = BTreeMap::new();
+    for (host, vm) in changed.vms.iter().filter(|(host, _)| is_addressed(host)) {
+        host_vms.entry(*host).or_default().push(vm);
+    }
+    let mut size_bytes = 0;
+    let mut build_effect = |build_changes: &dyn Fn() -> RuleChanges| {
+        let kind = (size_bytes <= limit_bytes).then(|| EffectKind::Rules(build_changes()))?;
+        size_bytes += kind.estimate_size_bytes();
+        Some(kind)
+    };
+    for vms in host_vms.values_mut() {
+        vms.sort_unstable();
+        vms.dedup();
+    }
+    let add_vms = |host, vms: &[&Id], changes| {
+        build_rule_changes(state, host, vms.iter().copied(), &changed.previous_vms, changes)
+    };
+    let (mut effects, mut shared_effects) = (Vec::new(), Vec::new());
+    for (positions, hosts) in partition_hosts(&audiences) {
+        let changes = LazyCell::new(|| merge_changes(positions.iter().map(|&position| &audiences[position].changes)));
+        let (vm_hosts, hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| host_vms.contains_key(host));
+        if !hosts.is_empty() {
+            shared_effects.push((build_effect(&|| RuleChanges::clone(&changes)), hosts));
+        }
+        for (host, vms) in vm_hosts.iter().filter_map(|host| host_vms.remove_entry(host)) {
+            effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::clone(&changes))), vec![host]));
+        }
+    }
+    for (host, vms) in host_vms {
+        effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::default())), vec![host]));
+    }
+    effects.extend(shared_effects);
+    effects
+}
+
+fn list_audiences(state: &State, changed: &Effects) -> Vec<Audience> {
+    let mut audiences = Vec::new();
+    for id in &changed.changed {
+        let hosts = state.list_hosts(id);
+        if hosts.is_empty() {
+            continue;
+        }
+        let mut announcement = announce_dependency(state, id.clone());
+        if let Some(key) = changed.prepared_at {
+            announcement.source = ContentSource::Prepared(key);
+        }
+        let mut changes = RuleChanges { dependencies: vec![announcement], ..RuleChanges::default() };
+        if let DependencyId::Policy(policy) = id
+            && let Some(added) = changed.added_references.get(policy)
+        {
+            audiences.extend(announce_references(state, policy, added, &mut changes));
+        }
+        audiences.push(Audience { changes, hosts });
+    }
+    if let Some(policies) = &changed.added_fleet_policies {
+        let mut changes = RuleChanges { fleet: Some(state.fleet.clone()), ..RuleChanges::default() };
+        for policy in policies {
+            changes.dependencies.push(announce_dependency(state, DependencyId::Policy(policy.clone())));
+            audiences.extend(announce_references(state, policy, &list_references(state, policy), &mut changes));
+        }
+        audiences.push(Audience { changes, hosts: state.list_occupied_hosts().collect() });
+    }
+    audiences
+}
+
+/// Adds the references of `policy` to `changes`, with the sets among `added`. Returns the groups among `added`, which differ
+/// for each tenant.
+fn announce_references(state: &State, policy: &Id, added: &[Reference], changes: &mut RuleChanges) -> Vec<Audience> {
+    changes.references.push((policy.clone(), list_references(state, policy)));
+    let (sets, groups): (Vec<_>, Vec<_>) = added.iter().partition(|reference| matches!(reference, Reference::Set(_)));
+    let announce_set = |set: &Reference| announce_dependency(state, DependencyId::Set(set.get_id().clone()));
+    changes.dependencies.extend(sets.into_iter().map(announce_set));
+    if groups.is_empty() {
+        return Vec::new();
+    }
+    let build_audience = |tenant| {
+        let announce_group = |group: &&Reference| announce_dependency(state, DependencyId::resolve(group, tenant));
+        let changes = RuleChanges { dependencies: groups.iter().map(announce_group).collect(), ..Default::default() };
+        Audience { changes, hosts: state.list_tenant_policy_hosts(policy, tenant) }
+    };
+    state.list_policy_tenants(policy).into_iter().map(build_audience).collect()
+}
+
+/// Groups the hosts by the positions of the audiences that they are in.
+fn partition_hosts(audiences: &[Audience]) -> BTreeMap<Vec<usize>, Vec<HostIndex>> {
+    let mut memberships = Vec::new();
+    for (position, audience) in audiences.iter().enumerate() {
+        memberships.extend(audience.hosts.iter().map(|&host| (host, position)));
+    }
+    memberships.sort();
+    let (mut classes, mut positions) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for run in memberships.chunk_by(|left, right| left.0 == right.0) {
+        positions.clear();
+        positions.extend(run.iter().map(|&(_, position)| position));
+        match classes.get_mut(&positions) {
+            Some(hosts) => hosts.push(run[0].0),
+            None => drop(classes.insert(positions.clone(), vec![run[0].0])),
+        }
+    }
+    classes
+}
+
+fn merge_changes<'a>(parts: impl Iterator<Item = &'a RuleChanges>) -> RuleChanges {
+    let mut merged = RuleChanges::default();
+    for part in parts {
+        merged.fleet = merged.fleet.or_else(|| part.fleet.clone());
+        merged.references.extend_from_slice(&part.references);
+        merged.dependencies.extend_from_slice(&part.dependencies);
+    }
+    merged.dependencies.sort_by(|left, right| left.body.id.cmp(&right.body.id));
+    merged.dependencies.dedup_by(|left, right| left.body.id == right.body.id);
+    merged
+}

@@ -1,0 +1,158 @@
+//! The recent effects of every host. Each voter derives them as it applies, so a new leader can send them at once.
+//!
+//! A host's effects form a chain: each names the revision of the one before. A host that has received the last one is
+//! current, whatever the log's revision. Where a chain is incomplete, the host needs its whole state.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use epochwall_protocol::messages::{ChainedEffect, Effect};
+use epochwall_protocol::{HostIndex, Revision};
+use epochwall_state::{Effects, State};
+
+use super::audiences::derive_effects;
+
+/// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
+pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
+/// A host that lacks more effects than this gets its whole state instead, unless that is large and exceeds them.
+const CHAIN_LENGTH_LIMIT: usize = 256;
+/// Bounds the search for the start of a longer chain.
+const BACKLOG_LENGTH_LIMIT: usize = 16_384;
+/// No further effect of an entry is built once its effects take this fraction of the log.
+const ENTRY_LIMIT_DIVISOR: usize = 4;
+
+/// One effect, and the hosts that it is for.
+#[derive(Clone, Debug)]
+pub struct AddressedEffect {
+    pub effect: Arc<Effect>,
+    /// Sorted, each with the revision of its preceding effect.
+    pub hosts: Vec<(HostIndex, Revision)>,
+}
+
+/// The effects of one entry. Each host is in one of them at most.
+#[derive(Clone, Debug)]
+pub struct EntryEffects {
+    pub revision: Revision,
+    pub effects: Vec<AddressedEffect>,
+    /// The hosts whose effect exceeded the entry's size limit. Their chains end here.
+    pub omitted_hosts: Vec<HostIndex>,
+    /// The position of each host's effect, sorted by host. Empty if there is one effect.
+    positions: Vec<(HostIndex, u32)>,
+    size_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct EffectLog {
+    /// Oldest first.
+    entries: VecDeque<EntryEffects>,
+    /// The revision of each host's last effect, or an upper bound of it.
+    last_revisions: Vec<Revision>,
+    /// Every effect after this revision is in `entries`.
+    start_revision: Revision,
+    size_bytes: usize,
+    limit_bytes: usize,
+}
+
+impl EffectLog {
+    pub fn new(state: &State, limit_bytes: usize) -> Self {
+        let last_revisions = vec![state.revision; state.hosts.len()];
+        Self { entries: VecDeque::new(), last_revisions, start_revision: state.revision, size_bytes: 0, limit_bytes }
+    }
+
+    /// Records what the entry that `state` has just applied means to each host that has a session.
+    pub fn record_entry(&mut self, state: &State, changed: &Effects) {
+        let revision = state.revision;
+        self.last_revisions.resize(state.hosts.len(), revision);
+        let (mut effects, mut omitted_hosts) = (Vec::new(), Vec::new());
+        for (kind, hosts) in derive_effects(state, changed, self.limit_bytes / ENTRY_LIMIT_DIVISOR) {
+            let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
+            let hosts: Vec<_> = hosts.into_iter().map(link).collect();
+            let Some(kind) = kind else {
+                omitted_hosts.extend(hosts.into_iter().map(|(host, _)| host));
+                continue;
+            };
+            if !hosts.is_empty() {
+                let effect = Arc::new(Effect { history: state.history, era: state.lineage.get_era(), revision, kind });
+                effects.push(AddressedEffect { effect, hosts });
+            }
+        }
+        // This ends the chain, so that no session can follow it past its own end.
+        changed.sessions.iter().for_each(|&host| self.last_revisions[host as usize] = revision);
+        if changed.has_new_secret || changed.has_new_era {
+            self.last_revisions.fill(revision);
+        }
+        if effects.is_empty() {
+            return;
+        }
+        let mut positions = Vec::new();
+        for (position, addressed) in (0..).zip(&effects).filter(|_| effects.len() > 1) {
+            positions.extend(addressed.hosts.iter().map(|&(host, _)| (host, position)));
+        }
+        positions.sort();
+        let size_bytes = effects.iter().map(estimate_size_bytes).sum::<usize>() + size_of_val(&positions[..]);
+        while self.size_bytes + size_bytes > self.limit_bytes
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.size_bytes -= oldest.size_bytes;
+            self.start_revision = oldest.revision;
+        }
+        self.size_bytes += size_bytes;
+        self.entries.push_back(EntryEffects { revision, effects, omitted_hosts, positions, size_bytes });
+    }
+
+    pub fn get_last_revision(&self, host: HostIndex) -> Revision {
+        self.last_revisions[host as usize]
+    }
+
+    pub fn get_start_revision(&self) -> Revision {
+        self.start_revision
+    }
+
+    pub fn find_entry(&self, revision: Revision) -> Option<&EntryEffects> {
+        let index = self.entries.binary_search_by_key(&revision, |entry| entry.revision).ok()?;
+        Some(&self.entries[index])
+    }
+
+    /// Returns the host's effects after `received`, oldest first, or `None` if the host needs its whole state.
+    pub fn list_effects_after(&self, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
+        self.list_chain(host, received, CHAIN_LENGTH_LIMIT)
+    }
+
+    /// Returns the oldest [`CHAIN_LENGTH_LIMIT`] of the host's effects after `received`, and the size in bytes of them all.
+    pub fn list_backlog(&self, host: HostIndex, received: Revision) -> Option<(Vec<ChainedEffect>, usize)> {
+        let mut chain = self.list_chain(host, received, BACKLOG_LENGTH_LIMIT)?;
+        let size_bytes = chain.iter().map(|link| link.effect.estimate_size_bytes()).sum();
+        chain.truncate(CHAIN_LENGTH_LIMIT);
+        Some((chain, size_bytes))
+    }
+
+    fn list_chain(&self, host: HostIndex, received: Revision, length_limit: usize) -> Option<Vec<ChainedEffect>> {
+        let mut chain = Vec::new();
+        let mut revision = self.get_last_revision(host);
+        while revision > received {
+            let link = self.find_entry(revision)?.find_effect(host).filter(|_| chain.len() < length_limit)?;
+            revision = link.previous;
+            chain.push(link);
+        }
+        chain.reverse();
+        Some(chain)
+    }
+}
+
+impl EntryEffects {
+    pub fn list_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        self.effects.iter().flat_map(|addressed| &addressed.hosts).map(|&(host, _)| host)
+    }
+
+    fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
+        let index = self.positions.binary_search_by_key(&host, |&(other, _)| other);
+        let AddressedEffect { effect, hosts } =
+            &self.effects[index.map_or(0, |index| self.positions[index].1 as usize)];
+        let (_, previous) = hosts[hosts.binary_search_by_key(&host, |&(other, _)| other).ok()?];
+        Some(ChainedEffect { previous, effect: effect.clone() })
+    }
+}
+
+fn estimate_size_bytes(AddressedEffect { effect, hosts }: &AddressedEffect) -> usize {
+    effect.estimate_size_bytes() + size_of_val(&hosts[..])
+}

@@ -1,0 +1,213 @@
+//! Tells the [`Fencer`] which hosts something waits on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwall_lease::{
+    AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SerialDigest,
+};
+use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::messages::{GrantState, SetStatus};
+use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
+use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Time};
+use epochwall_state::{Grant, State};
+
+use super::acknowledgements::Acknowledgements;
+use super::delivery::Deliveries;
+use super::reports::Reports;
+use super::routes::Routes;
+
+/// A request for a session counts until this many of its repeats are missing.
+const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
+/// Leaves a healthy source the time to finish its handoff and report it, however short the lease is.
+const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the leader knows of the hosts' progress.
+pub(super) struct Progress<'a> {
+    pub acknowledgements: &'a Acknowledgements,
+    pub deliveries: &'a Deliveries,
+    pub reports: &'a Reports,
+    pub routes: &'a Routes,
+}
+
+impl Progress<'_> {
+    /// Returns the revision through which the host itself has reported every change enforced.
+    pub fn get_enforced_revision(&self, state: &State, host: HostIndex) -> Revision {
+        match self.reports.find_live_report(state, host).filter(|report| !report.lagging.is_empty()) {
+            Some(report) => report.get_enforced_revision(),
+            None => self.deliveries.get_received(host),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Fencing {
+    pub fencer: Fencer,
+    /// No host counts as late. The witnesses are still managed.
+    pub is_paused: bool,
+    /// Every voter has stored the log through this revision.
+    pub stored_revision: Revision,
+    pub are_hosts_informed: bool,
+    /// When a new agent last asked for a session while another one was live.
+    open_requests: BTreeMap<HostIndex, Time>,
+    /// Each host's oldest revocation, with the time at which this leader first saw it.
+    revocations: BTreeMap<HostIndex, (Revision, Time)>,
+    /// When this leader first knew that a host has received the revocation at a revision. Its handoff began by then.
+    release_times: BTreeMap<(HostIndex, Revision), Time>,
+    /// The digests of the revoked serials, sorted.
+    revoked_digests: Vec<SerialDigest>,
+}
+
+impl Fencing {
+    pub fn new(config: FencerConfig, now: Time) -> Self {
+        Self {
+            fencer: Fencer::new(config, now),
+            is_paused: false,
+            stored_revision: 0,
+            are_hosts_informed: true,
+            open_requests: BTreeMap::new(),
+            revocations: BTreeMap::new(),
+            release_times: BTreeMap::new(),
+            revoked_digests: Vec::new(),
+        }
+    }
+
+    pub fn record_open_request(&mut self, host: HostIndex, now: Time) {
+        self.open_requests.insert(host, now);
+    }
+
+    pub fn handle_session_change(&mut self, host: HostIndex) {
+        self.open_requests.remove(&host);
+        self.fencer.handle_session_end(host);
+    }
+
+    pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
+        self.open_requests.retain(|_, time| now < *time + SESSION_RETRY_INTERVAL * MISSED_OPEN_REQUEST_LIMIT);
+        self.update_revocations(state, now);
+        self.update_revoked_digests(state, now);
+        let mut hosts: BTreeSet<_> = self.fencer.list_watched_hosts(&state.leases);
+        hosts.extend(
+            now.checked_sub(LISTING_DELAY)
+                .into_iter()
+                .flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)),
+        );
+        hosts.extend(self.open_requests.keys().chain(self.revocations.keys()));
+        let late_hosts: Vec<_> = hosts
+            .into_iter()
+            .filter(|_| !self.is_paused)
+            .filter_map(|host| self.describe_host(state, progress, host, now))
+            .collect();
+        let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
+            SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
+            _ => None,
+        });
+        let input = FencerInput {
+            late_hosts: &late_hosts,
+            can_blame_hosts,
+            session_count: state.count_sessions(),
+            voters,
+            acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
+            stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
+            are_hosts_informed: self.are_hosts_informed,
+            had_dedicated_set: state.had_dedicated_set,
+        };
+        self.fencer.handle_tick(&state.leases, &input, now);
+        if !self.revoked_digests.is_empty() {
+            self.fencer.query_serials(late_hosts.iter().map(|late| late.host).collect(), false, now);
+        }
+        self.update_release_times(state, now);
+    }
+
+    /// Returns the revoked grants of `host` whose revocation it has claimed at the witnesses, once its report is a lease overdue.
+    /// A claim proves the gate closed as a report does, and lacks only the result of the handoff, so it counts once
+    /// the handoff has had its time.
+    pub fn list_claimed_releases(&self, state: &State, host: HostIndex, now: Time) -> Vec<(Id, Epoch)> {
+        let timeout = state.leases.get_lease().max(MIN_REPORT_TIMEOUT);
+        let is_overdue = self.revocations.get(&host).is_some_and(|&(_, since)| now >= since + timeout);
+        let has_handoff_ended = |grant: &Grant| {
+            self.release_times.get(&(host, grant.since)).is_some_and(|&time| now >= time + MIN_REPORT_TIMEOUT)
+        };
+        let released =
+            self.list_claimed_grants(state, host).filter(|(_, grant)| is_overdue && has_handoff_ended(grant));
+        released.map(|(id, grant)| (id.clone(), grant.epoch)).collect()
+    }
+
+    fn list_claimed_grants<'a>(&self, state: &'a State, host: HostIndex) -> impl Iterator<Item = (&'a Id, &'a Grant)> {
+        let claim = state.get_session_id(host).and_then(|session| self.fencer.get_stated_revision(host, session));
+        let vms = state.get_revoked_grants().get(&host).into_iter().flatten();
+        let grants = vms.flat_map(|id| state.vms[id].grants.iter().map(move |grant| (id, grant)));
+        let revoked = grants.filter(move |(_, grant)| grant.host == host && grant.state == GrantState::Revoked);
+        revoked.filter(move |(_, grant)| claim.is_some_and(|claim| grant.since <= claim))
+    }
+
+    fn update_release_times(&mut self, state: &State, now: Time) {
+        let grants = self.revocations.keys().flat_map(|&host| self.list_claimed_grants(state, host));
+        let keys = grants.map(|(_, grant)| (grant.host, grant.since));
+        self.release_times = keys.map(|key| (key, self.release_times.get(&key).copied().unwrap_or(now))).collect();
+    }
+
+    fn update_revocations(&mut self, state: &State, now: Time) {
+        let find_oldest = |(&host, vms): (&HostIndex, &BTreeSet<Id>)| {
+            let grants = vms.iter().flat_map(|id| &state.vms[id].grants);
+            let revoked = grants.filter(|grant| grant.host == host && grant.state == GrantState::Revoked);
+            let revision = revoked.map(|grant| grant.since).min()?;
+            let known = self.revocations.get(&host).copied().filter(|&(known, _)| known == revision);
+            Some((host, known.unwrap_or((revision, now))))
+        };
+        self.revocations = state.get_revoked_grants().iter().filter_map(find_oldest).collect();
+    }
+
+    /// A revocation makes each host without a route late, so their certificates must be known before their floors are due.
+    fn update_revoked_digests(&mut self, state: &State, now: Time) {
+        // No serial ever leaves the set.
+        if self.revoked_digests.len() != state.revoked_serials.len() {
+            self.revoked_digests =
+                state.revoked_serials.iter().map(|serial| SerialDigest::from_serial(serial)).collect();
+            self.revoked_digests.sort();
+            self.fencer.query_serials((0..).take(state.hosts.len()).collect(), true, now);
+        }
+    }
+
+    /// Both the store's record and the host's statement can be outdated, so neither overrides a revocation of the other.
+    fn is_host_revoked(&self, state: &State, host: HostIndex, session: SessionId) -> bool {
+        let digest = self.fencer.get_stated_serial(host, session);
+        state.is_host_revoked(host) || digest.is_some_and(|digest| self.revoked_digests.binary_search(&digest).is_ok())
+    }
+
+    /// Returns `None` if nothing waits on the host.
+    fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex, now: Time) -> Option<LateHost> {
+        let session = state.get_session_id(host)?;
+        let revisions = progress.acknowledgements.get_awaited_revisions(host);
+        let revocation = self.revocations.get(&host).copied();
+        let oldest_change = revisions
+            .first()
+            .and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
+        let is_overdue = |&revision: &Revision| {
+            progress.acknowledgements.get_start_time(revision).is_some_and(|time| now >= time + BACKLOG_TIMEOUT)
+        };
+        let overdue_revisions = &revisions[..revisions.partition_point(is_overdue)];
+        let awaited = oldest_change.into_iter().chain(revocation).min().map(|(oldest, since)| AwaitedChanges {
+            oldest,
+            since,
+            overdue: overdue_revisions.last().copied().unwrap_or(oldest),
+            newest: revisions.last().copied().max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
+            received: progress.deliveries.get_received(host),
+        });
+        let blocks_recovery = awaited.is_some() && state.lineage.continuity == Continuity::Recovered;
+        let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;
+        let is_path_healthy = awaited.is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since));
+        let has_working_route = is_path_healthy && progress.routes.list_routes(host).next().is_some();
+        (awaited.is_some() || needs_expiry).then(|| LateHost {
+            host,
+            session,
+            failure_domain: state.get_host(host).failure_domain.as_str().into(),
+            reported_revision: progress.get_enforced_revision(state, host),
+            is_path_healthy,
+            is_revoked: !has_working_route && self.is_host_revoked(state, host, session),
+            awaited,
+            needs_expiry,
+        })
+    }
+}

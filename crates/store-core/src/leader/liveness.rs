@@ -1,0 +1,115 @@
+//! Whether a host runs. A lack of evidence, as just after an election, makes it neither live nor silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_protocol::{Epoch, HostIndex, Time};
+use epochwall_state::State;
+
+use super::Leader;
+
+/// How long a new leader expects its witnesses' first reports of approval ages.
+const FIRST_AGES_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Liveness {
+    /// The session renews its lease, and has reported over a route that it still has.
+    Live,
+    /// The session has shown no sign of life for a lease.
+    Silent,
+    /// The host has no session.
+    Down,
+    Unknown,
+}
+
+/// The times from which a host's silence can be counted.
+#[derive(Clone, Debug)]
+pub(super) struct Observations {
+    started_at: Time,
+    /// When each host's session last opened or ended in this term.
+    session_times: BTreeMap<HostIndex, Time>,
+    /// When each host last lost a route in this term.
+    route_loss_times: BTreeMap<HostIndex, Time>,
+    /// When the last relay was removed, which any host may have lost a route by, or else `started_at`.
+    relay_loss_time: Time,
+}
+
+impl Observations {
+    pub fn new(now: Time) -> Self {
+        Self {
+            started_at: now,
+            session_times: BTreeMap::new(),
+            route_loss_times: BTreeMap::new(),
+            relay_loss_time: now,
+        }
+    }
+
+    pub fn record_session_change(&mut self, host: HostIndex, now: Time) {
+        self.session_times.insert(host, now);
+    }
+
+    pub fn record_route_loss(&mut self, host: HostIndex, now: Time) {
+        self.route_loss_times.insert(host, now);
+    }
+
+    pub fn record_relay_loss(&mut self, now: Time) {
+        self.relay_loss_time = now;
+    }
+}
+
+impl Leader {
+    /// Returns whether this leader is so new that even a host that died long ago is unknown.
+    pub fn awaits_first_ages(&self, now: Time) -> bool {
+        now < self.observations.started_at + FIRST_AGES_TIMEOUT
+            && self.fencing.fencer.get_complete_ages_time(now).is_none()
+    }
+
+    pub fn get_liveness(&self, state: &State, host: HostIndex, now: Time) -> Liveness {
+        if state.get_session_id(host).is_none() {
+            return Liveness::Down;
+        }
+        let fencer = &self.fencing.fencer;
+        let lease = fencer.get_silence_limit(&state.leases, now);
+        let silence = fencer.get_silence(host, now);
+        if silence.is_none_or(|silence| silence >= lease) {
+            let Some(reported_at) = fencer.get_complete_ages_time(now) else {
+                return if self.is_unresponsive(state, host, now) { Liveness::Silent } else { Liveness::Unknown };
+            };
+            // An approval may be that of an earlier session. Without any, only this leader's own wait is evidence.
+            let opened_at = self.observations.session_times.get(&host).copied();
+            let counted_from = opened_at.or(silence.is_none().then_some(self.observations.started_at));
+            if counted_from.is_none_or(|time| reported_at >= time + lease) {
+                return Liveness::Silent;
+            }
+        }
+        if self.is_session_active(state, host) { Liveness::Live } else { Liveness::Unknown }
+    }
+
+    /// An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
+    pub fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
+        state.leases.has_inherited_set() && self.reports.find_live_report(state, host).is_none()
+    }
+
+    /// Returns the source of the open migration at `epoch`, if it could neither hand off nor be fenced after a cutover.
+    pub fn find_source_awaiting_upgrade(&self, state: &State, id: &Id, epoch: Epoch) -> Option<HostIndex> {
+        let source = state.vms.get(id)?.get_open_migration().filter(|migration| migration.epoch == epoch)?.source;
+        state.get_session_id(source).filter(|_| self.may_await_upgrade(state, source)).map(|_| source)
+    }
+
+    /// Returns whether the host has been unreachable for a lease, or has not reported the receipt of a change for as long.
+    fn is_unresponsive(&self, state: &State, host: HostIndex, now: Time) -> bool {
+        if self.may_await_upgrade(state, host) {
+            return false;
+        }
+        let Observations { session_times, route_loss_times, relay_loss_time, .. } = &self.observations;
+        let changed_at =
+            session_times.get(&host).into_iter().chain(route_loss_times.get(&host)).fold(relay_loss_time, Ord::max);
+        let unreachable_since = (!self.is_session_active(state, host)).then_some(*changed_at);
+        let received = self.deliveries.get_received(host);
+        let awaited_revisions = self.acknowledgements.get_awaited_revisions(host);
+        let awaited_since = (awaited_revisions.iter().find(|&&revision| revision > received))
+            .and_then(|&revision| self.acknowledgements.get_start_time(revision));
+        unreachable_since.into_iter().chain(awaited_since).any(|time| now >= time + state.leases.get_lease())
+    }
+}

@@ -1,0 +1,529 @@
+//! What the Raft leader does besides replication: it delivers effects, decides when a change is acknowledged, retires
+//! grants and fences late hosts. All of its state is soft, and lasts for one term.
+//!
+//! Each submodule is a component with its own state. This one passes events between them.
+
+mod acknowledgements;
+mod delivery;
+mod directory;
+mod fencing;
+mod hedging;
+mod host_events;
+mod host_quorum;
+mod large_states;
+mod liveness;
+mod overload;
+mod placements;
+mod preparations;
+mod proposals;
+mod recovery;
+mod redirection;
+mod reports;
+mod routes;
+mod status;
+mod unlisted_sets;
+mod verification;
+mod watches;
+
+use std::collections::VecDeque;
+
+use epochwall_policy::Id;
+
+use self::acknowledgements::Acknowledgements;
+use self::delivery::Deliveries;
+use self::directory::DirectoryPublisher;
+use self::fencing::{Fencing, Progress};
+use self::host_quorum::HostQuorum;
+pub use self::liveness::Liveness;
+use self::liveness::Observations;
+use self::overload::BacklogLimit;
+use self::placements::Placements;
+use self::preparations::Preparations;
+use self::proposals::{ProposalTimer, ProposalTimers};
+use self::recovery::Recoveries;
+use self::redirection::Redirections;
+use self::reports::Reports;
+use self::routes::Routes;
+pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
+pub use self::verification::Suspension;
+use self::verification::Verification;
+use self::watches::Watches;
+pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
+use epochwall_lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, WitnessToStore};
+use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::messages::{Delivery, Effect, Hello, RelayTiming, SetId, SetKind, StoreToRelay};
+use epochwall_protocol::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
+use epochwall_protocol::{Epoch, HostIndex, LinkId, Revision, Term, Time};
+use epochwall_state::command::Command;
+use epochwall_state::{Effects, State};
+
+use crate::{Reach, RelayLinks, Replica, StoreAction};
+
+#[derive(Clone, Copy)]
+pub struct LeaderConfig {
+    pub fencer: FencerConfig,
+    /// Random. It becomes the cluster's secret if the state has none.
+    pub secret: ClusterSecret,
+}
+
+impl std::fmt::Debug for LeaderConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("LeaderConfig").field("fencer", &self.fencer).finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Leader {
+    config: LeaderConfig,
+    term: Term,
+    /// 0 until the state records terms.
+    announced_term: Term,
+    routes: Routes,
+    deliveries: Deliveries,
+    reports: Reports,
+    observations: Observations,
+    redirections: Redirections,
+    acknowledgements: Acknowledgements,
+    preparations: Preparations,
+    watches: Watches,
+    placements: Placements,
+    recoveries: Recoveries,
+    directory: DirectoryPublisher,
+    fencing: Fencing,
+    host_quorum: HostQuorum,
+    pub(crate) verification: Verification,
+    secret_timer: ProposalTimer,
+    skip_timer: ProposalTimer,
+    /// Keyed by the session's nonce.
+    open_timers: ProposalTimers<[u8; 32]>,
+    retirement_timers: ProposalTimers<(Id, Epoch)>,
+    backlog_limit: BacklogLimit,
+    is_overloaded: bool,
+    tick_at: Time,
+    ticked_at: Time,
+    /// When the leader hands over, while another voter reaches far more relays, or the witnesses that this one lacks.
+    handover_at: Option<Time>,
+    actions: VecDeque<StoreAction>,
+}
+
+impl Leader {
+    /// `state` must include the first entry of `term`. Every entry after it must be passed to [`Self::handle_applied`].
+    pub(crate) fn new(config: LeaderConfig, term: Term, state: &State, now: Time) -> Self {
+        let mut leader = Self {
+            config,
+            term,
+            announced_term: state.lineage.get_term(),
+            routes: Routes::default(),
+            deliveries: Deliveries::default(),
+            reports: Reports::default(),
+            observations: Observations::new(now),
+            redirections: Redirections::default(),
+            acknowledgements: Acknowledgements::default(),
+            preparations: Preparations::default(),
+            watches: Watches::default(),
+            placements: Placements::new(state),
+            recoveries: Recoveries::default(),
+            directory: DirectoryPublisher::new(now),
+            fencing: Fencing::new(config.fencer, now),
+            host_quorum: HostQuorum::default(),
+            verification: Verification::new(state, &Acknowledgements::default(), now),
+            secret_timer: ProposalTimer::default(),
+            skip_timer: ProposalTimer::default(),
+            open_timers: ProposalTimers::default(),
+            retirement_timers: ProposalTimers::default(),
+            backlog_limit: BacklogLimit::new(now),
+            is_overloaded: false,
+            tick_at: now,
+            ticked_at: now,
+            handover_at: None,
+            actions: VecDeque::new(),
+        };
+        leader.grow_hosts(state);
+        leader.deliveries.are_states_held = leader.verification.is_era_unknown_to_witnesses(state);
+        for (&revision, change) in &state.unacknowledged {
+            leader.acknowledgements.track_change(state, revision, change, now);
+        }
+        for &revision in state.placement_outcomes.pending.keys() {
+            leader.placements.watch_write(state, &leader.reports, revision);
+        }
+        leader
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.term
+    }
+
+    pub fn get_suspension(&self) -> Option<&Suspension> {
+        self.verification.get_suspension()
+    }
+
+    /// Emits [`StoreAction::Resolve`] once `condition` is decided, which may be at once.
+    pub fn watch(&mut self, state: &State, watch: WatchId, condition: Condition) {
+        let is_met = match &condition {
+            Condition::Acknowledged(revision) if *revision > state.revision => false,
+            Condition::Acknowledged(revision) if self.is_acknowledged(state, *revision) => true,
+            Condition::Prepared(revision) if !self.preparations.is_pending(*revision) => true,
+            _ => return self.watches.add_watch(state, &self.reports, watch, condition),
+        };
+        self.actions.push_back(StoreAction::Resolve(watch, Resolution::from(is_met)));
+    }
+
+    pub fn unwatch(&mut self, watch: WatchId, condition: &Condition) {
+        self.watches.remove_watch(watch, condition);
+    }
+
+    /// Returns whether `revision` is applied and nothing that it changed is still awaited.
+    pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
+        revision <= state.revision && !self.acknowledgements.is_pending(revision) && self.get_suspension().is_none()
+    }
+
+    /// Returns whether changes are being committed faster than the hosts receive them.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
+    /// Returns whether a further change, behind `uncommitted_count` others, would only lengthen a standing queue.
+    pub fn is_backlog_full(&self, uncommitted_count: usize) -> bool {
+        self.acknowledgements.list_pending_revisions().len() + uncommitted_count >= self.backlog_limit.limit
+    }
+
+    /// Expires `session` without the witnesses' confirmation.
+    ///
+    /// This is safe only if the host is stopped, or a majority of each witness set has been stopped for a lease.
+    pub fn force_expiry(&mut self, host: HostIndex, session: epochwall_protocol::SessionId) {
+        self.fencing.fencer.force_expiry(host, session);
+    }
+
+    /// Takes an operator's attestation that `set`, which a [`Suspension`] names, is stopped. Returns when its last lease
+    /// ends, or `None` if the log's own attestation of `set` is all that is needed.
+    pub fn attest_unlisted_set(&mut self, state: &State, set: SetId, now: Time) -> Option<Time> {
+        self.verification.attest_unlisted_set(state, set, now)
+    }
+
+    /// Returns whether [`Self::attest_unlisted_set`] accepts `set`.
+    pub fn is_attestable(&self, state: &State, set: SetId) -> bool {
+        self.verification.is_attestable(state, set)
+    }
+
+    /// See [`Fencer::get_witness_wait`](epochwall_lease::Fencer::get_witness_wait).
+    pub fn get_witness_wait(&self, now: Time) -> std::time::Duration {
+        self.fencing.fencer.get_witness_wait(now)
+    }
+
+    /// Records that every voter has stored the log through `revision`. No dedicated witness set is installed without this.
+    pub fn record_stored_revision(&mut self, revision: Revision) {
+        self.fencing.stored_revision = self.fencing.stored_revision.max(revision);
+    }
+
+    /// Returns whether anything can depend on a call of [`Self::record_stored_revision`].
+    pub fn needs_stored_revision(&self, state: &State) -> bool {
+        self.fencing.stored_revision < state.leases.get_settings_revision()
+    }
+
+    /// Returns the revision of a witness set's announcement that too few hosts have received, and one that has not.
+    pub fn find_uninformed_host(&self, state: &State) -> Option<(Revision, Id)> {
+        self.host_quorum.awaited.map(|(revision, host)| (revision, state.get_host(host).id.clone()))
+    }
+
+    /// Returns the first hosts that a witness set's announcement waits for, or none if no set waits for hosts.
+    pub fn list_uninformed_hosts(&self, state: &State) -> Vec<Id> {
+        if !self.fencing.fencer.has_chosen_set() {
+            return Vec::new();
+        }
+        let hosts = self.host_quorum.list_awaited_hosts(state, &self.deliveries);
+        hosts.into_iter().map(|host| state.get_host(host).id.clone()).collect()
+    }
+
+    pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
+        if let Some((watch, resolution)) = self.watches.poll_resolution() {
+            return Some(StoreAction::Resolve(watch, resolution));
+        }
+        if let Some((host, size_bytes)) = self.deliveries.withheld_states.pop_front() {
+            return Some(StoreAction::LogWithheldState { host, size_bytes });
+        }
+        self.actions.pop_front().or_else(|| {
+            let (relay, batch) = self.deliveries.take_batch(now)?;
+            Some(StoreAction::SendToRelay(self.routes.get_link(relay), StoreToRelay::Deliver(batch)))
+        })
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> Time {
+        self.deliveries.get_next_deadline().map_or(self.tick_at, |deadline| deadline.min(self.tick_at))
+    }
+
+    pub(crate) fn handle_timeout(
+        &mut self,
+        replica: &Replica,
+        relays: &RelayLinks,
+        reach: Reach,
+        voters: &[Id],
+        now: Time,
+    ) {
+        if now >= self.tick_at {
+            self.tick_at = now + LEADER_TICK_INTERVAL;
+            // After a pause of the leader's own, the relays' answers and the hosts' reports are still unread.
+            let gap = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
+            if gap >= RELAY_STALL_TIMEOUT {
+                self.directory.record_pause(gap, now);
+            } else {
+                self.evaluate_relays(replica, relays, now);
+                self.plan_handover(&replica.state, relays, reach, now);
+            }
+            self.verify_history(&replica.state, now);
+            self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
+            self.is_overloaded = overload::is_overloaded(&replica.state, &self.get_progress(), now);
+            self.make_proposals(&replica.state, now);
+            self.fence_late_hosts(replica, voters, now);
+            self.preparations.expire_waits(&self.deliveries, now);
+            self.resolve_watches(&replica.state, None, &[], now);
+        }
+        self.deliveries.handle_timeout(replica, &mut self.routes, now);
+    }
+
+    pub(crate) fn announce_leadership(&mut self, state: &State, link: LinkId) {
+        let message = StoreToRelay::Leading { history: state.history, term: self.term };
+        self.actions.push_back(StoreAction::SendToRelay(link, message));
+    }
+
+    pub(crate) fn handle_hello(&mut self, replica: &Replica, link: LinkId, peer: (Id, bool), hello: Hello, now: Time) {
+        if (hello.history, hello.term) != (replica.state.history, self.term) {
+            return;
+        }
+        self.remove_relay(replica, link, now);
+        self.routes.add_relay(link, now);
+        self.actions.extend(announce_revocations(&replica.state, link));
+        self.actions.extend(announce_term(&replica.state, link));
+        let (id, is_embedded) = peer;
+        self.directory.add_relay(link, id, is_embedded, hello, now);
+        if let Some(directory) = self.directory.get_directory() {
+            self.actions.push_back(StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone())));
+        }
+    }
+
+    pub(crate) fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Time) {
+        self.remove_relay(replica, link, now);
+        self.fencing.fencer.handle_link_closed(link);
+    }
+
+    pub(crate) fn handle_witness_message(
+        &mut self,
+        replica: &Replica,
+        link: LinkId,
+        (id, kind): (&Id, SetKind),
+        message: &WitnessToStore,
+        now: Time,
+    ) {
+        if let WitnessToStore::Status(status) = message {
+            self.verification.record_witness_status(&replica.state, id, status, now);
+        }
+        self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
+        self.perform_fencer_actions(&replica.state, now);
+    }
+
+    pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {
+        let state = &replica.state;
+        self.grow_hosts(state);
+        // They go first, so that a revoked host's links close before the entry's effect can reach it.
+        if changed.has_new_witnesses {
+            self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_revocations(state, link)));
+        }
+        if std::mem::replace(&mut self.announced_term, state.lineage.get_term()) != self.announced_term {
+            self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_term(state, link)));
+        }
+        self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
+        if changed.is_notice {
+            self.host_quorum.record_notice(state, &self.deliveries);
+        }
+        for &host in &changed.sessions {
+            self.routes.register_host(state, host);
+            self.deliveries.queue_state(host);
+            self.fencing.handle_session_change(host);
+            self.reports.handle_session_change(host);
+            self.observations.record_session_change(host, now);
+            self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
+            self.preparations.confirm_host(host, Revision::MAX, &[]);
+            self.resolve_watches(state, Some(LastHop::SessionEnd(host)), &[], now);
+        }
+        if let Some(change) = &changed.change {
+            self.acknowledgements.track_change(state, state.revision, change, now);
+        }
+        if let Some(entry) = replica.effects.find_entry(state.revision).filter(|_| changed.preparation.is_some()) {
+            self.preparations.track_preparation(entry.revision, entry.list_hosts().collect(), now);
+        }
+        self.placements.watch_write(state, &self.reports, state.revision);
+        for (host, vm) in &changed.vms {
+            self.watches.check_vm(state, &self.reports, vm);
+            self.placements.check_vm(state, &self.reports, vm);
+            self.retire_grants(state, *host, now);
+        }
+        if state.leases.get_revision() == state.revision {
+            self.tick_at = now;
+        }
+    }
+
+    fn verify_history(&mut self, state: &State, now: Time) {
+        let was_suspended = self.get_suspension().is_some();
+        self.actions
+            .extend(self.verification.handle_tick(state, &self.acknowledgements, now).map(StoreAction::Propose));
+        self.deliveries.are_states_held = self.verification.is_era_unknown_to_witnesses(state);
+        if was_suspended && self.get_suspension().is_none() {
+            for revision in self.watches.list_watched_revisions() {
+                if self.is_acknowledged(state, revision) && !self.preparations.is_pending(revision) {
+                    self.watches.resolve_revision(revision, None);
+                }
+            }
+        }
+    }
+
+    fn remove_relay(&mut self, replica: &Replica, link: LinkId, now: Time) {
+        let Some(relay) = self.routes.find_relay(link) else { return };
+        self.deliveries.remove_relay(relay);
+        self.observations.record_relay_loss(now);
+        for host in self.routes.remove_relay(relay, now) {
+            self.deliveries.resume_host(replica, &mut self.routes, host, now);
+        }
+    }
+
+    fn evaluate_relays(&mut self, replica: &Replica, relays: &RelayLinks, now: Time) {
+        for host in self.routes.update_health(relays, now) {
+            self.deliveries.hedge_host(replica, &mut self.routes, host, now);
+        }
+        if let Some(directory) = self.directory.update_directory(&replica.state, relays, self.term, now) {
+            let create_action = |(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
+            self.actions.extend(self.routes.list_relays().map(create_action));
+        }
+        self.actions.extend(self.redirections.plan_notices(&self.reports, &self.routes, &self.directory));
+    }
+
+    /// Returns whether the relays in the store nodes can serve the whole fleet.
+    pub fn has_embedded_capacity(&self) -> bool {
+        self.directory.has_embedded_capacity
+    }
+
+    fn plan_handover(&mut self, state: &State, relays: &RelayLinks, reach: Reach, now: Time) {
+        let candidates = relays.list_better_stores(state, reach, now);
+        self.handover_at = candidates.first().map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + *delay));
+        if self.handover_at.take_if(|time| now >= *time).is_some() {
+            let stores = candidates.into_iter().map(|(store, _)| store.clone()).collect();
+            self.actions.push_back(StoreAction::TransferLeadership(stores));
+        }
+    }
+
+    fn make_proposals(&mut self, state: &State, now: Time) {
+        self.open_timers.remove_expired(now);
+        self.retirement_timers.remove_expired(now);
+        if state.is_skip_due() && self.skip_timer.claim_proposal(now) {
+            self.actions.push_back(StoreAction::ProposeSkip(state.lineage.get_era()));
+        }
+        if !state.leases.has_secret() && self.secret_timer.claim_proposal(now) {
+            self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
+        }
+        state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
+        if self.get_suspension().is_none() {
+            let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
+            self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+            self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
+            self.actions.extend(self.host_quorum.plan_entry(state, &self.deliveries, now).map(StoreAction::Propose));
+        }
+        self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
+    }
+
+    fn retire_grants(&mut self, state: &State, host: HostIndex, now: Time) {
+        if self.get_suspension().is_some() {
+            return;
+        }
+        let claimed =
+            self.fencing.list_claimed_releases(state, host, now).into_iter().map(|(vm, epoch)| (vm, epoch, None));
+        for (vm, epoch, handoff) in self.reports.list_released_grants(state, host).into_iter().chain(claimed) {
+            if self.retirement_timers.claim_proposal((vm.clone(), epoch), now) {
+                self.propose(Command::RetireGrant { vm, epoch, handoff });
+            }
+        }
+    }
+
+    fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
+        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
+        self.fencing.is_paused = self.verification.is_stopped() || deliveries.are_states_held;
+        self.fencing.are_hosts_informed = self.host_quorum.check_announcements(&replica.state, deliveries);
+        let progress = Progress { acknowledgements, deliveries, reports, routes };
+        self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
+        self.perform_fencer_actions(&replica.state, now);
+    }
+
+    fn perform_fencer_actions(&mut self, state: &State, now: Time) {
+        let mut sessions = Vec::new();
+        while let Some(action) = self.fencing.fencer.poll_action() {
+            match action {
+                FencerAction::Propose(command) => self.propose(Command::Lease(command)),
+                FencerAction::Send(link, message) => self.actions.push_back(StoreAction::SendToWitness(link, message)),
+                // After a recovery, a claim may be of lost entries, and a fenced host may hold the only proof of them.
+                FencerAction::Enforced { .. } if state.lineage.continuity == Continuity::Recovered => {}
+                FencerAction::Enforced { host, session, revision } if state.get_session_id(host) == Some(session) => {
+                    self.acknowledgements.confirm_changes(host, revision, &[]);
+                    self.resolve_watches(state, Some(LastHop::Fence(host)), &[], now);
+                }
+                FencerAction::Enforced { .. } => {}
+                FencerAction::Expire { host, session } => sessions.push((host, session)),
+            }
+        }
+        if !sessions.is_empty() {
+            self.propose(Command::ExpireSessions { term: self.term, sessions });
+        }
+    }
+
+    /// Resolves the watches of the changes and preparations that `last_hop` has completed.
+    fn resolve_watches(
+        &mut self,
+        state: &State,
+        last_hop: Option<LastHop>,
+        timings: &[(Revision, RelayTiming)],
+        now: Time,
+    ) {
+        for (revision, started_at) in self.acknowledgements.take_completed() {
+            let duration = now.saturating_sub(started_at);
+            // A change that has waited out a failed host says nothing about the load.
+            if !matches!(last_hop, Some(LastHop::SessionEnd(_) | LastHop::Fence(_))) {
+                self.backlog_limit.record_completion(duration);
+            }
+            if self.is_acknowledged(state, revision) {
+                let timing =
+                    timings.iter().find(|(other, _)| *other == revision).map(|&(_, timing)| timing).unwrap_or_default();
+                self.watches
+                    .resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop, timing }));
+            }
+        }
+        self.preparations
+            .take_completed()
+            .into_iter()
+            .for_each(|revision| self.watches.resolve_revision(revision, None));
+    }
+
+    fn get_progress(&self) -> Progress<'_> {
+        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        Progress { acknowledgements, deliveries, reports, routes }
+    }
+
+    fn grow_hosts(&mut self, state: &State) {
+        self.deliveries.grow_hosts(state.hosts.len());
+        self.reports.grow_hosts(state.hosts.len());
+        self.acknowledgements.grow_hosts(state.hosts.len());
+    }
+
+    fn propose(&mut self, command: Command) {
+        self.actions.push_back(StoreAction::Propose(command));
+    }
+}
+
+/// The directory lists them too, but a new leader holds it back until the relays have reported.
+fn announce_revocations(state: &State, link: LinkId) -> Option<StoreAction> {
+    let serials = Vec::from_iter(state.revoked_serials.iter().cloned());
+    (!serials.is_empty()).then_some(StoreAction::SendToRelay(link, StoreToRelay::RevokedSerials(serials)))
+}
+
+/// It must precede the term's effects on `link`.
+fn announce_term(state: &State, link: LinkId) -> Option<StoreAction> {
+    let term = Some(state.lineage.get_term()).filter(|&term| term != 0)?;
+    let notice = Delivery { effect: Effect::from_term(state.history, term).into(), targets: Vec::new() };
+    Some(StoreAction::SendToRelay(link, StoreToRelay::Deliver(vec![notice])))
+}

@@ -1,0 +1,128 @@
+//! Detects that changes arrive faster than they can be distributed. [`BacklogLimit`] keeps the admitted ones quick, by
+//! refusing busy tenants. [`is_overloaded`] refuses every tenant, before hosts lag enough to lose their leases.
+
+use std::time::Duration;
+
+use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW, OVERLOAD_DELAY};
+use epochwall_protocol::{HostIndex, Time};
+use epochwall_state::State;
+
+use super::fencing::Progress;
+
+/// With fewer changes waiting, a few wide ones or a failure explain the lateness, and refusing others would not help.
+const PENDING_CHANGE_COUNT: usize = 1024;
+/// With less than this fraction of the hosts late, those hosts are the cause.
+const LATE_HOST_DIVISOR: usize = 10;
+
+/// Keeps the hosts busy. A smaller backlog is never the cause of slow changes.
+const MIN_BACKLOG_LIMIT: usize = 256;
+/// A wide change or a short stall makes one window slow.
+const SLOW_WINDOW_COUNT: u32 = 2;
+
+/// The number of unacknowledged changes up to which busy tenants may add more. It falls while most changes are slow.
+/// Only completed changes count as slow, so those that wait for a failed host do not lower it.
+#[derive(Clone, Debug)]
+pub(super) struct BacklogLimit {
+    pub limit: usize,
+    window_end: Time,
+    completed_count: usize,
+    slow_count: usize,
+    /// Consecutive, up to the last one.
+    slow_window_count: u32,
+}
+
+impl BacklogLimit {
+    pub fn new(now: Time) -> Self {
+        Self { limit: usize::MAX, window_end: now, completed_count: 0, slow_count: 0, slow_window_count: 0 }
+    }
+
+    /// `duration` runs from a change's commit to its acknowledgement.
+    pub fn record_completion(&mut self, duration: Duration) {
+        self.completed_count += 1;
+        self.slow_count += usize::from(duration > BACKLOG_DELAY);
+    }
+
+    pub fn handle_tick(&mut self, pending_count: usize, now: Time) {
+        if now < self.window_end {
+            return;
+        }
+        self.window_end = now + BACKLOG_WINDOW;
+        let is_slow = 2 * std::mem::take(&mut self.slow_count) > std::mem::take(&mut self.completed_count);
+        self.slow_window_count = if is_slow { self.slow_window_count.saturating_add(1) } else { 0 };
+        if !is_slow {
+            self.limit = self.limit.saturating_add(self.limit / 8);
+        } else if self.slow_window_count >= SLOW_WINDOW_COUNT && pending_count >= MIN_BACKLOG_LIMIT {
+            self.limit = MIN_BACKLOG_LIMIT.max(self.limit.min(pending_count) / 4 * 3);
+        }
+    }
+}
+
+pub(super) fn is_overloaded(state: &State, progress: &Progress, now: Time) -> bool {
+    let Progress { acknowledgements, deliveries, routes, .. } = progress;
+    let lacks_change = |host: &HostIndex| {
+        let oldest = acknowledgements.get_awaited_revisions(*host).first();
+        oldest.is_some_and(|&revision| deliveries.get_received(*host) < revision)
+            && routes.list_routes(*host).next().is_some()
+    };
+    let count_late_hosts = |cutoff| acknowledgements.list_late_hosts(cutoff).into_iter().filter(lacks_change).count();
+    acknowledgements.list_pending_revisions().len() >= PENDING_CHANGE_COUNT
+        && now.checked_sub(OVERLOAD_DELAY).map_or(0, count_late_hosts) > state.count_sessions() / LATE_HOST_DIVISOR
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Offers `offered_count` changes in each of 3,000 ms to a queue that completes five per millisecond. Of these changes,
+    /// `stuck_count` never complete. Returns the refusals, and the longest wait, of the last second.
+    fn simulate_queue(offered_count: usize, stuck_count: usize) -> (usize, Duration) {
+        let (mut backlog, mut queue, mut stuck_total) = (BacklogLimit::new(Time::ZERO), VecDeque::new(), 0);
+        let (mut refusal_count, mut longest_wait) = (0, Duration::ZERO);
+        for now in (0..3_000).map(Time::from_millis) {
+            let is_measured = now >= Time::from_secs(2);
+            for index in 0..offered_count {
+                if queue.len() + stuck_total >= backlog.limit {
+                    refusal_count += usize::from(is_measured);
+                } else if index < stuck_count {
+                    stuck_total += 1;
+                } else {
+                    queue.push_back(now);
+                }
+            }
+            for start in queue.drain(..queue.len().min(5)) {
+                backlog.record_completion(now - start);
+                longest_wait = longest_wait.max(if is_measured { now - start } else { Duration::ZERO });
+            }
+            backlog.handle_tick(queue.len() + stuck_total, now);
+        }
+        (refusal_count, longest_wait)
+    }
+
+    #[test]
+    fn twice_the_capacity_is_halved_and_the_rest_stays_quick() {
+        let (refusal_count, longest_wait) = simulate_queue(10, 0);
+        assert!((4_900..=5_100).contains(&refusal_count), "{refusal_count}");
+        assert!(longest_wait < 2 * BACKLOG_DELAY, "{longest_wait:?}");
+    }
+
+    #[test]
+    fn changes_that_wait_for_a_failed_host_cause_no_refusal() {
+        assert_eq!(simulate_queue(5, 4), (0, Duration::ZERO));
+    }
+
+    #[test]
+    fn one_slow_window_sets_no_limit_and_a_limit_recovers() {
+        let (mut backlog, mut now) = (BacklogLimit::new(Time::ZERO), Time::ZERO);
+        let mut run_window = |duration| {
+            now += BACKLOG_WINDOW;
+            backlog.record_completion(duration);
+            backlog.handle_tick(1_000, now);
+            backlog.limit
+        };
+        let (quick, slow) = (BACKLOG_DELAY, 2 * BACKLOG_DELAY);
+        let limits = [slow, quick, slow, slow, slow, quick].map(&mut run_window);
+        assert_eq!(limits, [usize::MAX, usize::MAX, usize::MAX, 750, 561, 631]);
+    }
+}

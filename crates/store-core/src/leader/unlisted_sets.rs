@@ -1,0 +1,145 @@
+//! Looks for witness sets that the log does not list, because a restore or a lost disk has removed their installation.
+//!
+//! No fence covers such a set, and no answer proves that there is none. So a restore always needs an operator's attestation.
+//! That attestation can be mistaken, so it overrides no evidence: a set in a node's record and the absence of hosts each
+//! need an attestation of their own. Those last for one term.
+//!
+//! After a recovery, the log lists every set unless no voter has kept its disk, because all of them store a set's announcement
+//! before it is installed. If none has, a host proves the loss, because [most of them](super::host_quorum) receive that announcement
+//! too. So half of the hosts must return, or an operator attests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
+use epochwall_protocol::{HostIndex, Time, add_drift_margin};
+use epochwall_state::State;
+
+use super::verification::{NAMED_HOST_LIMIT, Suspension};
+
+/// The time for the agents and relays to connect, before a host is named as absent.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nodes repeat their reports, so a set beyond this limit is recorded once an earlier one is fenced.
+const REPORTED_SET_LIMIT: usize = 64;
+
+#[derive(Clone, Debug)]
+pub(super) struct UnlistedSets {
+    started_at: Time,
+    /// The hosts that have not yet shown this leader that they hold no session which the log lacks.
+    absent_hosts: BTreeSet<HostIndex>,
+    /// This many may stay absent without an attestation.
+    absent_host_limit: usize,
+    /// The sets in the nodes' records that may still renew an earlier history.
+    reported_sets: Vec<WitnessSet>,
+    /// When the last lease of each attested set ends. The history's id stands for the sets of the absent hosts.
+    lease_ends: BTreeMap<SetId, Time>,
+}
+
+impl UnlistedSets {
+    pub fn new(state: &State, now: Time) -> Self {
+        let is_verified = state.lineage.continuity == Continuity::Verified && !is_restoring(state);
+        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| !is_verified && !host.is_removed);
+        let absent_hosts: BTreeSet<_> = hosts.map(|(index, _)| index).collect();
+        let absent_host_limit = match state.lineage.continuity {
+            _ if is_restoring(state) => 0,
+            Continuity::Recovered => absent_hosts.len() / 2,
+            _ => usize::MAX,
+        };
+        Self {
+            started_at: now,
+            absent_hosts,
+            absent_host_limit,
+            reported_sets: Vec::new(),
+            lease_ends: BTreeMap::new(),
+        }
+    }
+
+    /// Call this once `host` has reported this era, or has asked for a session, which it does only while it has none.
+    pub fn record_return(&mut self, host: HostIndex) {
+        self.absent_hosts.remove(&host);
+    }
+
+    /// A view's revision does not show whether the source of the restore knew it, because a recovery reuses revisions.
+    pub fn record_view(&mut self, state: &State, view: &WitnessView, has_era: impl Fn(&Member) -> bool) {
+        for set in view.list_all_sets().filter(|_| is_restoring(state)) {
+            if self.reported_sets.len() < REPORTED_SET_LIMIT
+                && !self.reported_sets.contains(set)
+                && !list_unfenced_members(state, set, &has_era).is_empty()
+            {
+                self.reported_sets.push(set.clone());
+            }
+        }
+    }
+
+    /// Returns whether `set` is one that only this leader knows, or the one that stands for the unlisted sets.
+    pub fn is_attestable(&self, state: &State, set: SetId) -> bool {
+        state.leases.find_unlisted_set().is_some_and(|unlisted| unlisted.id == set)
+            || self.lease_ends.contains_key(&set)
+            || self.reported_sets.iter().any(|reported| reported.id == set)
+            || set == state.history && (is_restoring(state) || state.lineage.continuity == Continuity::Recovered)
+    }
+
+    /// Returns when the last lease that `set` can have granted ends.
+    pub fn record_attestation(&mut self, state: &State, set: SetId, now: Time) -> Time {
+        *self.lease_ends.entry(set).or_insert(now + get_unlisted_lease(state))
+    }
+
+    /// Returns what must still happen before no unlisted set can have a valid lease.
+    pub fn find_suspension(
+        &mut self,
+        state: &State,
+        has_era: impl Fn(&Member) -> bool,
+        now: Time,
+    ) -> Option<Suspension> {
+        let unlisted_set = state.leases.find_unlisted_set();
+        match unlisted_set {
+            Some(set) if set.status == SetStatus::Stopped => _ = self.record_attestation(state, set.id, now),
+            Some(_) => {}
+            None if state.lineage.continuity == Continuity::Recovered => self.reported_sets.clear(),
+            None => return None,
+        }
+        let is_attested = |set| self.lease_ends.contains_key(&set);
+        let is_fenced = |set| self.lease_ends.get(&set).is_some_and(|end| now >= *end);
+        self.reported_sets.retain(|set| !is_fenced(set.id) && !list_unfenced_members(state, set, &has_era).is_empty());
+        if let Some(set) = self.reported_sets.iter().find(|set| !is_attested(set.id)) {
+            let witnesses = list_unfenced_members(state, set, &has_era);
+            return Some(Suspension::ReportedWitnesses { witnesses, set: set.id });
+        }
+        let has_absent_hosts = self.absent_hosts.len() > self.absent_host_limit;
+        if has_absent_hosts && !is_attested(state.history) && now >= self.started_at + RECONNECTION_TIMEOUT {
+            let hosts = self.absent_hosts.iter().take(NAMED_HOST_LIMIT).map(|&host| state.get_host(host).id.clone());
+            return Some(Suspension::AbsentHosts { hosts: hosts.collect(), set: state.history });
+        }
+        if let Some(unlisted_set) = unlisted_set.filter(|set| set.status != SetStatus::Stopped) {
+            return Some(Suspension::Unattested { set: unlisted_set.id });
+        }
+        let is_waiting = unlisted_set.is_some_and(|set| !is_fenced(set.id))
+            || !self.reported_sets.is_empty()
+            || has_absent_hosts && !is_fenced(state.history);
+        is_waiting.then_some(Suspension::Leases)
+    }
+}
+
+fn is_restoring(state: &State) -> bool {
+    state.leases.find_unlisted_set().is_some()
+}
+
+fn get_unlisted_lease(state: &State) -> Duration {
+    add_drift_margin(if is_restoring(state) {
+        state.leases.get_max_lease_of_any_history()
+    } else {
+        state.leases.get_max_lease()
+    })
+}
+
+/// Returns the members of a reported `set` that may still renew an earlier history, unless a majority cannot.
+fn list_unfenced_members(state: &State, set: &WitnessSet, has_era: impl Fn(&Member) -> bool) -> Vec<Id> {
+    // `store init` has checked each of the source's store nodes.
+    let is_checked = |set: &&WitnessSet| set.kind == SetKind::Store && set.status == SetStatus::Stopped;
+    let stopped_members = state.leases.list_sets().iter().filter(is_checked).flat_map(|set| &set.members);
+    set.list_missing_members(|member| {
+        has_era(member) || stopped_members.clone().any(|other| other.address == member.address)
+    })
+}
