@@ -69,7 +69,7 @@ pub fn format_reach(reach: Reach) -> String {
     format!("{},{}", reach.relay_count, reach.has_witnesses)
 }
 
-/// Returns `None` if the store node at `url` does not answer, or is of release 0.2.
+/// Returns `None` if the store node at `url` does not answer.
 pub async fn fetch_reach(api: Arc<Api>, url: String) -> Option<Reach> {
     let request = Request::get(format!("{}/healthz", url.trim_end_matches('/'))).header(REACH_HEADER, "true");
     let request = request.body(Full::default()).ok()?;

@@ -17,7 +17,7 @@ impl Call {
     pub async fn change_membership_once(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
         self.read_state(|_| Ok(())).await?;
         let attempt = self.begin_attempt().await?;
-        let Some(idempotency) = attempt.get_idempotency().filter(|_| self.is_level_3()) else {
+        let Some(idempotency) = attempt.get_idempotency() else {
             drop(attempt);
             self.record_request().await?;
             return change.await;
@@ -29,7 +29,7 @@ impl Call {
         let start_key = Idempotency { key: !idempotency.key, ..idempotency };
         let is_repeat = self.read_local_state(|state| Ok(state.is_request_accepted(start_key.key)))?;
         match attempt.find_repeated_result()? {
-            // Below level 3, the request's own key records that it has begun, and nothing records its result.
+            // In a log of release 0.2, the request's own key records that it has begun, and nothing records its result.
             Some(Ok(_)) if !is_repeat => return Err(describe_uncertain_repeat("the store was upgraded")),
             Some(result) => return attempt.finish(result).map(drop),
             None => {}

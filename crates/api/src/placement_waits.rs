@@ -47,7 +47,6 @@ impl Call {
             Some(PlacementOutcome::Superseded) => {
                 Err(describe_superseded_epoch(format!("{cause} before its host had reported that it was ready")))
             }
-            None if !self.is_level_3() => Err(describe_superseded_epoch(cause)),
             // A write from before level 3 has no record, and a restore clears the records and renumbers the epochs.
             Some(PlacementOutcome::Unknown) | None => Err(describe_unknown_outcome(format!(
                 "{cause}, and the store has no record of whether its host was ready"

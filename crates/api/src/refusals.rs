@@ -21,7 +21,7 @@ impl Call {
 
     async fn record_refusal(&self, error: &mut ApiError) -> Result<()> {
         // Before an attempt has begun, these depend on the request and the token alone, so every attempt gets them
-        // from this release. An earlier release may have accepted the request, and below level 3 it still can.
+        // from this release. An earlier release may have accepted the request.
         let is_deterministic = matches!(error.0.status, 400 | 403) && !self.body_digest.initialized();
         let Some(idempotency) = self.compute_idempotency().await? else {
             error.0.is_final = is_deterministic;
@@ -30,7 +30,7 @@ impl Call {
         let store = &self.api.store;
         let result = match store.read_state(|state| state.find_repeated_result(idempotency)).flatten() {
             Some(result) => result,
-            None if error.0.status == StatusCode::UNAUTHORIZED || !self.is_level_3() => return Ok(()),
+            None if error.0.status == StatusCode::UNAUTHORIZED => return Ok(()),
             None if is_deterministic => {
                 error.0.is_final = true;
                 return Ok(());

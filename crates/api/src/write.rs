@@ -10,7 +10,6 @@ use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
 use epochwall_state::{PlacementWrite, Tables};
@@ -226,7 +225,6 @@ impl Call {
                         _ => None,
                     };
                     if let Command::RevokeToken { id } = &command
-                        && self.is_level_3()
                         && self.read_state(|state| Ok(state.is_last_operator_token(id))).await?
                     {
                         return Err(Refusal::LastOperatorToken(id.clone()).into());
@@ -301,18 +299,7 @@ impl Call {
             // If this fails, the deletion is answered with 200 instead of 404, which is true as well.
             let _ = timeout_at(self.deadline, store.submit(acknowledgement.into(), || ())).await;
         }
-        let outcome = match self.commit(command.clone()).await {
-            // Below level 3, the log refuses the repeat.
-            Err(error) if matches!(error.0.get_code(), "not-found" | "version-mismatch") => {
-                let revision = store.read_leader(|leader, state, _| {
-                    let revision = state.find_pending_deletion(&command).filter(|_| state.feature_level < LEVEL_3);
-                    revision.filter(|&revision| !leader.is_acknowledged(state, revision))
-                })?;
-                Outcome { revision: revision.ok_or(error)?, epoch: None }
-            }
-            result => result?,
-        };
-        self.await_completion(outcome, Completion::Acknowledged).await
+        self.write(command, Completion::Acknowledged).await
     }
 
     /// Returns a request with the caller as its author, and without a key, a condition or an audit note.
@@ -328,10 +315,6 @@ impl Call {
 
     fn read_clock(&self) -> ClockReading {
         ClockReading { clock_id: self.api.clock_id, time_ms: read_authority_clock().as_millis().saturating_as::<u64>() }
-    }
-
-    pub fn is_level_3(&self) -> bool {
-        self.api.store.read_state(|state| state.feature_level >= LEVEL_3) == Some(true)
     }
 
     fn hash_key(&self, key: &HeaderValue) -> u128 {

@@ -81,7 +81,7 @@ impl Client {
         self.write(Method::PATCH, &format_path("vms", id)?, Some(patch), options).await
     }
 
-    /// Changes or removes single additional NICs. A store below feature level 3 answers 404, or 409 `feature-level`.
+    /// Changes or removes single additional NICs.
     pub async fn patch_nics(&self, id: impl Display, patch: &NicPatch, options: &WriteOptions) -> Result<Change> {
         self.write(Method::PATCH, &(format_path("vms", id)? + "/nics"), Some(patch), options).await
     }

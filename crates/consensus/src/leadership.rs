@@ -11,7 +11,7 @@ use openraft::raft::VoteRequest;
 use openraft::{Instant, LogIdOptionExt, ReadPolicy};
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::network::fetch_description;
+use crate::network::{Description, Request, call_peer};
 use crate::node::{Instance, Node};
 use crate::types::{NO_CANDIDATE, Peer, RaftId, Vote, find_voter_id, is_majority, is_voter};
 use crate::{MembershipError, QuorumError};
@@ -115,13 +115,12 @@ impl Node {
         timeout_at(deadline, transfer).await.ok().flatten().ok_or(MembershipError::OutcomeUnknown)
     }
 
-    /// Waits until `peer` has applied what this node has now. A peer of release 0.2 cannot be asked, and passes.
+    /// Waits until `peer` has applied what this node has now.
     async fn wait_until_applied(&self, peer: &Peer) -> bool {
         let last_applied = *self.applier.last_applied.borrow();
         let poll = async {
             let mut link = self.connector.connect_to_peer(peer).await?;
-            while fetch_description(&mut link).await?.is_some_and(|description| description.last_applied < last_applied)
-            {
+            while call_peer::<Description>(&mut link, &Request::Describe).await?.last_applied < last_applied {
                 sleep(APPLY_POLL_INTERVAL).await;
             }
             anyhow::Ok(())

@@ -135,7 +135,7 @@ impl Node {
         let read_listing = async |(raft_id, voter): (RaftId, Peer)| {
             let addresses = match raft_id == instance.raft_id {
                 true => self.peer_addresses.clone(),
-                false => self.connector.describe_peer(&voter).await.ok()??.configured_addresses,
+                false => self.connector.describe_peer(&voter).await.ok()?.configured_addresses,
             };
             Some((raft_id, (voter.name, self.is_peer_listed(peer, &addresses).await)))
         };

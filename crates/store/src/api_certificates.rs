@@ -11,7 +11,6 @@ use std::time::Duration;
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{Consensus, Member};
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_store_core::Reach;
 use epochwall_transport::{CertificateVerdict, Endpoint};
 use rand::seq::SliceRandom;
@@ -130,11 +129,7 @@ impl Store {
             }
             let own_member = status.members.iter().find(|member| member.id == self.0.id);
             let own = probe_member(endpoint, own_member, PROBE_TIMEOUT).await;
-            // A follower of release 0.2 makes no checks.
-            let access = match self.read_state(|state| state.feature_level >= LEVEL_3) {
-                Some(true) => self.0.machine.get_api_access(),
-                _ => ApiAccess::Reached,
-            };
+            let access = self.0.machine.get_api_access();
             if !own.is_rejected() && access == ApiAccess::Reached {
                 attempt_delay = CHECK_INTERVAL;
                 continue;

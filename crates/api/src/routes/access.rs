@@ -171,12 +171,7 @@ pub async fn patch_quota(Extension(call): CallExtension, PathId(tenant): PathId)
         call.parse_body().await?;
     let edit = QuotaEdit { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second };
     check_rates(&edit.apply_to(epochwall_state::Quota::default()))?;
-    let current = call.read_state(|state| Ok(state.get_quota(tenant.as_str()))).await?;
-    let command = match call.is_level_3() {
-        true => Command::EditQuota { tenant, edit },
-        false => Command::SetQuota { tenant, quota: Some(edit.apply_to(current)) },
-    };
-    commit_setting(&call, command).await
+    commit_setting(&call, Command::EditQuota { tenant, edit }).await
 }
 
 fn check_rates(quota: &epochwall_state::Quota) -> Result<()> {

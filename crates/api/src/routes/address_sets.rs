@@ -68,9 +68,8 @@ async fn write_set(call: &Call, id: &Id, write: AddressSetWrite) -> Result<Respo
 pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let count_users =
         |state: &State| (count_referrers(state, &id), state.list_hosts(&DependencyId::Set(id.clone())).len());
-    let (version, is_ambiguous, addresses, (policy_count, host_count)) = read_version(&call, &id, count_users).await?;
-    let create_body =
-        move |addresses| NamedAddressSet { id, version, is_ambiguous, policy_count, host_count, addresses };
+    let (version, addresses, (policy_count, host_count)) = read_version(&call, &id, count_users).await?;
+    let create_body = move |addresses| NamedAddressSet { id, version, policy_count, host_count, addresses };
     encode_with_items(call, version, addresses, create_body).await
 }
 

@@ -32,25 +32,20 @@ pub async fn delete_record(call: &Call, id: &Id, command: Command) -> Result<Res
     call.write_deletion(command).await
 }
 
-/// Returns the version that the query asks for, whether it is ambiguous, its content, and what `describe_use` reads from the
-/// same state.
+/// Returns the version that the query asks for, its content, and what `describe_use` reads from the same state.
 pub async fn read_version<C: Collection, T>(
     call: &Call,
     id: &Id,
     describe_use: impl FnOnce(&State) -> T,
-) -> Result<(Revision, bool, C, T)> {
+) -> Result<(Revision, C, T)> {
     call.caller.require_policy_access(id)?;
     let query: PolicyQuery = parse_query(call.get_query())?;
-    let read_record = |state: &State| {
-        let is_ambiguous = query.version.is_some_and(|version| state.is_ambiguous_version(version));
-        Ok((find_record::<C>(state, id)?, is_ambiguous, describe_use(state)))
-    };
-    let (record, is_ambiguous, usage) = call.read_state(read_record).await?;
+    let (record, usage) = call.read_state(|state| Ok((find_record::<C>(state, id)?, describe_use(state)))).await?;
     let (id, version) = (id.clone(), query.version.unwrap_or(record.get_version()));
     if version == record.get_version() {
-        return Ok((version, is_ambiguous, record.content.clone(), usage));
+        return Ok((version, record.content.clone(), usage));
     }
-    Ok((version, is_ambiguous, call.run_blocking(move || Ok(record.reconstruct(&id, version)?)).await?, usage))
+    Ok((version, call.run_blocking(move || Ok(record.reconstruct(&id, version)?)).await?, usage))
 }
 
 /// Returns the newest version first.

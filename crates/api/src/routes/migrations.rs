@@ -9,10 +9,9 @@ use epochwall_client::types::{
     Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::{GrantState, HostQuery};
 use epochwall_protocol::{Epoch, Revision};
-use epochwall_state::command::{Command, Outcome, Refusal};
+use epochwall_state::command::{Command, Outcome};
 use epochwall_state::{Decision, State};
 use epochwall_store_core::leader::Condition;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -26,8 +25,6 @@ use crate::placement_waits::describe_superseded_epoch;
 use crate::write::{Completion, describe_timeout, describe_unmet_condition};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Below level 3, the most versions that a cutover waits for, so that continuous edits cannot block it.
-const TARGET_VERSION_LIMIT: usize = 8;
 
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
 /// Refused while the VM has an undecided migration.
@@ -46,30 +43,21 @@ pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
 pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let MigrationTarget { target, expected_epoch } = call.parse_body().await?;
-    let command = call.read_local_state(|state| build_preparation(state, &id, &target, expected_epoch))?;
+    let command = call.read_local_state(|state| Ok(build_preparation(state, &id, &target, expected_epoch)))?;
     let result = call.write(command, Completion::Staged(id.clone())).await;
     result.map_err(|error| explain_staging_timeout(&call, &id, &target, error))
 }
 
-/// Below level 3 the log has no command that compares `expected_epoch`, so this node compares it.
-fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Result<Command> {
+fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Command {
     let (id, target) = (id.clone(), target.clone());
-    let Some(expected) = expected_epoch else { return Ok(Command::PrepareMigration { id, target }) };
-    // `/v1/changes` cannot tell a skipped staging from a write that a recovery lost. Nothing is skipped below level 3.
-    if state.is_skipped(expected) && state.find_open_staging(&id, &target, expected).is_some() {
-        return Ok(Command::RepeatStaging { id, target, epoch: expected });
+    let Some(expected_epoch) = expected_epoch else { return Command::PrepareMigration { id, target } };
+    // `/v1/changes` cannot tell a staging in a skipped range from a write that a recovery lost.
+    if state.is_skipped(expected_epoch) && state.find_open_staging(&id, &target, expected_epoch).is_some() {
+        return Command::RepeatStaging { id, target, epoch: expected_epoch };
     }
-    if state.feature_level >= LEVEL_3 {
-        return Ok(match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {
-            Some(_) => Command::RestageMigration { id, target, expected_epoch: expected },
-            None => Command::PrepareMigrationAtEpoch { id, target, expected_epoch: expected },
-        });
-    }
-    // The log answers for a VM that is migrating, because this request may be a repeat.
-    let vm = state.get_vm(id.as_str()).filter(|vm| vm.get_open_migration().is_none());
-    match vm.map(|vm| vm.latest_epoch) {
-        Some(actual) if actual != expected => Err(Refusal::EpochMismatch { vm: id, expected, actual }.into()),
-        _ => Ok(Command::PrepareMigration { id, target }),
+    match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {
+        Some(_) => Command::RestageMigration { id, target, expected_epoch },
+        None => Command::PrepareMigrationAtEpoch { id, target, expected_epoch },
     }
 }
 
@@ -104,24 +92,13 @@ pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): Path
 /// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
 /// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
 async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
-    let read_version =
-        || call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))));
-    if call.is_level_3() {
-        let attempt_cutover = || async {
-            let version = read_version()?.unwrap_or_default();
-            wait_for_target_version(call, id, epoch, version).await?;
-            call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await
-        };
-        return repeat_cutover(attempt_cutover, |timeout| call.api.store.hold_writes(id, timeout)).await;
-    }
-    // The log has no command that compares the version.
-    let mut confirmed_version = None;
-    for _ in 0..TARGET_VERSION_LIMIT {
-        let Some(version) = read_version()?.filter(|&version| confirmed_version != Some(version)) else { break };
+    let attempt_cutover = || async {
+        let read_version = |state: &State| Ok(state.get_vm(id.as_str()).map_or(0, |vm| state.get_vm_version(vm)));
+        let version = call.read_local_state(read_version)?;
         wait_for_target_version(call, id, epoch, version).await?;
-        confirmed_version = Some(version);
-    }
-    call.commit(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Cutover }).await
+        call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await
+    };
+    repeat_cutover(attempt_cutover, |timeout| call.api.store.hold_writes(id, timeout)).await
 }
 
 async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Revision) -> Result<()> {
@@ -158,8 +135,7 @@ pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId)
     if unless_released {
         check_source_forwards(&call, &id, epoch).await?;
     }
-    // Below level 3, an abort after the cutover is refused.
-    let command = match reverts_cutover && call.is_level_3() {
+    let command = match reverts_cutover {
         true => Command::RevertMigration { id: id.clone(), epoch },
         false => Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort },
     };

@@ -66,16 +66,8 @@ async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Respon
     responses((status = 200, description = "The policy.", body = Policy)))]
 pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let count_users = |state: &State| (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count());
-    let (version, is_ambiguous, rules, (vm_count, host_count)) = read_version(&call, &id, count_users).await?;
-    encode_with_items(call, version, rules, move |rules| Policy {
-        id,
-        version,
-        is_ambiguous,
-        vm_count,
-        host_count,
-        rules,
-    })
-    .await
+    let (version, rules, (vm_count, host_count)) = read_version(&call, &id, count_users).await?;
+    encode_with_items(call, version, rules, move |rules| Policy { id, version, vm_count, host_count, rules }).await
 }
 
 /// Lists the retained versions of a policy, with author and time.

@@ -11,7 +11,6 @@ use epochwall_client::types::{
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, NicIdentity, check_address_family};
 use epochwall_protocol::Revision;
-use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::GrantState;
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{BulkEdit, Decision, NicEdit, Tables, VersionCache, VmEdit};
@@ -63,11 +62,6 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
         return Err(ApiError::invalid(format!(
             "patch.{field} would apply to every NIC of VM {id}, not only to nic {nic}; change it in a request without nic"
         )));
-    }
-    // A new leader may not have applied the entry that raised the level.
-    if !call.is_level_3() && call.read_state(|state| Ok(state.feature_level)).await? < LEVEL_3 {
-        let detail = format!("this operation needs feature level {LEVEL_3}; patch the VM's additional_nics instead");
-        return Err(ApiError::new(StatusCode::CONFLICT, "feature-level", detail));
     }
     let command = Command::EditNics { id: id.clone(), edit: Box::new(NicEdit { removed: remove, nic, fields }) };
     match call.commit(command).await {

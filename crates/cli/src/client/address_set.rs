@@ -146,9 +146,9 @@ impl Content for AddressSet {
     }
 
     async fn fetch(client: &Client, id: &Id, version: Option<u64>) -> Result<Snapshot<Self>, ClientError> {
-        let NamedAddressSet { version, is_ambiguous, policy_count, host_count, addresses, .. } =
+        let NamedAddressSet { version, policy_count, host_count, addresses, .. } =
             client.get_address_set(id, version).await?;
-        Ok(Snapshot { version, is_ambiguous, user_count: policy_count, host_count, content: addresses })
+        Ok(Snapshot { version, user_count: policy_count, host_count, content: addresses })
     }
 
     async fn list_versions(client: &Client, id: &Id) -> Result<Vec<VersionRow>, ClientError> {

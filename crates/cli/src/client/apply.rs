@@ -11,7 +11,7 @@ use epochwall_state::HISTORY_LIMIT;
 use serde::Serialize;
 
 use super::Context;
-use super::exit_code::{AmbiguousVersionError, UsageError};
+use super::exit_code::UsageError;
 use super::output::{format_optional, format_quantity, format_table, format_time, print_line};
 use super::progress::{WaitArgs, format_change, retry_while_limited};
 use super::rollback_record::{PendingRollback, RollbackRecord};
@@ -23,8 +23,6 @@ const DIFF_LINE_LIMIT: usize = 40;
 #[derive(Default)]
 pub struct Snapshot<C> {
     pub version: u64,
-    /// Whether the store refuses a rollback to `version`.
-    pub is_ambiguous: bool,
     /// The VMs of a policy, or the policies that name a set.
     pub user_count: usize,
     pub host_count: usize,
@@ -104,10 +102,6 @@ impl ApplyArgs {
             None => self.choose_rollback_version(context, id, &record).await?,
         };
         let target = fetch_version::<C>(context, id, Some(version)).await?;
-        // Otherwise the store decides, because it may have a result for the idempotency key.
-        if self.dry_run && target.is_ambiguous {
-            return Err(AmbiguousVersionError { resource: format!("{} {id}", C::NAME), version }.into());
-        }
         let plan = target.content.plan_change(id, &current);
         let write =
             async |_: &C::Plan, options: &WriteOptions| C::roll_back(&context.client, id, version, options).await;

@@ -16,7 +16,6 @@ use serde::Serialize;
 
 use super::Context;
 use super::exit_code::PendingError;
-use super::feature_level::require_level_3;
 use super::host::{HostSelection, format_host_state, is_reachable, set_cordons};
 use super::migrate_hook::{
     DEFAULT_HOOK_TIMEOUT, Hook, describe_undecided_migration, migrate_vm, resume_migration, watch_interruption,
@@ -83,7 +82,6 @@ struct Report {
 
 impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
-        require_level_3(&context.client, "`host evacuate`").await?;
         wait_for_host_states(&context.client).await?;
         let sources = self.fetch_sources(context).await?;
         let mut moves = self.plan_moves(&context.client, &sources).await?;

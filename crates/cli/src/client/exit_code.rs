@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use epochwall_client::ClientError;
 use epochwall_client::types::Problem;
 
-use super::feature_level::FeatureLevelError;
 use super::output::{escape_control_characters, print_diagnostic};
 
 pub const EXIT_CODE_HELP: &str = "\
@@ -44,17 +43,6 @@ pub struct NoLeaderError;
 #[error("{0}")]
 pub struct SuspensionError(pub String);
 
-/// A dry run's prediction of the store's 404 `unknown-version`.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "a recovery of the store may have lost a write that also had version {version} of {resource}, so a rollback to it is \
-     refused; read that version, check its content, and apply that"
-)]
-pub struct AmbiguousVersionError {
-    pub resource: String,
-    pub version: u64,
-}
-
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
     print_diagnostic(&format!("error: {}", lines.join("\n")));
@@ -63,8 +51,6 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
-        None if error.is::<FeatureLevelError>() => 4,
-        None if error.is::<AmbiguousVersionError>() => 3,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

@@ -10,12 +10,9 @@ use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
-use super::feature_level::{FeatureLevelError, require_level_3};
 use super::migrate_hook::{DEFAULT_HOOK_TIMEOUT, Hook, migrate_vm, resume_migration, watch_interruption};
 use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
-
-const LEVEL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("step").required(true), after_help = "\
@@ -54,11 +51,6 @@ pub struct MigrateArgs {
 impl MigrateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
         if let (Some(qemu), Some(target)) = (self.qemu, &self.to) {
-            // The driver can finish a migration without the store, so only a store that answers can refuse it.
-            match require_level_3(&context.client.with_timeout(LEVEL_READ_TIMEOUT), "a QEMU migration").await {
-                Err(error) if error.is::<FeatureLevelError>() => return Err(error),
-                _ => {}
-            }
             return qemu.run(context, &self.vm, target).await;
         }
         let (client, vm, options) = (&context.client, &self.vm, &WriteOptions::default());
@@ -69,7 +61,6 @@ impl MigrateArgs {
             Some(target) => {
                 let mut interruption = None;
                 if self.hook.is_some() {
-                    require_level_3(client, "`vm migrate --hook`").await?;
                     // A signal must not end this process between the hook's move of the VM and the cutover.
                     interruption = Some(watch_interruption()?);
                 }

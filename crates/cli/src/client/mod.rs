@@ -8,7 +8,6 @@ mod cluster;
 mod connection;
 mod evacuate;
 mod exit_code;
-mod feature_level;
 mod fleet_policies;
 mod host;
 mod import;

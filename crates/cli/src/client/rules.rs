@@ -84,9 +84,8 @@ impl Content for RuleSet {
     }
 
     async fn fetch(client: &Client, id: &Id, version: Option<u64>) -> Result<Snapshot<Self>, ClientError> {
-        let Policy { version, is_ambiguous, vm_count, host_count, rules, .. } =
-            fetch_policy(client, id, version).await?;
-        Ok(Snapshot { version, is_ambiguous, user_count: vm_count, host_count, content: rules })
+        let Policy { version, vm_count, host_count, rules, .. } = fetch_policy(client, id, version).await?;
+        Ok(Snapshot { version, user_count: vm_count, host_count, content: rules })
     }
 
     async fn list_versions(client: &Client, id: &Id) -> Result<Vec<VersionRow>, ClientError> {

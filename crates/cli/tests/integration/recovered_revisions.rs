@@ -185,9 +185,6 @@ fn a_rollback_to_a_skipped_version_is_refused_unless_it_is_a_repeat() {
     assert_eq!(send_rollback("second", &version).expect(404)["is_final"], true);
     assert_eq!(send_rollback("first", &version).expect(200)["revision"], first_revision);
     assert_eq!(operator.get("/v1/policies/acme.web")["version"], renumbered_version);
-    let dry_run = "policy rollback acme.web --dry-run --to";
-    operator.run(&format!("{dry_run} {version}")).expect(3, "a rollback to it is refused");
-    operator.run(&format!("{dry_run} {renumbered_version}")).expect(0, "dry run");
     // The refusal advises this.
     let rules = operator.get(&format!("/v1/policies/acme.web?version={version}"))["rules"].clone();
     operator.send("PUT /v1/policies/acme.web", json!({"rules": rules})).expect(200);

@@ -36,9 +36,6 @@ pub struct NamedAddressSet {
     pub id: Id,
     /// The revision that wrote these addresses. It is also the `ETag`.
     pub version: u64,
-    /// True if a write that a recovery lost may also have had the requested `version`. A rollback to it is refused.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_ambiguous: bool,
     /// The number of policies whose rules name the set.
     pub policy_count: usize,
     /// The number of hosts that have a VM with such a policy.

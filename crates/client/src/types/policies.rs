@@ -39,9 +39,6 @@ pub struct Policy {
     pub id: Id,
     /// The revision that wrote these rules. It is also the `ETag`.
     pub version: u64,
-    /// True if a write that a recovery lost may also have had the requested `version`. A rollback to it is refused.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_ambiguous: bool,
     /// The number of VMs that the policy applies to: all of them for a fleet policy.
     pub vm_count: usize,
     pub host_count: usize,

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use super::Report;
-use crate::network::{Description, Request, call_peer, fetch_description};
+use crate::network::{Description, Request, call_peer};
 use crate::node::Node;
 use crate::types::Peer;
 
@@ -27,8 +27,8 @@ pub struct Answers {
 
 #[derive(Default)]
 pub struct PeerQuery {
-    /// Idle links by address, each with whether its peer answers `Describe`.
-    links: HashMap<String, (Link, bool)>,
+    /// Idle links by address.
+    links: HashMap<String, Link>,
     /// The addresses in the memberships and the `--stores` of peers. An old disk and the configuration may both lack some.
     learned_addresses: BTreeSet<String>,
     last_foreign_warning: Option<Instant>,
@@ -53,23 +53,18 @@ impl PeerQuery {
         for address in addresses {
             let (link, request) = (self.links.remove(&address), &request);
             calls.push(async move {
-                let (mut link, description) = match link {
-                    Some((link, false)) => (link, None),
-                    Some((mut link, true)) => {
-                        let description: Description = call_peer(&mut link, &Request::Describe).await?;
-                        (link, Some(description))
-                    }
-                    None => open_link(node, &address).await?,
+                let mut link = match link {
+                    Some(link) => link,
+                    None => node.connector.connect_to_address(&address, None).await?,
                 };
+                let description: Description = call_peer(&mut link, &Request::Describe).await?;
                 let report: Option<Report> = call_peer(&mut link, request).await?;
                 anyhow::Ok((address, link, description, report))
             });
         }
         while !has_leader && let Some(outcome) = calls.next().await {
             let Ok((address, link, description, report)) = outcome else { continue };
-            let has_description = description.is_some();
-            let (configured_addresses, is_peer_new) =
-                description.map(|it| (it.awaited_addresses, it.is_first_start)).unwrap_or_default();
+            let Description { awaited_addresses: configured_addresses, is_first_start: is_peer_new, .. } = description;
             answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
                 Some(report) => {
@@ -91,7 +86,7 @@ impl PeerQuery {
                 }
                 None => {}
             }
-            self.links.insert(address, (link, has_description));
+            self.links.insert(address, link);
         }
         silent_addresses.retain(|address, _| !answered_addresses.contains(address));
         Answers { reports: reports.into_values().collect(), silent_addresses, is_first_start }
@@ -99,25 +94,16 @@ impl PeerQuery {
 
     /// Sends a request whose reply is `()`.
     pub async fn call_leader(&mut self, node: &Node, leader: &Peer, request: &Request) -> anyhow::Result<()> {
-        let Some((mut link, has_description)) = self.links.remove(&leader.address) else {
+        let Some(mut link) = self.links.remove(&leader.address) else {
             return call_peer(&mut node.connector.connect_to_peer(leader).await?, request).await;
         };
         call_peer::<()>(&mut link, request).await?;
-        self.links.insert(leader.address.clone(), (link, has_description));
+        self.links.insert(leader.address.clone(), link);
         Ok(())
     }
 
     fn learn_addresses(&mut self, report: &Report) {
         let members = report.membership.iter().flat_map(|membership| membership.nodes());
         self.learned_addresses.extend(members.map(|(_, peer)| peer.address.clone()));
-    }
-}
-
-/// Returns a link and the peer's description, which release 0.2 lacks.
-async fn open_link(node: &Node, address: &str) -> anyhow::Result<(Link, Option<Description>)> {
-    let mut link = node.connector.connect_to_address(address, None).await?;
-    match fetch_description(&mut link).await? {
-        None => Ok((node.connector.connect_to_address(address, None).await?, None)),
-        description => Ok((link, description)),
     }
 }

@@ -82,9 +82,8 @@ impl Connector {
         self.connect_to_address(&peer.address, Some(peer.name.clone())).await
     }
 
-    /// Returns `None` for a peer of release 0.2.
-    pub async fn describe_peer(&self, peer: &Peer) -> anyhow::Result<Option<Description>> {
-        fetch_description(&mut self.connect_to_peer(peer).await?).await
+    pub async fn describe_peer(&self, peer: &Peer) -> anyhow::Result<Description> {
+        call_peer(&mut self.connect_to_peer(peer).await?, &Request::Describe).await
     }
 }
 
@@ -92,12 +91,6 @@ impl Connector {
 pub async fn call_peer<T: DeserializeOwned>(link: &mut Link, request: &Request) -> anyhow::Result<T> {
     link.sender.send(request);
     run_with_timeout(REQUEST_TIMEOUT, link.receiver.receive()).await
-}
-
-/// Returns `None` if the peer closes the link instead of answering, as release 0.2 does.
-pub async fn fetch_description(link: &mut Link) -> anyhow::Result<Option<Description>> {
-    link.sender.send(&Request::Describe);
-    run_with_timeout(REQUEST_TIMEOUT, async { anyhow::Ok(link.receiver.receive().await.ok()) }).await
 }
 
 /// What the replication of one Raft instance shares with `maintenance`.

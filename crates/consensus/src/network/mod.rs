@@ -15,7 +15,7 @@ use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::MIN_BYTES_PER_SECOND;
-pub(crate) use self::client::{ClientFactory, Connector, ReplicationState, call_peer, fetch_description};
+pub(crate) use self::client::{ClientFactory, Connector, ReplicationState, call_peer};
 pub(crate) use self::server::serve_link;
 use crate::MAX_ENTRY_BYTES;
 use crate::admission::VacatedAddresses;
@@ -46,13 +46,13 @@ pub(crate) enum Request {
     Raft { cluster_id: u64, target: RaftId, request: RaftRequest },
     /// Never answered. The sender waits for the link to close.
     Idle,
-    /// Answered with the `u32` [`StateMachine::FEATURE_LEVEL`](crate::StateMachine::FEATURE_LEVEL). Release 0.2 closes the link.
+    /// Answered with the `u32` [`StateMachine::FEATURE_LEVEL`](crate::StateMachine::FEATURE_LEVEL).
     FeatureLevel,
-    /// Answered with a [`Description`]. Release 0.2 closes the link.
+    /// Answered with a [`Description`].
     Describe,
-    /// Answered with those of `serials` that no committed entry through `log_id` revokes. Release 0.2 closes the link.
+    /// Answered with those of `serials` that no committed entry through `log_id` revokes.
     CheckRevocations { cluster_id: u64, serials: Vec<String>, log_id: Option<LogId> },
-    /// Answered with whether the log has `log_id`, and if so only once that is durable. Release 0.2 closes the link.
+    /// Answered with whether the log has `log_id`, and if so only once that is durable.
     SynchronizeEntry { cluster_id: u64, log_id: LogId },
 }
 
