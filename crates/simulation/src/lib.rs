@@ -10,4 +10,5 @@ pub mod random_run;
 pub mod recovery_model;
 pub mod restore_model;
 pub mod rollback_model;
+pub mod stride_model;
 pub mod workload;

@@ -29,6 +29,7 @@ mod rollback_model;
 mod rollbacks;
 mod scenario;
 mod sessions;
+mod stride_model;
 mod tables;
 mod takeovers;
 mod tentative_floors;
