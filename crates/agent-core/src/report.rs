@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use az::{Az, SaturatingAs};
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_protocol::lineage::{Position, encode_era_field};
 use epochwall_protocol::messages::{
     AgentToRelay, DropCause, DropTimes, GrantState, HandoffResult, Report, SessionKey, VmStatus,
@@ -158,6 +159,7 @@ impl<I: RuleIndex> Agent<I> {
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
         let received = session.received;
         session.report = Some(Report {
+            feature_level: AgentLevel::new(FEATURE_LEVEL),
             session: session.key,
             sequence,
             era: encode_era_field(session.era, session.term),

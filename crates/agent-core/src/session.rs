@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochwall_lease::{Renewer, RenewerAction, SerialDigest};
+use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_protocol::lineage::{Era, Position, get_era};
 use epochwall_protocol::messages::{
     AbandonedSession, AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer, SessionRequest, SessionSecret,
@@ -288,6 +289,7 @@ impl<I: RuleIndex> Agent<I> {
         let request = match &self.session {
             Some(session) => AgentToRelay::End(session.key),
             None => AgentToRelay::Open(SessionRequest {
+                feature_level: AgentLevel::new(FEATURE_LEVEL),
                 nonce: self.secrets.get_nonce(),
                 abandoned_secrets: self.secrets.list[..self.secrets.list.len() - 1].to_vec(),
                 failure_domain: self.config.failure_domain.clone(),

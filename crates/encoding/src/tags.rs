@@ -14,6 +14,8 @@ macro_rules! define_tags {
 define_tags! {
     // The encoding itself, and feature levels.
     NESTED_TRAILER = 0,
+    AGENT_LEVEL = 1,
+    REQUIRED_LEVEL = 2,
 
     // Connection tables, from 10.
 

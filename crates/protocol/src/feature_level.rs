@@ -1,5 +1,7 @@
 //! The levels that select which rules and fields a cluster uses.
 
+use epochwall_encoding::{Extension, tags};
+
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
 ///
 /// A release that changes the result of any entry defines the next level, and keeps the old results below it. The leader
@@ -17,3 +19,6 @@ pub const LEVEL_3: FeatureLevel = 3;
 
 /// The level of release 0.2. An entry at this level leaves a higher state's level as it is, and follows that level's rules.
 pub const LEVEL_2: FeatureLevel = 2;
+
+/// The highest level that an agent supports. One of release 0.3, or behind a relay of that release, states none.
+pub type AgentLevel = Extension<FeatureLevel, { tags::AGENT_LEVEL }>;

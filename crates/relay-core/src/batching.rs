@@ -128,7 +128,13 @@ mod tests {
         for (round, nonce, expected_count) in [(0, 1, 1000), (1, 1, 100), (2, 1, 100), (3, 2, 1000)] {
             let now = SESSION_RETRY_INTERVAL * round;
             let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
-            let request = SessionRequest { nonce: [nonce; 32], abandoned_secrets, failure_domain, handoff_address };
+            let request = SessionRequest {
+                nonce: [nonce; 32],
+                abandoned_secrets,
+                failure_domain,
+                handoff_address,
+                feature_level: Default::default(),
+            };
             for slot in 0..1000 {
                 batcher.add_event(slot, create_notice(5), Duration::ZERO, now);
                 batcher.add_event(slot, HostEvent::Open(request.clone()), Duration::ZERO, now);

@@ -3,7 +3,7 @@
 pub use crate::refusal_code::RefusalCode;
 use bytes::Bytes;
 use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_encoding::{decode, decode_prefix, encode_into};
+use epochwall_encoding::{Extension, decode, decode_prefix, encode_into, tags};
 use epochwall_lease::LeaseCommand;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
@@ -52,6 +52,9 @@ pub struct Request {
     /// Follows the other fields if it is set. Release 0.2 ignores those bytes, and so does a state below [`LEVEL_3`].
     #[serde(skip)]
     pub origin: Option<Origin>,
+    /// The request is refused unless every host's agent has this level. Once it is accepted, no agent or relay of a lower
+    /// one is served.
+    pub required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -119,6 +122,7 @@ impl From<Command> for Request {
             predecessor: None,
             audit: None,
             origin: None,
+            required_level: Extension::NONE,
         }
     }
 }
@@ -404,6 +408,8 @@ pub enum Command {
     },
     /// The operator has checked each host that may have missed changes of an earlier history.
     FinishReconciliation,
+    /// Raises the level of each of these sessions that is still live.
+    RecordHostLevels(Vec<(HostIndex, SessionId, FeatureLevel)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -578,4 +584,11 @@ pub enum Refusal {
     Void,
     #[error("the VMs of host {host} would take {size_bytes} bytes; the limit is {limit_bytes}. Use another host")]
     HostFull { host: Id, size_bytes: usize, limit_bytes: usize },
+    #[error("the request needs feature level {required}, and the store has {actual}; upgrade every store node")]
+    StoreNotUpgraded { required: FeatureLevel, actual: FeatureLevel },
+    #[error(
+        "feature level {required} is needed, and the agent of host {host} has stated {actual}; upgrade it and its \
+         relays, or remove the host"
+    )]
+    HostNotUpgraded { host: Id, required: FeatureLevel, actual: FeatureLevel },
 }

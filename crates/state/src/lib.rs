@@ -14,6 +14,7 @@ mod continuity;
 mod evicted_keys;
 mod groups;
 mod history;
+mod host_levels;
 mod host_sizes;
 mod indexes;
 mod key_map;
@@ -49,6 +50,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, Reference, RuleSet};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
@@ -118,6 +120,7 @@ pub struct Tables {
     pub quotas: OrdMap<Id, Quota>,
     pub audit: AuditLog,
     pub restore: Option<Restore>,
+    required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
     /// What `restore` and the restores before it started from, oldest first. Empty after a restore by release 0.2.
     #[serde(skip)]
     pub restore_sources: Vector<RestoreSource>,
@@ -188,6 +191,7 @@ impl Tables {
             quotas: OrdMap::new(),
             audit: AuditLog::default(),
             restore: None,
+            required_level: Extension::NONE,
             restore_sources: Vector::new(),
             answers: Default::default(),
             placement_outcomes: Default::default(),
@@ -320,8 +324,14 @@ impl State {
         (result, std::mem::take(&mut self.effects))
     }
 
-    /// Each command validates before it mutates, so that a refusal changes nothing.
     fn execute(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        let Some(level) = *request.required_level else { return self.execute_command(term, request) };
+        self.check_fleet_level(level)?;
+        self.execute_command(term, request).inspect(|_| self.raise_required_level(level))
+    }
+
+    /// Each command validates before it mutates, so that a refusal changes nothing.
+    fn execute_command(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
         // "Not found" would say that no host forwards under the subject any more.
         if self.feature_level >= LEVEL_3
             && let Some(revision) = self.find_pending_deletion(&request.command)
@@ -383,6 +393,7 @@ impl State {
                 return self.begin_upload(term, id, base, item_count, author);
             }
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
+            Command::RecordHostLevels(levels) => return self.record_host_levels(&levels),
             Command::RaiseFeatureLevel => return self.accept(),
             Command::Refuse(code) => return Err(Refusal::Recorded(code)),
             Command::BeginMembershipChange => {

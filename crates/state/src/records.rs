@@ -4,6 +4,7 @@ use std::fmt;
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Reference};
+use epochwall_protocol::feature_level::AgentLevel;
 use epochwall_protocol::messages::{GrantState, HandoffResult, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
 use serde::{Deserialize, Serialize};
@@ -90,6 +91,7 @@ pub struct Host {
     pub session: Option<Session>,
     /// The record stays, so that no index changes. A host that joins again with this id gets it back.
     pub is_removed: bool,
+    pub feature_level: AgentLevel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

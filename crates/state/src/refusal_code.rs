@@ -53,6 +53,7 @@ impl Refusal {
             HostHasSession(_) => (409, "host-live"),
             HostHasVms { .. } | HostInMigration { .. } => (409, "host-in-use"),
             HostFull { .. } => (409, "host-full"),
+            StoreNotUpgraded { .. } | HostNotUpgraded { .. } => (409, "upgrade-required"),
             HostCordoned(_) => (409, "host-cordoned"),
             TokenExists(_) => (409, "token-exists"),
             LastOperatorToken(_) => (409, "last-operator-token"),

@@ -37,6 +37,7 @@ impl Tables {
 
 impl State {
     pub(super) fn open_session(&mut self, id: Id, request: SessionRequest) -> Result<Outcome, Refusal> {
+        self.check_agent_level(&id, *request.feature_level)?;
         let known_host = self.find_host(id.as_str());
         if let Some(host) = known_host
             && let Some(live) = &self.get_host(host).session
@@ -47,9 +48,12 @@ impl State {
             self.end_sessions(&[(host, live.id)])?;
         }
         let session = Session { id: self.revision, nonce: request.nonce };
-        let SessionRequest { failure_domain, handoff_address, .. } = request;
+        let SessionRequest { failure_domain, handoff_address, feature_level, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
-        self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false });
+        self.store_host(
+            host,
+            Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false, feature_level },
+        );
         self.tables.lineage.record_session(host);
         if known_host.is_none() && self.feature_level >= LEVEL_3 {
             self.tables.recent_joins.insert(host, self.tables.revision);

@@ -61,6 +61,8 @@ impl std::ops::Deref for Replica {
 /// The messages of each link must be sent in order.
 #[derive(Clone, Debug)]
 pub enum StoreAction {
+    /// An agent gets no session for this reason.
+    LogRefusedSession(epochwall_state::command::Refusal),
     SendToRelay(LinkId, StoreToRelay),
     SendToWitness(LinkId, StoreToWitness),
     /// Send the relay the result of [`BodyJob::build_message`], in any order and at low priority.

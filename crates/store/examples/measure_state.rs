@@ -59,7 +59,13 @@ impl Benchmark {
     fn load_fleet(&mut self, workload: &Workload) -> anyhow::Result<()> {
         for host in &workload.hosts {
             let (failure_domain, handoff_address) = (host.rack.clone(), "192.0.2.1:7402".to_owned());
-            let request = SessionRequest { nonce: [0; 32], abandoned_secrets: vec![], failure_domain, handoff_address };
+            let request = SessionRequest {
+                nonce: [0; 32],
+                abandoned_secrets: vec![],
+                failure_domain,
+                handoff_address,
+                feature_level: Default::default(),
+            };
             self.apply_command("open a session", Command::OpenSession { host: host.id.clone(), request })?;
         }
         for NamedSet { id, addresses } in workload.address_sets.iter().cloned() {

@@ -12,6 +12,9 @@ use crate::Machine;
 
 impl Machine {
     pub(crate) async fn serve_relay(self: Arc<Self>, link: Link) {
+        if !link.sender.carries_extensions() && self.core.lock().requires_extensions() {
+            return tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+        }
         let (id, is_embedded) = (link.peer.id.clone(), link.peer.role == Role::Store);
         let open_link = |node: &mut StoreNode, link, now| node.handle_relay_link_opened(link, id, is_embedded, now);
         self.serve_link(link, open_link, StoreNode::handle_relay_message).await;

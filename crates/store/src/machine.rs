@@ -12,7 +12,7 @@ use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
 use epochwall_lease::StoreToWitness;
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::FEATURE_LEVEL;
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_4};
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::{LinkId, Time};
@@ -78,6 +78,15 @@ impl StoreCore {
     pub fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
+    }
+
+    /// Returns whether the relay on `link` would remove fields that the hosts need.
+    fn is_outdated_relay(&self, link: LinkId) -> bool {
+        self.requires_extensions() && self.senders.get(&link).is_some_and(|sender| !sender.carries_extensions())
+    }
+
+    pub fn requires_extensions(&self) -> bool {
+        self.node.get_state().is_some_and(|state| state.get_required_level() >= LEVEL_4)
     }
 
     fn queue_message(&mut self, link: LinkId, message: PeerMessage) {
@@ -156,6 +165,9 @@ impl Machine {
 
     fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
         match action {
+            StoreAction::SendToRelay(link, _) | StoreAction::ServeBody(link, _) if core.is_outdated_relay(link) => {
+                core.senders.remove(&link).inspect(|sender| sender.close());
+            }
             StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
             StoreAction::SendToWitness(link, message) => {
                 if message.is_in_first_version() || !core.previous_feed_links.contains(&link) {
@@ -167,6 +179,7 @@ impl Machine {
                     self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));
                 }
             }
+            StoreAction::LogRefusedSession(refusal) => tracing::error!("refused a session: {refusal}"),
             StoreAction::Propose(command) => {
                 if let Some(consensus) = self.consensus.get() {
                     consensus.propose_detached(self.encode_request(&command.into()));

@@ -80,6 +80,10 @@ impl Store {
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+        // Below feature level 4, the entry could not carry the requirement.
+        if let Some(level) = *request.required_level {
+            self.read_leader(|_, state, _| state.check_fleet_level(level))?.map_err(StoreError::Refused)?;
+        }
         self.wait_for_holds(&request.command).await;
         let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);
         if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {

@@ -29,6 +29,7 @@ use bytes::Bytes;
 use epochwall_agent_core::{SavedAdditions, SavedAgent};
 use epochwall_datapath::{BacklogPosition, PortId, SavedDevice, SavedFilterState};
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::AgentLevel;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::predecessor::SuccessorLauncher;
@@ -52,6 +53,7 @@ struct Request {
     oldest_format_version: u32,
     fixed_settings: String,
     newest_format_version: u32,
+    feature_level: AgentLevel,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use epochwall_agent_core::SavedAgent;
 use epochwall_datapath::{
     ConnectionTable, Descriptors, PortBacklogs, PortDevices, PortId, SavedDevice, unpin_all_threads,
 };
+use epochwall_protocol::feature_level::FEATURE_LEVEL;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Command;
@@ -96,13 +97,18 @@ impl AgentNode {
         let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
         let mut channel = Channel::new(stream.into_std()?, self.compute_blocking_timeout())?;
-        let Request { oldest_format_version, fixed_settings, newest_format_version } =
+        let Request { oldest_format_version, fixed_settings, newest_format_version, feature_level } =
             channel.receive_message().context("cannot read the successor's request")?;
         let versions = oldest_format_version..=newest_format_version;
         if self.is_stopping() {
             channel.send_message(&Answer::ShuttingDown)?;
             // The process's exit closes the channel.
             return std::future::pending().await;
+        } else if *feature_level < Some(FEATURE_LEVEL) {
+            // The store may already rely on the level that this session has stated.
+            let reason = format!("only a full restart can change to a release below feature level {FEATURE_LEVEL}");
+            channel.send_message(&Answer::Refused(reason.clone()))?;
+            bail!(reason);
         } else if !versions.contains(&FORMAT_VERSION) {
             tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;

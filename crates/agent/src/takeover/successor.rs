@@ -14,6 +14,7 @@ use epochwall_client::local::SocketPath;
 use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
 use epochwall_protocol::Time;
+use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_transport::Endpoint;
 
 use super::channel::Channel;
@@ -53,6 +54,7 @@ impl AgentNode {
             oldest_format_version: FORMAT_VERSION,
             fixed_settings: config.fixed_settings.clone(),
             newest_format_version: FORMAT_VERSION,
+            feature_level: AgentLevel::new(FEATURE_LEVEL),
         };
         let answer = match channel.send_message(&request).and_then(|()| channel.receive_message()) {
             // The agent is exiting. If it is not, it keeps the directory's lock.

@@ -27,7 +27,12 @@ fn create_config() -> AgentConfig {
 
 #[test]
 fn first_exchange_never_changes() {
-    let request = Request { oldest_format_version: 7, fixed_settings: "abc".into(), newest_format_version: 8 };
+    let request = Request {
+        oldest_format_version: 7,
+        fixed_settings: "abc".into(),
+        newest_format_version: 8,
+        feature_level: Default::default(),
+    };
     assert_eq!(encode(&request), &b"\x07\x03abc\x08"[..]);
     let accepted = Answer::Accepted { format_version: 8 };
     let answers = [Answer::AcceptedInFirstFormat, Answer::ShuttingDown, Answer::Refused("no".into()), accepted];

@@ -239,6 +239,7 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
     let status = leader.get_host_status(state, index, now);
     let certificate = state.certificates.get(&format!("agent/{}", host.id));
     Host {
+        feature_level: host.get_feature_level(),
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
         state: get_host_state(leader, state, index, now),

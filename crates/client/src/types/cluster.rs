@@ -24,6 +24,9 @@ pub enum HostState {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Host {
     pub id: Id,
+    /// The highest feature level that the host's agent has stated.
+    #[serde(default)]
+    pub feature_level: u32,
     pub failure_domain: String,
     pub state: HostState,
     /// The revision that opened the live session.

@@ -133,7 +133,17 @@ impl LeaderFixture {
         self.sequence += 1;
         let session = SessionKey { history: 1, id: self.get_state().get_session_id(host).unwrap() };
         let (lagging, preparing, statuses, dropped_vm_ms) = Default::default();
-        Report { session, sequence: self.sequence, era: 0, received, lagging, preparing, statuses, dropped_vm_ms }
+        Report {
+            session,
+            sequence: self.sequence,
+            era: 0,
+            received,
+            lagging,
+            preparing,
+            statuses,
+            dropped_vm_ms,
+            feature_level: Default::default(),
+        }
     }
 
     pub fn report(&mut self, link: LinkId, host: HostIndex, received: Revision) {

@@ -134,7 +134,17 @@ impl World {
         let era = encode_era_field(era, term);
         let session = SessionKey { history, id: self.get_state().get_session_id(host).unwrap() };
         let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
-        let report = Report { session, sequence, era, received: revision, lagging, preparing, statuses, dropped_vm_ms };
+        let report = Report {
+            session,
+            sequence,
+            era,
+            received: revision,
+            lagging,
+            preparing,
+            statuses,
+            dropped_vm_ms,
+            feature_level: Default::default(),
+        };
         self.send_event(host, HostEvent::Report(report));
     }
 
@@ -190,7 +200,13 @@ impl World {
     fn request_sessions(&mut self, hosts: std::ops::Range<Slot>) {
         hosts.clone().for_each(|slot| self.send_event(slot, build_abandoned_event(Position::default(), LEASE)));
         let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
-        let request = SessionRequest { nonce: [9; 32], abandoned_secrets, failure_domain, handoff_address };
+        let request = SessionRequest {
+            nonce: [9; 32],
+            abandoned_secrets,
+            failure_domain,
+            handoff_address,
+            feature_level: Default::default(),
+        };
         hosts.for_each(|slot| self.send_event(slot, HostEvent::Open(request.clone())));
     }
 

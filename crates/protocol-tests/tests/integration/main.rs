@@ -7,6 +7,7 @@ mod claimed_releases;
 mod fetches;
 mod fixture;
 mod formats;
+mod host_levels;
 mod leader;
 mod leader_fixture;
 mod lineage;

@@ -86,7 +86,17 @@ impl RelayFixture {
     fn send_report(&mut self, link: LinkId, edit_report: impl FnOnce(&mut Report)) {
         let ((update_count, received), session) = (self.progress[&link], SessionKey { history: 1, id: 1 });
         let (lagging, preparing, statuses, dropped_vm_ms) = Default::default();
-        let mut report = Report { session, sequence: 1, era: 0, received, lagging, preparing, statuses, dropped_vm_ms };
+        let mut report = Report {
+            session,
+            sequence: 1,
+            era: 0,
+            received,
+            lagging,
+            preparing,
+            statuses,
+            dropped_vm_ms,
+            feature_level: Default::default(),
+        };
         edit_report(&mut report);
         self.receive_from_agent(link, AgentToRelay::Report { update_count, report: Some(report) });
     }

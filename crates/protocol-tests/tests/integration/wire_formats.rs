@@ -33,7 +33,13 @@ const GRANT_STATES: [GrantState; 4] =
 
 fn build_session_request() -> SessionRequest {
     let (failure_domain, handoff_address) = ("rack-1".into(), "host-0:7400".into());
-    SessionRequest { nonce: [5; 32], abandoned_secrets: vec![[6; 16]], failure_domain, handoff_address }
+    SessionRequest {
+        nonce: [5; 32],
+        abandoned_secrets: vec![[6; 16]],
+        failure_domain,
+        handoff_address,
+        feature_level: Default::default(),
+    }
 }
 
 fn build_abandoned_session() -> AbandonedSession {
@@ -61,6 +67,7 @@ fn build_report() -> Report {
         preparing,
         statuses,
         dropped_vm_ms: DropTimes([13, 14, 15, 16]),
+        feature_level: Default::default(),
     }
 }
 

@@ -8,6 +8,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
+use crate::feature_level::AgentLevel;
 use crate::lineage::{EraField, Position};
 use crate::messages::{HandoffResult, SessionRequest, WitnessView};
 use crate::{Epoch, HistoryId, Revision, Term};
@@ -77,6 +78,8 @@ pub struct Report {
     pub statuses: Vec<VmStatus>,
     /// The time for which VMs that had been forwarding were not, summed over VMs and over the life of the agent.
     pub dropped_vm_ms: DropTimes,
+    /// It exceeds that of the session's request after a takeover by a later release.
+    pub feature_level: AgentLevel,
 }
 
 /// Why a running VM was not forwarded.

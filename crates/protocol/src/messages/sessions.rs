@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::feature_level::AgentLevel;
 use crate::{HistoryId, HostIndex, SessionId};
 
 /// Known only to the agent process that opened a session, and to its successors in the same boot.
@@ -18,6 +19,7 @@ pub struct SessionRequest {
     pub abandoned_secrets: Vec<SessionSecret>,
     pub failure_domain: String,
     pub handoff_address: String,
+    pub feature_level: AgentLevel,
 }
 
 /// What an agent needs to renew the lease of one session.

@@ -171,6 +171,7 @@ impl Cluster {
                     self.elect_leader(successor);
                 }
             }
+            StoreAction::LogRefusedSession(refusal) => panic!("every simulated agent has the highest level: {refusal}"),
             // Each caller waits on every later leader too.
             StoreAction::CancelWatches | StoreAction::TransferLeadership(_) | StoreAction::LogWithheldState { .. } => {}
         }

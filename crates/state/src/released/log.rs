@@ -117,6 +117,6 @@ struct SessionRequest {
 
 impl From<SessionRequest> for messages::SessionRequest {
     fn from(SessionRequest { nonce, abandoned_secrets, failure_domain, handoff_address }: SessionRequest) -> Self {
-        Self { nonce, abandoned_secrets, failure_domain, handoff_address }
+        Self { nonce, abandoned_secrets, failure_domain, handoff_address, feature_level: Default::default() }
     }
 }

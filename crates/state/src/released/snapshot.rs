@@ -81,7 +81,14 @@ struct Host {
 
 impl From<Host> for crate::Host {
     fn from(Host { id, failure_domain, handoff_address, session }: Host) -> Self {
-        Self { id, failure_domain, handoff_address, session: session.map(Into::into), is_removed: false }
+        Self {
+            id,
+            failure_domain,
+            handoff_address,
+            session: session.map(Into::into),
+            is_removed: false,
+            feature_level: Default::default(),
+        }
     }
 }
 

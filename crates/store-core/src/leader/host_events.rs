@@ -7,7 +7,7 @@ use epochwall_state::command::Command;
 
 use super::routes::Route;
 use super::{LastHop, Leader};
-use crate::Replica;
+use crate::{Replica, StoreAction};
 
 impl Leader {
     pub(crate) fn handle_host_batch(&mut self, replica: &Replica, link: LinkId, batch: HostBatch, now: Time) {
@@ -103,7 +103,10 @@ impl Leader {
             };
         }
         if self.get_suspension().is_none() && self.open_timers.claim_proposal(request.nonce, now) {
-            self.propose(Command::OpenSession { host: id, request });
+            match state.check_agent_level(&id, *request.feature_level) {
+                Ok(()) => self.propose(Command::OpenSession { host: id, request }),
+                Err(refusal) => self.actions.push_back(StoreAction::LogRefusedSession(refusal)),
+            }
         }
     }
 
@@ -121,6 +124,7 @@ impl Leader {
         if report.get_position().era == state.lineage.get_era() {
             self.verification.record_return(host);
         }
+        self.host_levels.record_report(state, host, &report);
         self.acknowledgements.confirm_changes(host, report.received, &report.lagging);
         self.preparations.confirm_host(host, report.received, &report.preparing);
         self.deliveries.record_received(&replica.effects, host, report.received, now);

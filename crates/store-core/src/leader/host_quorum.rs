@@ -141,7 +141,13 @@ mod tests {
     fn add_hosts(state: &mut State, indexes: std::ops::Range<u8>) {
         for index in indexes {
             let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
-            let request = SessionRequest { nonce: [index; 32], abandoned_secrets, failure_domain, handoff_address };
+            let request = SessionRequest {
+                nonce: [index; 32],
+                abandoned_secrets,
+                failure_domain,
+                handoff_address,
+                feature_level: Default::default(),
+            };
             apply_command(state, Command::OpenSession { host: get_host_id(index), request });
         }
     }

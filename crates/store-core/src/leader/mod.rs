@@ -9,6 +9,7 @@ mod directory;
 mod fencing;
 mod hedging;
 mod host_events;
+mod host_levels;
 mod host_quorum;
 mod large_states;
 mod liveness;
@@ -33,6 +34,7 @@ use self::acknowledgements::Acknowledgements;
 use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
+use self::host_levels::HostLevels;
 use self::host_quorum::HostQuorum;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
@@ -90,6 +92,7 @@ pub struct Leader {
     recoveries: Recoveries,
     directory: DirectoryPublisher,
     fencing: Fencing,
+    host_levels: HostLevels,
     host_quorum: HostQuorum,
     pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
@@ -124,6 +127,7 @@ impl Leader {
             placements: Placements::new(state),
             recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
+            host_levels: HostLevels::default(),
             fencing: Fencing::new(config.fencer, now),
             host_quorum: HostQuorum::default(),
             verification: Verification::new(state, &Acknowledgements::default(), now),
@@ -422,6 +426,7 @@ impl Leader {
         if self.get_suspension().is_none() {
             let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+            self.actions.extend(self.host_levels.plan_log_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.host_quorum.plan_entry(state, &self.deliveries, now).map(StoreAction::Propose));
         }

@@ -14,7 +14,17 @@ fn a_lost_session_does_not_end_the_session_that_has_reused_its_id() {
     let session = SessionKey { history: position.history, id: world.get_state().get_session_id(0).unwrap() };
     world.send_event(9, HostEvent::Attached { host: parse_id(HOSTS[0]), is_primary: false });
     let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
-    let report = Report { session, sequence, era: 5, received: 9, lagging, preparing, statuses, dropped_vm_ms };
+    let report = Report {
+        session,
+        sequence,
+        era: 5,
+        received: 9,
+        lagging,
+        preparing,
+        statuses,
+        dropped_vm_ms,
+        feature_level: Default::default(),
+    };
     world.send_event(9, HostEvent::Report(report));
     for (slot, expected_session) in [(9, Some(session.id)), (0, None)] {
         world.send_event(slot, HostEvent::End(session));
@@ -30,7 +40,17 @@ fn an_unlisted_host_that_is_not_believed_is_told_that_it_has_no_session() {
     let session = SessionKey { history: world.get_state().history, id: 4 };
     world.send_event(9, HostEvent::Attached { host: parse_id("old"), is_primary: true });
     let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
-    let report = Report { session, sequence, era: 5, received: 9, lagging, preparing, statuses, dropped_vm_ms };
+    let report = Report {
+        session,
+        sequence,
+        era: 5,
+        received: 9,
+        lagging,
+        preparing,
+        statuses,
+        dropped_vm_ms,
+        feature_level: Default::default(),
+    };
     world.send_event(9, HostEvent::Report(report));
     let is_empty_state = |Delivery { effect, targets }: &Delivery| {
         matches!(&effect.kind, EffectKind::Host(state) if state.session.is_none()) && targets[0].0 == 9
