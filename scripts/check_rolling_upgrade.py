@@ -1,28 +1,30 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of release 0.2 one node at a time, under traffic, by the steps in CHANGELOG.md. Needs root."""
+"""Upgrades a cluster of release 0.3 one node at a time, under changes and traffic. Needs root."""
 
 import argparse
 import shutil
 import urllib.request
+from contextlib import ExitStack
 from pathlib import Path
 
-from check_upgrade import (
-    HOSTS,
-    REVOKED_PORT,
-    SERVICE_PORT,
-    VM_HOSTS,
-    PortTraffic,
-    TrackedFlows,
-    create_vm,
-    read_sessions,
-)
-from testbed.cluster import add_binary_option, create_rule
+from testbed.cluster import add_binary_option
 from testbed.namespaces import JsonValue, check_condition, open_testbed, wait_until
 from testbed.probes import FORWARDED, GATE_CLOSED, INGRESS, NO_MATCHING_RULE, ProbeClient
 from testbed.traffic import RepeatingTask
 from testbed.upgrade import UpgradingCluster, build_released_binary, start_released_cluster
+from testbed.upgrade_traffic import (
+    HOSTS,
+    REVOKED_PORT,
+    RULES,
+    SERVICE_PORT,
+    VM_HOSTS,
+    PortTraffic,
+    RuleChanges,
+    TrackedFlows,
+    create_vm,
+    read_sessions,
+)
 
-RELEASED_COMMIT = "c273afd"
 # The log is compacted so often that an empty node needs a snapshot.
 SNAPSHOT_ARGUMENT = "--store-argument=--snapshot-threshold-bytes=2000"
 # Its agent is restarted instead of reloaded, so the new release reads the tables that the old one saved.
@@ -46,17 +48,12 @@ def read_metric(cluster: UpgradingCluster, node: str, name: str) -> float:
 
 
 def restart_node(cluster: UpgradingCluster, node: str, binary: Path, is_emptied: bool = False) -> None:
-    is_store = node in cluster.list_ids("store")
-    applied_index = read_metric(cluster, node, "raft_applied_index")
     cluster.stop_node(node)
     if is_emptied:
         shutil.rmtree(cluster.nodes[node]["data_directory"])
     cluster.nodes[node]["command"][0] = str(binary)
     cluster.start_node(node)
     wait_until(lambda: bool(read_monitoring(cluster, node, "/readyz")), f"{node} is ready", 60)
-    if is_store:
-        # In release 0.2, /readyz ignores the replay of the log.
-        wait_until(lambda: read_metric(cluster, node, "raft_applied_index") >= applied_index, f"{node} has replayed")
     cluster.wait_for_witness_sets("store", "dedicated")
 
 
@@ -71,10 +68,13 @@ def transfer_leadership(cluster: UpgradingCluster, store: str) -> None:
 
 
 def read_data(cluster: UpgradingCluster) -> list[JsonValue]:
-    vms = [[vm[field] for field in VM_FIELDS] for vm in cluster.call_api("GET", "vms")["items"]]
-    policies = [
-        cluster.call_api("GET", f"policies/{item['id']}") for item in cluster.call_api("GET", "policies")["items"]
-    ]
+    """Omits what `RuleChanges` edits."""
+
+    def list_items(collection: str) -> list[JsonValue]:
+        return [item for item in cluster.call_api("GET", collection)["items"] if not item["id"].startswith("edited-")]
+
+    vms = [[vm[field] for field in VM_FIELDS] for vm in list_items("vms")]
+    policies = [cluster.call_api("GET", f"policies/{item['id']}") for item in list_items("policies")]
     return [vms, [[policy["id"], policy["version"], policy["rules"]] for policy in policies]]
 
 
@@ -114,34 +114,52 @@ def check_main_job(cluster: UpgradingCluster, vm: str) -> None:
 
 
 def read_feature_level(cluster: UpgradingCluster) -> int:
-    """Release 0.2 omits the field."""
-    return int(cluster.call_api("GET", "cluster").get("feature_level", 2))
+    return int(cluster.call_api("GET", "cluster")["feature_level"])
 
 
-def send_keyed_writes(cluster: UpgradingCluster) -> list[tuple[int, JsonValue]]:
-    """Release 0.2 stores both keys. It accepts the rule, which later releases refuse, and adds no voter."""
-    rule = create_rule("ah", "ingress", "51", "deny")
-    return [
-        cluster.send_request("PUT", "policies/keyed", {"rules": [rule]}, idempotency_key="policy"),
-        cluster.send_request("PUT", "cluster/voters/absent?timeout_ms=1000", idempotency_key="voter"),
-    ]
+def read_host_levels(cluster: UpgradingCluster) -> list[int]:
+    return [host["feature_level"] for host in cluster.call_api("GET", "hosts")["items"]]
+
+
+def send_keyed_write(cluster: UpgradingCluster) -> int:
+    """Returns the revision of the first call."""
+    status, reply = cluster.send_request("PUT", "policies/keyed", {"rules": RULES}, idempotency_key="policy")
+    check_condition(status == 200, f"the keyed write returned {status}: {reply}")
+    return int(reply["revision"])
 
 
 def check_new_commands(cluster: UpgradingCluster, binary: Path) -> None:
-    """Below feature level 3, the new commands read everything, and refuse before any write what needs that level."""
+    """The new commands read a store of either release."""
     vm, host = next(iter(VM_HOSTS.items()))
-    target = next(other for other in HOSTS if other != host)
     reads = ["cluster status", "host list", f"host get {host}", "vm list", "vm list --migrating", f"vm get {vm}"]
-    reads += ["policy list", f"policy get {vm}", "token list", "token whoami"]
-    moves = [f"host evacuate {host} --hook true", f"host evacuate {host} --cold --firewall-only"]
-    moves += [f"vm migrate {vm} --to {target} --hook true"]
-    expected_data = read_data(cluster)
-    for command in (*reads, *moves):
-        result = cluster.namespace.try_command(binary, *command.split(), "--dir", cluster.dev.directory)
-        is_refused = result.returncode == 4 and "needs feature level 3" in result.stderr
-        check_condition(is_refused if command in moves else result.returncode == 0, f"`{command}` gave {result}")
-    is_cordoned = cluster.call_api("GET", f"hosts/{host}")["is_cordoned"]
-    check_condition(read_data(cluster) == expected_data and not is_cordoned, "a refused command has written")
+    for command in (*reads, "policy list", f"policy get {vm}", "token list", "token whoami"):
+        cluster.namespace.run_command(binary, *command.split(), "--dir", cluster.dev.directory)
+
+
+class OpenMigrations:
+    """Two migrations that span the upgrade. The store does not learn that one VM is released."""
+
+    def __init__(self, cluster: UpgradingCluster) -> None:
+        self.cluster, self.source_client = cluster, ProbeClient(cluster.dev.probe_addresses)
+        vms = ("staged", "released")
+        for vm in vms:
+            create_vm(cluster, vm, "host-1")
+        self.flows = TrackedFlows(cluster, dict.fromkeys(vms, "host-1"))
+        self.epochs = {vm: cluster.call_api("POST", f"vms/{vm}/migration", {"target": "host-2"})["epoch"] for vm in vms}
+        cluster.run_local_command("host-1", "local", "release", "released", "--epoch", self.epochs["released"])
+        cluster.run_local_command("host-2", "local", "wait", "released")
+        self.flows.vm_hosts["released"] = "host-2"
+
+    def check_gates(self) -> None:
+        self.flows.check_replies()
+        reply = self.source_client.send_datagram("host-1", "released", INGRESS, 1024, SERVICE_PORT)
+        check_condition(reply.verdict == GATE_CLOSED, f"the source reopened a released epoch: {reply}")
+
+    def cut_over(self) -> None:
+        for vm, epoch in self.epochs.items():
+            self.cluster.call_api("POST", f"vms/{vm}/migration/cutover", {"epoch": epoch})
+            self.flows.vm_hosts[vm] = "host-2"
+        self.check_gates()
 
 
 def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
@@ -150,7 +168,10 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     port = PortTraffic(cluster, "host-0")
     flows = TrackedFlows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host != RESTARTED_HOST})
     saved_flows = TrackedFlows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host == RESTARTED_HOST})
-    tasks = [RepeatingTask(flows.check_replies, 0.002, cluster.cleanup), port.udp_task]
+    migrations, migration_cleanup = OpenMigrations(cluster), cluster.cleanup.enter_context(ExitStack())
+    changes = RuleChanges(cluster, [host for host in HOSTS if host != RESTARTED_HOST])
+    tasks = [RepeatingTask(action, 0.002, cluster.cleanup) for action in (flows.check_replies, changes.toggle_rule)]
+    tasks += [port.udp_task, RepeatingTask(migrations.check_gates, 0.002, migration_cleanup)]
     sessions, steps = read_sessions(cluster), []
 
     def check_step(step: str) -> None:
@@ -158,34 +179,34 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         check_main_job(cluster, f"step-{len(steps)}")
         saved_flows.check_replies()
         for task in tasks:
-            task.wait_for_progress(f"no packet is lost: {step}")
+            task.wait_for_progress(f"no packet or change is lost: {step}")
         print(f"{step}: longest TCP round trip {port.tcp_stream.take_longest_round_trip_ms():.0f} ms", flush=True)
 
-    check_step("release 0.2")
+    check_step("release 0.3")
     check_new_commands(cluster, binary)
-    send_keyed_writes(cluster)
+    keyed_revision = send_keyed_write(cluster)
     restart_node(cluster, "store-0", binary)
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
         check_step(f"{leader} leads a mixed store")
-        check_condition(read_feature_level(cluster) == 2, "the feature level rose beside nodes of release 0.2")
+        check_condition(read_feature_level(cluster) == 3, "the feature level rose beside nodes of release 0.3")
         check_new_commands(cluster, binary)
         restart_node(cluster, follower, follower_binary, is_emptied=True)
         check_replicas_agree(cluster)
     restart_node(cluster, "store-1", binary)
     transfer_leadership(cluster, "store-1")
     check_step("one store node is left")
-    check_condition(read_feature_level(cluster) == 2, "the feature level rose beside a node of release 0.2")
+    check_condition(read_feature_level(cluster) == 3, "the feature level rose beside a node of release 0.3")
     restart_node(cluster, "store-2", binary)
-    wait_until(lambda: read_feature_level(cluster) == 3, "the feature level is 3")
+    wait_until(lambda: read_feature_level(cluster) == 4, "the feature level is 4")
     check_step("store nodes upgraded")
-    for status, reply in send_keyed_writes(cluster):
-        check_condition(reply.get("state") == "unknown", f"a repeat from before the upgrade returned {status}: {reply}")
+    check_condition(send_keyed_write(cluster) == keyed_revision, "a repeat from before the upgrade was applied again")
     check_replicas_agree(cluster)
 
     for node in (*cluster.list_ids("witness"), *cluster.list_ids("relay")):
         restart_node(cluster, node, binary)
         check_step(f"{node} upgraded")
+    check_condition(set(read_host_levels(cluster)) == {3}, "an agent of release 0.3 has feature level 4")
     cluster.install_binary(binary)
     for host in HOSTS:
         if host != RESTARTED_HOST:
@@ -198,8 +219,19 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         lambda: cluster.try_local_command(RESTARTED_HOST, "local", "wait", "vm-3").returncode == 0, "vm-3 is open"
     )
     check_step(f"{RESTARTED_HOST} restarted")
+    wait_until(lambda: set(read_host_levels(cluster)) == {4}, "every host has feature level 4")
+
+    cluster.install_binary(released_binary)
+    result = cluster.try_local_command(HOSTS[0], "local", "restart")
+    check_condition(result.returncode != 0, "an agent of release 0.3 took over a session of feature level 4")
+    check_step("downgrade refused")
+    # A cutover has a gap, so these flows pause for it.
+    migration_cleanup.close()
+    tasks.pop().thread.join()
+    migrations.cut_over()
     print(
-        f"none lost of {flows.client.sent_count} probes and {port.udp_task.call_count} UDP echoes through a real port"
+        f"none lost of {changes.change_count} changes, {flows.client.sent_count} probes, "
+        f"and {port.udp_task.call_count} UDP echoes through a real port"
     )
 
 
@@ -232,20 +264,16 @@ def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path
     wait_until(lambda: not is_forwarding(), "the old leases have ended")
     wait_until(is_forwarding, "every host forwards again", 90)
     check_condition(read_data(cluster)[1] == policies, f"the restored policies differ from {policies}")
-    check_condition(read_feature_level(cluster) == 3, "the restored store is below feature level 3")
+    check_condition(read_feature_level(cluster) == 4, "the restored store is below feature level 4")
     check_main_job(cluster, "restored")
-    print("a backup of release 0.2 was restored")
+    print("a backup of release 0.3 was restored")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
-    parser.add_argument("--released-binary", type=Path, help=f"(default: built from commit {RELEASED_COMMIT})")
     arguments = parser.parse_args()
-    released_binary = arguments.released_binary or build_released_binary(RELEASED_COMMIT)
-    if released_binary is None:
-        print(f"Skipped: this repository lacks commit {RELEASED_COMMIT}. Fetch it, or pass --released-binary.")
-        return
+    released_binary = build_released_binary("0.3")
     for check in (check_upgrade, check_restore):
         with (
             open_testbed() as testbed,

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the scripts in tests/cases, each of which shows one bug on real processes. Needs root.
 
-Without arguments, it runs the cases in known_issues.toml, which are expected to fail, and checks that the README lists them.
+Without arguments, it runs the cases in safety_cases.toml, which must pass, and those in known_issues.toml, which are
+expected to fail and which the README must list.
 """
 
 import argparse
@@ -36,6 +37,12 @@ def run_case(case, log_directory):
     details = log[-2000:] if result == "error" else (log.strip().splitlines() or [""])[-1][:200]
     print(f"{result:5} {time.monotonic() - start:4.0f} s  {case}: {details}", flush=True)
     return result
+
+
+def check_fixed_case(case, log_directory):
+    """Returns why the case does not pass, or None."""
+    result = run_case(case, log_directory)
+    return None if result == "ok" else f"{case}: {result}"
 
 
 def check_known_issue(case, is_timing_dependent, log_directory):
@@ -75,7 +82,7 @@ def main():
         "--fixed", action="store_true", help="run every script and variant that is not a known issue; each must pass"
     )
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/epochwall")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--log-directory", type=Path, default=REPOSITORY / "target/cases")
     arguments = parser.parse_args()
     log_directory = arguments.log_directory
@@ -83,7 +90,7 @@ def main():
     os.environ.update(
         EPOCHWALL_BINARY=str(arguments.binary.resolve()), EPOCHWALL_REPOSITORY=str(REPOSITORY), NO_COLOR="1"
     )
-    # The two upgrade checks in scripts/ build these.
+    # scripts/check_stored_data.py builds these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))
     issues = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
@@ -92,15 +99,17 @@ def main():
         if arguments.cases or arguments.fixed:
             variants = tomllib.loads((DIRECTORY / "case_variants.toml").read_text())["variants"]
             cases = arguments.cases or [case for case in list_scripts() + variants if case not in known_cases]
-            results = pool.map(lambda case: run_case(case, log_directory), cases)
-            errors = [f"{case}: {result}" for case, result in zip(cases, results, strict=True) if result != "ok"]
+            errors = list(filter(None, pool.map(lambda case: check_fixed_case(case, log_directory), cases)))
         else:
-            cases = known_cases
-            errors = compare_with_readme(cases)
-            checks = list(pool.map(lambda case: check_known_issue(case, False, log_directory), issues["deterministic"]))
-            # These run alone, because other load can hide their bugs.
-            checks += [check_known_issue(case, True, log_directory) for case in issues["timing_dependent"]]
-            errors += filter(None, checks)
+            groups = tomllib.loads((DIRECTORY / "safety_cases.toml").read_text())
+            safety_cases = [case for group in groups.values() for case in group]
+            cases = safety_cases + known_cases
+            checks = [pool.submit(check_fixed_case, case, log_directory) for case in safety_cases]
+            checks += [pool.submit(check_known_issue, case, False, log_directory) for case in issues["deterministic"]]
+            concurrent.futures.wait(checks)
+            # These run last, because other load can hide their bugs.
+            checks += [pool.submit(check_known_issue, case, True, log_directory) for case in issues["timing_dependent"]]
+            errors = compare_with_readme(known_cases) + [error for check in checks if (error := check.result())]
     print(*errors, f"{len(cases)} cases, {len(errors)} unexpected results", sep="\n")
     sys.exit(bool(errors))
 

@@ -14,26 +14,24 @@ from .dev_cluster import ApiConnection, DevCluster, start_dev_cluster
 from .guest_image import REPOSITORY
 from .namespaces import Argument, JsonValue, Namespace, Testbed, check_condition, enter_network_namespace, wait_until
 
-RELEASED_COMMIT = "6bbaf7d"
-# The new relays and witnesses run on the old relays' machines, at these ports.
-RELAY_PORT, WITNESS_PORT = 7411, 7403
+RELEASE_COMMITS = {"0.1": "6bbaf7d", "0.2": "c273afd", "0.3": "17fa28e8"}
 
 
-def build_released_binary(commit: str) -> Path | None:
-    """Returns None if the repository lacks the commit."""
+def build_released_binary(release: str) -> Path:
+    commit = RELEASE_COMMITS[release]
     directory = REPOSITORY / "target" / f"release-{commit}"
     binary = directory / "epochwall"
     if binary.exists():
         return binary
     archive = subprocess.run(["git", "-C", REPOSITORY, "archive", commit], capture_output=True, check=False)
-    if archive.returncode != 0:
-        return None
+    check_condition(archive.returncode == 0, f"this repository lacks commit {commit} of release {release}; fetch it")
     source = directory / "source"
     source.mkdir(parents=True, exist_ok=True)
     subprocess.run(["tar", "--extract", "--directory", source], input=archive.stdout, check=True)
     command: list[str | Path] = ["cargo", "build", "--locked", "--package=epochwall", "--target-dir", source / "target"]
-    # The shared build directory has most dependencies compiled already.
-    environment = {**os.environ, "CARGO_BUILD_BUILD_DIR": str(REPOSITORY / "target")}
+    # The clusters are small, so only the dependencies are optimized, and the releases share those.
+    command += ["--config=profile.dev.opt-level=0", '--config=profile.dev.package."*".opt-level=1']
+    environment = {**os.environ, "CARGO_BUILD_BUILD_DIR": str(REPOSITORY / "target/releases"), "CARGO_INCREMENTAL": "0"}
     subprocess.run(command, cwd=source, env=environment, check=True)
     (source / "target/debug/epochwall").rename(binary)
     shutil.rmtree(source)
@@ -53,9 +51,9 @@ class UpgradingCluster:
         return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
 
     def send_request(
-        self, method: str, path: str, body: object = None, idempotency_key: str | None = None
+        self, method: str, path: str, body: object = None, idempotency_key: str | None = None, store_index: int = 0
     ) -> tuple[int, JsonValue]:
-        api = ApiConnection(self.dev, self.dev.urls[0], self.dev.token)
+        api = ApiConnection(self.dev, self.dev.urls[store_index], self.dev.token)
         if idempotency_key:
             api.headers["Idempotency-Key"] = idempotency_key
         status, content = api.send(method, f"/v1/{path}", None if body is None else json.dumps(body).encode())
@@ -74,19 +72,15 @@ class UpgradingCluster:
             return []
         return list(content["lease"]["witness_sets"]) if status == 200 and content["leader"] else []
 
-    def wait_for_released_witnesses(self) -> None:
-        wait_until(lambda: len(self.call_api("GET", "cluster")["lease"]["witnesses"]) == 3, "the relays are witnesses")
-
     def wait_for_witness_sets(self, *kinds: str) -> None:
-        """Waits until the sets are exactly one of each of `kinds`, and each new one is `current` and healthy."""
+        """Waits until the sets are exactly one of each of `kinds`, and each is `current` and healthy."""
 
         def is_ready() -> bool:
             sets = self.list_witness_sets()
-            new_sets = [item for item in sets if item["kind"] != "relay"]
             return (
                 sorted(item["kind"] for item in sets) == sorted(kinds)
-                and all(item["state"] == "current" for item in new_sets)
-                and all(member["is_healthy"] for item in new_sets for member in item["members"])
+                and all(item["state"] == "current" for item in sets)
+                and all(member["is_healthy"] for item in sets for member in item["members"])
             )
 
         wait_until(is_ready, f"the witness sets are {kinds}", 60)
@@ -104,10 +98,6 @@ class UpgradingCluster:
         """Replaces the file as a package manager does. The running processes keep the old one."""
         Path(shutil.copy(source, self.binary.with_suffix(".new"))).rename(self.binary)
 
-    def rotate_certificates(self, *arguments: str) -> None:
-        directory = Path(self.dev.ca_file).parent
-        self.namespace.run_command(self.binary, "certificate", "rotate", "--authority-directory", directory, *arguments)
-
     def stop_node(self, node_id: str, signal_number: int = signal.SIGTERM) -> None:
         with open(os.pidfd_open(self.nodes[node_id]["pid"])) as process:
             signal.pidfd_send_signal(process.fileno(), signal_number)
@@ -116,25 +106,6 @@ class UpgradingCluster:
     def start_node(self, node_id: str) -> None:
         node = self.nodes[node_id]
         node["pid"] = self.namespace.start_process(node_id, *node["command"]).pid
-
-    def start_relays_and_witnesses(self, has_new_relays: bool) -> None:
-        """A new relay reuses the old one's certificate. A witness gets one from the existing authority."""
-        certificates = Path(self.dev.ca_file).parent
-        stores = ",".join(f"{node['machine']}:{node['port']}" for node in self.dev.read_nodes("store"))
-        for relay in self.dev.read_nodes("relay"):
-            witness_id = relay["id"].replace("relay", "witness")
-            self.namespace.run_command(
-                self.binary, "certificate", "issue", "--authority-directory", certificates, "--role=witness", witness_id
-            )
-            new_relays = [("relay", relay["id"], RELAY_PORT)] if has_new_relays else []
-            for role, node_id, port in (*new_relays, ("witness", witness_id, WITNESS_PORT)):
-                self.namespace.start_process(
-                    f"new-{node_id}",
-                    *(self.binary, role, "--listen", f"{relay['machine']}:{port}", "--stores", stores),
-                    *("--ca-file", self.dev.ca_file, "--failure-domain", relay["failure_domain"]),
-                    *("--certificate-file", certificates / f"{node_id}.pem"),
-                    *("--key-file", certificates / f"{node_id}.key"),
-                )
 
 
 @contextmanager
