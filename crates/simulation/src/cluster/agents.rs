@@ -102,17 +102,16 @@ impl Cluster {
     }
 
     pub(super) fn stop_agent(&mut self, node: NodeId, exit: Exit) {
-        if matches!(exit, Exit::Shutdown | Exit::UpgradeWhileStopping) && !self.nodes[node].is_paused {
+        if exit == Exit::Shutdown && !self.nodes[node].is_paused {
             self.drive_agent(node, Agent::shut_down);
         }
         let tables = self.oracle.record_exit(node);
         let machine = self.get_agent_node(node);
         let agent = machine.process.take().expect("the node is running").agent;
         match exit {
-            Exit::Upgrade | Exit::UpgradeWhileStopping => {
+            Exit::Upgrade => {
                 let saved = agent.save();
-                let additions = saved.additions.as_ref().filter(|_| exit == Exit::Upgrade);
-                machine.saved = Some((epochwall_encoding::encode(&(&saved, additions)), tables));
+                machine.saved = Some((epochwall_encoding::encode(&(&saved, &saved.additions)), tables));
             }
             Exit::PowerLoss => machine.secrets.clear(),
             Exit::Crash | Exit::Shutdown => machine.table_files = tables,

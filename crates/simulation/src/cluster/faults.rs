@@ -16,8 +16,6 @@ pub enum Exit {
     Shutdown,
     /// An agent passes its session to the next process.
     Upgrade,
-    /// An agent of release 0.2 begins to shut down, and then passes its session to the next process.
-    UpgradeWhileStopping,
 }
 
 /// A condition that lasts until it is repaired.

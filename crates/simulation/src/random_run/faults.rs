@@ -47,7 +47,7 @@ pub(super) enum Kind {
     Repair,
 }
 
-const EXITS: [Exit; 5] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade, Exit::UpgradeWhileStopping];
+const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
 /// Above the maximum lease of the runs that restore.
 const RAISED_LEASE: Duration = Duration::from_secs(10);
 /// More than the entries that are usually lost, so that only their term shows the loss.

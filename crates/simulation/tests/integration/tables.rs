@@ -20,7 +20,7 @@ fn get_epoch(scenario: &Scenario) -> Epoch {
 
 #[test]
 fn source_that_restarts_while_staged_keeps_its_table_for_its_new_epoch() {
-    for exit in [Exit::Crash, Exit::Shutdown, Exit::UpgradeWhileStopping] {
+    for exit in [Exit::Crash, Exit::Shutdown] {
         run_scenario(Config::default(), |scenario| {
             let (source, target, epoch) = (scenario.source, scenario.target, get_epoch(scenario));
             scenario.stage(target);
@@ -28,8 +28,7 @@ fn source_that_restarts_while_staged_keeps_its_table_for_its_new_epoch() {
             scenario.restart_node(source, exit);
             scenario.wait_for_gate(LEASE, source);
             assert!(get_epoch(scenario) > epoch);
-            // Release 0.2 does not say which VM a table belongs to.
-            assert_eq!(has_connections(scenario, source, epoch), exit != Exit::UpgradeWhileStopping);
+            assert!(has_connections(scenario, source, epoch));
         });
     }
 }

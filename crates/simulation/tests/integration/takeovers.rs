@@ -25,39 +25,6 @@ fn stopping_agent_is_not_resumable() {
 }
 
 #[test]
-fn successor_of_a_stopping_source_does_not_reopen_the_released_epoch() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
-        let epoch = scenario.stage(target);
-        scenario.stop_nodes(relays, Exit::Crash);
-        scenario.release(source, epoch);
-        scenario.wait_for_gate(millis(5), target);
-        scenario.restart_node(source, Exit::UpgradeWhileStopping);
-        // A recovery, here of the whole log, makes the leader send each host its whole state.
-        let backup = scenario.take_backup();
-        scenario.lose_disks(backup);
-        scenario.repair_all();
-        scenario.wait(LEASE * 4);
-        assert_eq!(find_host(scenario, "vm"), Some(target));
-        scenario.finish(epoch, Cutover);
-    });
-}
-
-#[test]
-fn successor_of_a_stopping_agent_reopens_its_gates_in_a_new_session() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, relays) = (scenario.source, scenario.list_relays());
-        let session = scenario.find_agent(source).unwrap().get_session_key();
-        scenario.stop_nodes(relays, Exit::Crash);
-        scenario.restart_node(source, Exit::UpgradeWhileStopping);
-        assert!(!scenario.find_agent(source).unwrap().has_session());
-        scenario.repair_all();
-        scenario.wait_for_gate(TIMEOUT, source);
-        assert_ne!(scenario.find_agent(source).unwrap().get_session_key(), session);
-    });
-}
-
-#[test]
 fn takeover_keeps_the_session_of_a_host_without_vms() {
     run_scenario(Config::default(), |scenario| {
         let target = scenario.target;
