@@ -34,7 +34,7 @@ def run_imports(cluster, round_index):
         subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) for command in commands
     ]
     outputs = [process.communicate()[1].strip() for process in processes]
-    return [output for process, output in zip(processes, outputs) if process.returncode != 0]
+    return [output for process, output in zip(processes, outputs, strict=True) if process.returncode != 0]
 
 
 def list_violations():
