@@ -80,6 +80,11 @@ impl<const W: usize> Entry<W> {
         })
     }
 
+    /// Whether the source (`side` 0) or the destination (`side` 1) excludes any address.
+    pub fn has_prefix(&self, side: usize) -> bool {
+        u32::from((self.attributes >> (32 * side)).wrapping_as::<u8>()) < Self::ADDRESS_BITS
+    }
+
     /// Returns a key that orders entries by priority, then action.
     #[inline]
     pub fn get_precedence(&self) -> u64 {

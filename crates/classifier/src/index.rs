@@ -220,6 +220,21 @@ impl PolicyIndex {
         })
     }
 
+    /// Returns [`Rule::names_remote_address`] of the rule behind a token from a lookup in `self`.
+    pub fn names_remote_address(&self, token: u32) -> Option<bool> {
+        let direction = if token & TOKEN_EGRESS == 0 { Direction::Ingress } else { Direction::Egress };
+        let side = usize::from(direction == Direction::Egress);
+        if token & TOKEN_SET_RULE != 0 {
+            let (rule, references) = self.set_rules.get_rule(direction, decode_position(token).0)?;
+            return Some(references[side].is_some() || [rule.source, rule.destination][side].length > 0);
+        }
+        Some(if token & TOKEN_IPV6 != 0 {
+            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.has_prefix(side)
+        } else {
+            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.has_prefix(side)
+        })
+    }
+
     /// Returns the rule behind a token from a lookup in `self`, by scanning `rules`, the set that `self` indexes.
     pub fn find_rule(&self, rules: &RuleSet, token: u32) -> Option<Rule> {
         let fingerprint = self.get_fingerprint(token)?;

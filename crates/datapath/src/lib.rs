@@ -36,7 +36,8 @@ pub use connections::{
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{
-    Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_identity_declared, predict_verdict,
+    Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_configuration_message,
+    is_identity_declared, predict_verdict,
 };
 pub use flow::compute_stable_hash;
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};

@@ -167,6 +167,15 @@ pub struct PacketHeader {
 }
 
 impl Rule {
+    /// Whether the source of an ingress rule, or the destination of an egress rule, is narrower than a whole family.
+    pub fn names_remote_address(&self) -> bool {
+        let (prefix, reference) = match self.direction {
+            Direction::Ingress => (self.source, &self.source_reference),
+            Direction::Egress => (self.destination, &self.destination_reference),
+        };
+        reference.is_some() || prefix.is_some_and(|prefix| prefix.prefix_len() > 0)
+    }
+
     /// Creates a rule that matches every packet in `direction`.
     pub fn new(id: Id, priority: u32, direction: Direction, action: Action) -> Self {
         Self {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Explanation, PacketQuery, Verdict};
-use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
+use epochwall_datapath::{
+    Decision, DropReason, Prediction, is_configuration_message, is_identity_declared, predict_verdict,
+};
 use epochwall_policy::{Action, Direction, Id, NicIdentity, PacketHeader, PolicyMatch, TieredMatch, protocol};
 use epochwall_protocol::messages::HostQuery;
 use epochwall_state::{Host, State, Tables};
@@ -87,8 +89,14 @@ fn explain_untracked_packet(
     let mut found = matcher.find_match(direction, header);
     let get_action = |found: &TieredMatch| found.decision.as_ref().map(|(_, found)| found.rule.action);
     let find_action = |direction, header: &PacketHeader| get_action(&matcher.find_match(direction, header));
-    let Prediction { decision, mut exceptions, mut opening_header } =
+    let Prediction { mut decision, mut exceptions, mut opening_header } =
         predict_verdict(identity, direction, header, get_action(&found), find_action);
+    if decision == Decision::Exempt
+        && is_configuration_message(direction, header)
+        && let Some(denial) = matcher.find_named_denial(direction, header)
+    {
+        (decision, found, exceptions) = (Decision::Rule(Some(Action::Deny)), denial, Vec::new());
+    }
     if !matches!(decision, Decision::Rule(_)) {
         found = TieredMatch { passes: Vec::new(), decision: None };
     }

@@ -96,17 +96,15 @@ impl ControlCheck<'_> {
 
     fn check_dhcp(&mut self, has_own_address: bool) -> Result<bool, DropReason> {
         let Self { datagram, direction, now, .. } = *self;
-        let ports = [0, 2].map(|offset| read_u16(datagram.payload, offset));
-        let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
-        let is_request = ports[1] == server_port;
+        // The protocols fix only the ports on which each side listens (RFC 8415, 7.2), so the source port decides nothing.
+        let [_, server_port] = get_dhcp_ports(datagram.is_ipv6);
+        let is_request = read_u16(datagram.payload, 2) == server_port;
         let is_client = is_request == self.is_egress();
         let may_serve = self.addresses.identity.serves_dhcp && has_own_address;
         if !is_client && !may_serve {
-            // A client accepts a reply from any source port.
             return if is_request { Ok(false) } else { Err(DropReason::GuestServerMessage) };
         }
-        let is_final = datagram.fragment.is_none() && !virtio::changes_udp_payload(self.virtio_header, datagram);
-        if ports[0] != (if is_request { client_port } else { server_port }) || !is_final {
+        if datagram.fragment.is_some() || virtio::changes_udp_payload(self.virtio_header, datagram) {
             return Ok(false);
         }
         let (message, [local, remote]) = (&datagram.payload[8..], orient_pair(direction, datagram.addresses));
@@ -190,6 +188,6 @@ impl ControlCheck<'_> {
         let Datagram { payload, is_ipv6, hop_limit, fragment, addresses: [_, destination], .. } = *self.datagram;
         let stays_on_link =
             self.has_link_scope() || (hop_limit == 1 && to_address(destination, is_ipv6).is_multicast());
-        stays_on_link && fragment.is_none() && is_membership_message(payload, is_ipv6)
+        stays_on_link && fragment.is_none() && is_membership_message(payload, is_ipv6, self.direction)
     }
 }

@@ -9,6 +9,7 @@ mod first_packets;
 mod fragments;
 mod icmp_errors;
 mod link_history;
+mod named_denials;
 mod policies;
 mod revocations;
 mod saved_state;
@@ -29,6 +30,7 @@ use epochwall_policy::{Direction, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
 use link_history::LinkHistory;
+pub use named_denials::is_configuration_message;
 use policies::{PolicyTracker, Query};
 pub use saved_state::SavedFilterState;
 use tracking::Packet;
@@ -233,7 +235,10 @@ impl VmState {
         let (virtio_header, _) = context.port_kind.split_frame(frame)?;
         let check = ControlCheck { addresses, history, datagram: &datagram, virtio_header, direction, local_mac, now };
         if check.check_packet()? {
-            return Ok(Verdict::Forward);
+            let denial = flow.as_ref().and_then(|flow| self.find_named_denial(context.gate, &flow.key, direction));
+            let Some(denial) = denial else { return Ok(Verdict::Forward) };
+            self.policies.count_hits(context.gate, &[denial], &[]);
+            return Err(DropReason::DeniedByRule);
         }
         let subject = flow.map(|flow| Subject {
             flow: flow.with_nic_tag(context.nic_tag),

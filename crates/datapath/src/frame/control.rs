@@ -1,5 +1,7 @@
 //! Recognizes well-formed DHCP, neighbor discovery, MLD and IGMP messages. Checksums are not verified.
 
+use epochwall_policy::Direction;
+
 use super::{read_array, read_u16, read_u32};
 use crate::DropReason;
 
@@ -95,13 +97,15 @@ pub(crate) fn parse_discovery(
     Ok(fixed[8..].first_chunk().map(|target| u128::from_be_bytes(*target)))
 }
 
-/// Whether `message` is IGMP (RFC 3376) or MLD (RFC 3810) of any version, with nothing after its last field.
-pub(crate) fn is_membership_message(message: &[u8], is_ipv6: bool) -> bool {
+/// Whether `message` is IGMP (RFC 3376) or MLD (RFC 3810) of any version, with nothing after its last field. Only an
+/// ingress query may have further bytes, which a listener must ignore (RFC 3376, 4.1.10; RFC 3810, 5.1.12).
+pub(crate) fn is_membership_message(message: &[u8], is_ipv6: bool, direction: Direction) -> bool {
     let Some((header, body)) = message.split_first_chunk::<8>() else { return false };
     let (address_length, basic_length) = if is_ipv6 { (16, 24) } else { (4, 8) };
     match (is_ipv6, header[0]) {
         (false, 0x11) | (true, LISTENER_QUERY) if message.len() >= basic_length + 4 => {
-            message.len() == basic_length + 4 + usize::from(read_u16(message, basic_length + 2)) * address_length
+            let length = basic_length + 4 + usize::from(read_u16(message, basic_length + 2)) * address_length;
+            message.len() == length || (direction == Direction::Ingress && message.len() > length)
         }
         (false, 0x11 | 0x12 | 0x16 | 0x17) | (true, LISTENER_QUERY | LISTENER_REPORT | LISTENER_DONE) => {
             message.len() == basic_length

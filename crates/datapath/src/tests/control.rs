@@ -1,10 +1,14 @@
-use az::Az;
-use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{Action, Direction, NicIdentity};
+use std::sync::Arc;
 
-use super::fixture::{TestVm, create_identity, create_rule};
+use az::Az;
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::{Action, Direction, NicIdentity, Rule, RuleSet};
+
+use super::fixture::{TestVm, create_id, create_identity, create_rule};
 use super::frames::{FAMILIES, Packet, VM_MAC, build_ethernet, get_octets};
 use crate::DropReason::*;
+use crate::Tiers;
 use crate::verdict::Verdict;
 
 pub const OTHER_MAC: [u8; 6] = [2, 9, 9, 9, 9, 9];
@@ -123,7 +127,7 @@ fn igmp_and_mld_are_exempt_only_on_the_link_and_when_well_formed() {
             create_basic(report_type),
             [&[list_type, 0, 0, 0, 0, 0, 0, 1, 1, 0, 0, 1][..], &group, &get_octets(remote)].concat(),
         ];
-        for message in messages {
+        for (message, has_source_count) in messages.into_iter().zip([false, true, false, false]) {
             let create_packet =
                 |ends, direction| Packet { hop_limit: 1, ..Packet::new(ends, direction, protocol, &message) };
             for (source, group) in sources.into_iter().zip(groups) {
@@ -132,6 +136,9 @@ fn igmp_and_mld_are_exempt_only_on_the_link_and_when_well_formed() {
             }
             let packet = create_packet([sources[1], groups[1]], Egress);
             let padded = Packet { payload: [&message[..], &[7; 64]].concat(), ..packet.clone() };
+            let padded_ingress =
+                Packet { payload: padded.payload.clone(), ..create_packet([groups[1], remote], Ingress) };
+            assert_eq!(vm.send_packet(&padded_ingress) == Verdict::Forward, has_source_count);
             for packet in [
                 Packet { hop_limit: 2, ..packet.clone() },
                 Packet { destination: remote, ..packet.clone() },
@@ -158,12 +165,13 @@ fn dhcp_ports_alone_exempt_nothing() {
         let reply = create_dhcp_message([if request.is_ipv6() { own } else { group }, ends[1]], Ingress, false);
         for message in [request, reply] {
             vm.assert_forwarded(&message);
+            // From another source port.
+            vm.assert_forwarded(&message.with_bytes(0, &[9]));
             let length = message.payload.len();
             let mut changed_messages = vec![
                 message.with_bytes(8, &vec![b'x'; length - 8]),
                 message.with_bytes(8, &[3 - message.payload[8]]),
                 message.with_bytes(length - 4, &[200]),
-                message.with_bytes(0, &[9]),
                 message.to_fragment(1, 0..length / 8 * 8),
                 create_dhcp_message(ends, message.direction, message.direction == Egress),
             ];
@@ -260,4 +268,46 @@ fn a_successor_remembers_neighbors_and_dhcp_requests() {
     vm.reimport_filter_state();
     vm.assert_forwarded(&create_dhcp_message(["10.0.0.5", "10.0.0.1"], Ingress, false));
     vm.assert_forwarded(&Packet { destination: remote, ..create_neighbor_message(136, own, own, VM_MAC) });
+}
+
+#[test]
+fn a_fleet_or_operator_denial_of_an_address_stops_its_dhcp_and_router_advertisements() {
+    let messages = [
+        create_dhcp_message(["255.255.255.255", "10.0.0.1"], Ingress, false),
+        create_dhcp_message([LINK_LOCAL, "fe80::1"], Ingress, false),
+        create_dhcp_message(["10.0.0.5", "169.254.0.1"], Egress, true),
+        create_router_advertisement(["ff02::1", "fe80::1"], Ingress),
+    ];
+    for message in messages {
+        let direction = message.direction;
+        let create_named_rule = |action, remote: &str| {
+            let (rule, prefix) = (create_rule(direction, action, 0), epochwall_policy::parse_prefix(remote).ok());
+            if direction == Ingress { Rule { source: prefix, ..rule } } else { Rule { destination: prefix, ..rule } }
+        };
+        let remote = if direction == Ingress { message.source } else { message.destination };
+        let [denial, pass, permission] =
+            [Action::Deny, Action::Pass, Action::Allow].map(|action| create_named_rule(action, remote));
+        let [quarantine, other] = [["0.0.0.0/0", "::/0"], ["192.0.2.0/24", "2001:db8::/32"]]
+            .map(|prefixes| create_named_rule(Action::Deny, prefixes[usize::from(message.is_ipv6())]));
+        for (rules, [fleet_count, operator_count], is_forwarded) in [
+            (vec![&denial], [1, 0], false),
+            (vec![&denial], [0, 1], false),
+            (vec![&denial], [0, 0], true),
+            (vec![&quarantine, &other], [1, 1], true),
+            (vec![&quarantine, &denial], [1, 1], false),
+            (vec![&pass, &denial], [2, 0], true),
+            (vec![&pass, &denial], [1, 1], false),
+            (vec![&permission, &denial], [1, 1], true),
+        ] {
+            let mut vm = TestVm::new(&[]);
+            let build_policy = |(rule, id): (&&Rule, _)| {
+                (create_id(id), Arc::new(PolicyIndex::build(&RuleSet::from_rules(vec![Rule::clone(rule)]).unwrap())))
+            };
+            vm.gate.policies = rules.iter().zip(["first", "second"]).map(build_policy).collect();
+            vm.gate.tiers = Tiers { fleet_count, operator_count };
+            vm.publish_gate();
+            let expected = if is_forwarded { Verdict::Forward } else { Verdict::Drop(DeniedByRule) };
+            assert_eq!(vm.send_packet(&message), expected, "{remote} under {rules:?} in {:?}", vm.gate.tiers);
+        }
+    }
 }

@@ -1,9 +1,11 @@
 //! Finds the rules that judge a packet, and describes them as far as the caller may read them.
 
+use std::net::IpAddr;
+
 use epochwall_client::types::{MatchedMember, PassedTier};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
-    Direction, Id, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch, find_tiered_match,
+    Action, Direction, Id, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch, find_tiered_match,
 };
 use epochwall_state::{Tables, Vm};
 use imbl::OrdSet;
@@ -20,9 +22,26 @@ pub struct Matcher<'a> {
 
 impl Matcher<'_> {
     pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> TieredMatch {
-        let is_member =
-            |reference: &_, address| self.tables.get_members(reference, &self.vm.spec.tenant).contains_address(address);
+        let is_member = |reference: &_, address| self.is_member(reference, address);
         find_tiered_match(self.tables.list_tiered_policies(self.vm), direction, header, is_member)
+    }
+
+    /// Returns the fleet's or the operator's denial of the remote address, which also stops an exempt message that
+    /// configures the guest.
+    pub fn find_named_denial(&self, direction: Direction, header: &PacketHeader) -> Option<TieredMatch> {
+        let is_member = |reference: &_, address| self.is_member(reference, address);
+        let denies_any_address = |rule: Rule| rule.action == Action::Deny && !rule.names_remote_address();
+        let policies = self.tables.list_tiered_policies(self.vm).filter(|(tier, _, rules)| {
+            *tier != Tier::Tenant
+                && !rules.find_match_with(direction, header, &is_member).is_some_and(denies_any_address)
+        });
+        let found = find_tiered_match(policies, direction, header, is_member);
+        let is_denied = found.decision.as_ref().is_some_and(|(_, found)| found.rule.action == Action::Deny);
+        is_denied.then_some(found)
+    }
+
+    fn is_member(&self, reference: &Reference, address: IpAddr) -> bool {
+        self.tables.get_members(reference, &self.vm.spec.tenant).contains_address(address)
     }
 
     pub fn describe_pass(&self, tier: Tier, found: PolicyMatch, header: &PacketHeader) -> PassedTier {
