@@ -135,6 +135,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Running VMs on {{ $labels.instance }} have had no open gate for {{ $value | humanizeDuration }} in total."
+      - alert: EpochwallPortNotWorking
+        expr: epochwall_agent_nics{state=~"no_port|port_down|identity_undeclared|lossy"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} NICs of placed VMs on {{ $labels.instance }} are {{ $labels.state }}; `epochwall vm list --host HOST --ports` names them."
       - alert: EpochwallConnectionTableFull
         expr: rate(epochwall_agent_dropped_packets_total{reason="table_full"}[5m]) > 0
         for: 5m

@@ -28,7 +28,7 @@ impl AgentNode {
         tracing::debug!(store = %link.peer.id, "query link closed: {error:#}");
     }
 
-    async fn answer_queries(&self, link: &mut Link) -> anyhow::Result<Infallible> {
+    async fn answer_queries(self: &Arc<Self>, link: &mut Link) -> anyhow::Result<Infallible> {
         loop {
             let query = timeout(IDLE_TIMEOUT, link.receiver.receive()).await??;
             let _permit = ANSWER_PERMIT.acquire().await?;
@@ -37,7 +37,7 @@ impl AgentNode {
     }
 
     /// Returns the job that encodes the answer.
-    fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Encoded + Send> {
+    fn prepare_answer(self: &Arc<Self>, query: HostQuery) -> Box<dyn FnOnce() -> Encoded + Send> {
         let mut core = self.core.lock();
         match query {
             HostQuery::TenantTraffic { vm, tenant, .. }
@@ -64,6 +64,11 @@ impl AgentNode {
                     views.iter().map(|view| view.build_inventory(read_lease_clock(), read_unix_time())).collect()
                 };
                 Box::new(move || encode(&Some::<Vec<_>>(build_inventories())))
+            }
+            HostQuery::Ports { vm, epoch, additional_nics } => {
+                let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
+                let node = self.clone();
+                Box::new(move || encode(&status.map(|_| node.describe_nics(&vm, additional_nics))))
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);

@@ -179,6 +179,7 @@ impl TrafficSample {
             egress: convert_counters(self.counters.egress),
             connections: self.counters.connections - self.counters.former_tenant_connections,
             drops: describe_drops(self.drops, &self.policies),
+            ports: None,
         };
         if let Some(inherited) = self.inherited {
             traffic.since_unix_time_ms = inherited.since_unix_time_ms;
@@ -217,6 +218,7 @@ mod tests {
             egress: convert_counters(PacketCounters::default()),
             connections: 0,
             drops: Vec::new(),
+            ports: None,
         };
         let mut histories = TrafficHistories::default();
         histories.inherit_traffic(vm.clone(), traffic.clone(), None);

@@ -14,19 +14,38 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use crate::access::Caller;
 use crate::error::{ApiError, Result};
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host may not have applied the VM's newest grant yet, or may have applied a later one.
+pub const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
 /// A link is kept so that repeated queries cost the host no handshake.
 const IDLE_LINK_LIMIT: usize = 256;
 const TENANT_QUERIES_PER_SECOND: u32 = 20;
 const TENANT_BURST: Duration = Duration::from_secs(1);
 
+/// A tenant has a rate limit for each, because most explanations ask for the ports.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum QueryKind {
+    Traffic,
+    Ports,
+}
+
+/// Says what `host` did. A tenant must not learn its address.
+pub fn describe_failure(caller: &Caller, host: &Host, error: &anyhow::Error) -> String {
+    match caller.get_tenant() {
+        Some(_) => "does not answer".to_owned(),
+        None => format!("does not answer at {}: {error:#}", host.handoff_address),
+    }
+}
+
 pub struct HostQueries {
     endpoint: Endpoint,
     /// Oldest first.
     idle_links: Mutex<VecDeque<Link>>,
-    tenant_limiters: Mutex<HashMap<Id, RateLimiter>>,
+    tenant_limiters: Mutex<HashMap<(Id, QueryKind), RateLimiter>>,
 }
 
 impl HostQueries {
@@ -34,10 +53,11 @@ impl HostQueries {
         Self { endpoint, idle_links: Mutex::default(), tenant_limiters: Mutex::default() }
     }
 
-    pub fn admit_tenant(&self, tenant: &Id) -> Result<()> {
+    pub fn admit_caller(&self, caller: &Caller, kind: QueryKind) -> Result<()> {
+        let Some(tenant) = caller.get_tenant() else { return Ok(()) };
         let (cost, now) = (Duration::from_secs(1) / TENANT_QUERIES_PER_SECOND, read_authority_clock());
         let mut limiters = self.tenant_limiters.lock();
-        let limiter = limiters.entry(tenant.clone()).or_default();
+        let limiter = limiters.entry((tenant.clone(), kind)).or_default();
         limiter.acquire(cost, TENANT_BURST, now).map_err(|delay| {
             let detail =
                 format!("tenant {tenant} is limited to {TENANT_QUERIES_PER_SECOND} queries of hosts per second");

@@ -1,10 +1,11 @@
-//! The audit trail, drops, and reconciliation after a restore.
+//! The audit trail, drops, ports, and reconciliation after a restore.
 
 use epochwall_policy::Id;
 use http::Method;
 
 use crate::types::{
-    AuditPage, AuditQuery, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, VmTraffic,
+    AuditPage, AuditQuery, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, VmPorts,
+    VmTraffic,
 };
 use crate::{Client, ClientError, WriteOptions};
 
@@ -15,6 +16,10 @@ impl Client {
 
     pub async fn get_vm_drops(&self, vm: &Id) -> Result<VmTraffic, ClientError> {
         self.read(&format!("/v1/vms/{vm}/drops"), &()).await
+    }
+
+    pub async fn get_vm_ports(&self, vm: &Id) -> Result<VmPorts, ClientError> {
+        self.read(&format!("/v1/vms/{vm}/ports"), &()).await
     }
 
     pub async fn plan_reconciliation(&self, query: &ReconciliationQuery) -> Result<ReconciliationPlan, ClientError> {

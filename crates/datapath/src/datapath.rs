@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub struct Datapath {
     config: DatapathConfig,
     /// One per worker.
     counters: Vec<Arc<VerdictCounters>>,
+    /// The highest that [`Self::get_counters`] has returned.
+    forwarded_count: AtomicU64,
     /// Locked before `ports`.
     publisher: Mutex<Publisher<Gates>>,
     ports: Mutex<Ports>,
@@ -78,6 +81,7 @@ impl Datapath {
         Ok(Self {
             config: config.clone(),
             counters,
+            forwarded_count: 0.into(),
             publisher: Mutex::new(publisher),
             ports: Mutex::default(),
             workers,
@@ -150,7 +154,18 @@ impl Datapath {
 
     /// Returns the counters of all VMs and ports since the start.
     pub fn get_counters(&self) -> PacketCounters {
-        VerdictCounters::sum(self.counters.iter().map(Arc::as_ref))
+        let mut counters = VerdictCounters::sum(self.counters.iter().map(Arc::as_ref));
+        // A frame counts as forwarded until its transmission has failed, and a metric must not decrease.
+        counters.forwarded =
+            counters.forwarded.max(self.forwarded_count.fetch_max(counters.forwarded, Ordering::Relaxed));
+        counters
+    }
+
+    pub fn has_probe_port(&self) -> bool {
+        cfg_select! {
+            feature = "test-tools" => self.config.probe_address.is_some(),
+            _ => false,
+        }
     }
 
     /// Connects `devices` through the gate of the port's VM, which need not be open yet.

@@ -120,7 +120,7 @@ pub fn compute_stable_hash(bytes: &[u8]) -> u32 {
 
 /// Whether no other NIC of `identity` has the tag of `nic`, and would share its connections.
 #[inline]
-pub(crate) fn has_distinct_tag(identity: &VmIdentity, nic: Option<&str>) -> bool {
+pub fn has_distinct_tag(identity: &VmIdentity, nic: Option<&str>) -> bool {
     let Some(name) = nic else { return true };
     let (tag, names) = (compute_nic_tag(nic), identity.additional_nics.iter().map(|(id, _)| id.as_str()));
     names.filter(|other| *other != name).all(|other| compute_nic_tag(Some(other)) != tag)

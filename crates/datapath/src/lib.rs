@@ -39,7 +39,7 @@ pub use filter::{
     Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_configuration_message,
     is_identity_declared, predict_verdict,
 };
-pub use flow::compute_stable_hash;
+pub use flow::{compute_stable_hash, has_distinct_tag};
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};
 pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use epochwall_policy::Direction;
 
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
@@ -37,6 +38,17 @@ impl Pipeline {
     /// Decides frames that the caller has already received. The caller transmits the forwarded ones at once.
     pub fn process_batch(&mut self, vm: &str, batch: &Batch<'_>) -> BatchResult {
         self.process_batch_with_table(vm, batch, None)
+    }
+
+    /// Counts `count` frames of the last batch as dropped instead of forwarded.
+    #[cold]
+    pub fn record_transmit_failures(&mut self, vm: &str, direction: Direction, count: usize) {
+        self.counters.add_transmit_failures(count);
+        self.reader.enter(|snapshot| {
+            if let Some(gate) = snapshot.gates.find(vm) {
+                gate.connections.lock().record_transmit_failures(direction, count);
+            }
+        });
     }
 
     /// `connections` replaces the table of the VM's gate.

@@ -55,11 +55,18 @@ pub(crate) struct VerdictCounters([AtomicU64; DropReason::ALL.len() + 1]);
 impl VerdictCounters {
     #[inline]
     pub fn add_batch(&self, result: &BatchResult) {
-        let add = |number: usize, count: u64| {
-            self.0[number].store(self.0[number].load(Ordering::Relaxed) + count, Ordering::Relaxed);
-        };
-        add(0, result.forwarded.count_ones().into());
-        result.iter_drops().for_each(|(_, reason)| add(reason as usize, 1));
+        self.add_count(0, result.forwarded.count_ones().into());
+        result.iter_drops().for_each(|(_, reason)| self.add_count(reason as usize, 1));
+    }
+
+    /// Turns `count` frames that were counted as forwarded into drops.
+    pub fn add_transmit_failures(&self, count: usize) {
+        self.add_count(DropReason::TransmitFailed as usize, count as u64);
+    }
+
+    #[inline(always)]
+    fn add_count(&self, number: usize, count: u64) {
+        self.0[number].store(self.0[number].load(Ordering::Relaxed) + count, Ordering::Relaxed);
     }
 
     pub fn sum<'a>(counters: impl IntoIterator<Item = &'a Self>) -> PacketCounters {
@@ -72,6 +79,7 @@ impl VerdictCounters {
                 }
             }
         }
+        sum.forwarded = sum.forwarded.saturating_sub(sum.get_drop_count(DropReason::TransmitFailed));
         sum
     }
 }

@@ -107,6 +107,8 @@ define_drop_reasons! {
     /// The virtio header asks for a checksum over a field that the filter has read, or for a segmentation that
     /// disagrees with the frame or makes too many packets.
     InvalidOffload = 22, "invalid_offload";
+    /// The frame passed the filter, and the port's other side refused it: that was down or full, or its MTU was too low.
+    TransmitFailed = 23, "transmit_failed";
 }
 
 impl fmt::Display for DropReason {

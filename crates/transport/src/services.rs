@@ -52,7 +52,7 @@ pub const STORE: Service = Service {
 pub const HOST_QUERY: Service = Service {
     name: "epochwall/host-query/1",
     client_roles: &[Role::Store],
-    max_client_message_bytes: 1 << 10,
+    max_client_message_bytes: 4 << 10,
     max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 

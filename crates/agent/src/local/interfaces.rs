@@ -161,14 +161,29 @@ impl Interface {
     pub async fn delete_stale_filters(&self) -> Result<()> {
         let ingress_filter = self.is_tap().then(|| ("ingress", DROP_ALL_PROGRAM.to_owned()));
         for (direction, program) in ingress_filter.into_iter().chain([("egress", build_mark_program())]) {
-            let location = ["dev", &self.ifname, direction, "pref", "1"];
-            let filters = run_program("tc", &[&["filter", "show"], &location[..]].concat()).await?;
-            let is_own_filter = |line: &str| line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"));
-            if String::from_utf8_lossy(&filters).lines().any(is_own_filter) {
-                run_program("tc", &[&["filter", "delete"], &location[..], &["handle", "1", "bpf"]].concat()).await?;
+            if self.has_filter(direction, &program).await? {
+                let location = ["dev", &self.ifname, direction, "pref", "1", "handle", "1"];
+                run_program("tc", &[&["filter", "delete"], &location[..], &["bpf"]].concat()).await?;
             }
         }
         Ok(())
+    }
+
+    /// Returns a warning if the interface is up, and no earlier port has disconnected it from the host's stack.
+    pub async fn describe_exposure(&self) -> Result<Option<String>> {
+        let name = &self.ifname;
+        let is_up = KernelDevice::find_link_fault(name, false).is_none();
+        Ok((is_up && !self.has_filter("ingress", DROP_ALL_PROGRAM).await?).then(|| {
+            format!(
+                "{name} was up without a filter, so a guest on it could reach the host; set it up after `port attach`"
+            )
+        }))
+    }
+
+    async fn has_filter(&self, direction: &str, program: &str) -> Result<bool> {
+        let filters = run_program("tc", &["filter", "show", "dev", &self.ifname, direction, "pref", "1"]).await?;
+        let is_own_filter = |line: &str| line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"));
+        Ok(String::from_utf8_lossy(&filters).lines().any(is_own_filter))
     }
 
     fn list_ingress_commands(&self) -> Vec<FilterCommand> {

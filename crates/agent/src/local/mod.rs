@@ -3,6 +3,7 @@
 mod gates;
 mod interfaces;
 mod port_sides;
+mod port_states;
 mod ports;
 mod problem;
 mod reattachment;

@@ -89,6 +89,13 @@ impl PortSides {
         })
     }
 
+    pub async fn describe_exposure(&self) -> Result<Option<String>> {
+        match self.guest.get_interface() {
+            Some(tap) => tap.describe_exposure().await,
+            None => Ok(None),
+        }
+    }
+
     pub fn get_interface_indexes(&self) -> [Option<u32>; 2] {
         [&self.guest, &self.uplink].map(|side| Some(side.get_interface()?.ifindex))
     }

@@ -1,7 +1,8 @@
 //! Attaches and detaches ports, and records them so that the next agent process attaches them again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path as FilePath, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
@@ -11,7 +12,8 @@ use axum::http::StatusCode;
 use epochwall_agent_core::Agent;
 use epochwall_client::local::{Port, PortSpec};
 use epochwall_datapath::{
-    Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
+    Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
+    is_identity_declared,
 };
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,7 @@ use tokio::sync::Mutex;
 use super::NodeState;
 use super::interfaces::is_deleted;
 use super::port_sides::{PortSides, is_same_socket};
+use super::port_states::PortFaults;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
@@ -52,11 +55,11 @@ impl PortRecord {
     pub fn list_lost_interfaces(&self) -> Vec<String> {
         let sides = [&self.spec.tap, &self.spec.uplink].into_iter().zip(self.interface_indexes);
         let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_deleted(index));
-        lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached")).collect()
+        lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached; a new one has no filter until `port attach`")).collect()
     }
 
     /// Describes each interface that is down. A guest's TAP has no carrier until its hypervisor opens it.
-    fn list_link_faults(&self) -> impl Iterator<Item = String> {
+    pub fn list_link_faults(&self) -> impl Iterator<Item = String> {
         [(&self.spec.tap, false), (&self.spec.uplink, true)].into_iter().filter_map(|(name, needs_carrier)| {
             let name = name.as_ref()?;
             Some(format!("{name}: the interface {}", KernelDevice::find_link_fault(name, needs_carrier)?))
@@ -83,6 +86,10 @@ pub(crate) struct PortRegistry {
     path: PathBuf,
     /// Held throughout each change.
     pub(super) file: Mutex<PortFile>,
+    /// A copy of `file` for readers that must not wait for a change.
+    published_file: parking_lot::Mutex<Arc<PortFile>>,
+    /// Filled only on a host with a probe port, which does not stand in for these.
+    detached_ports: parking_lot::Mutex<BTreeSet<PortId>>,
 }
 
 impl PortRegistry {
@@ -102,13 +109,28 @@ impl PortRegistry {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
-        Ok(Self { path, file: Mutex::new(file) })
+        let published_file = Arc::new(file.clone()).into();
+        Ok(Self { path, file: Mutex::new(file), published_file, detached_ports: Default::default() })
     }
 
-    async fn attach_port(&self, datapath: &Datapath, id: &PortId, spec: PortSpec) -> anyhow::Result<()> {
+    pub(super) fn get_published_file(&self) -> Arc<PortFile> {
+        self.published_file.lock().clone()
+    }
+
+    /// Call this after each change of `file`.
+    pub(super) fn publish_file(&self, file: &PortFile) {
+        *self.published_file.lock() = Arc::new(file.clone());
+    }
+
+    pub(super) fn was_detached(&self, id: &PortId) -> bool {
+        self.detached_ports.lock().contains(id)
+    }
+
+    /// Returns a warning if the guest could reach the host's network stack until now.
+    async fn attach_port(&self, datapath: &Datapath, id: &PortId, spec: PortSpec) -> anyhow::Result<Option<String>> {
         let (vm, option) = (&id.vm, id.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default());
         ensure!(
-            find_drop_reason(datapath, id) != Some(DropReason::IdentityUndeclared),
+            find_gate_fault(datapath, id) != Some(DropReason::IdentityUndeclared),
             "VM {id} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm}{option} \
              --mac MAC --addresses ADDRESS`, or `--source-check false` to accept any"
         );
@@ -120,7 +142,7 @@ impl PortRegistry {
             bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
         }
         match file.ports.get(id) {
-            Some(existing) if *existing == record && datapath.get_port_status(id).is_some() => return Ok(()),
+            Some(existing) if *existing == record && datapath.get_port_status(id).is_some() => return Ok(None),
             Some(existing) if *existing == record => {}
             // QEMU creates its TAP anew each time that it starts.
             Some(existing) if existing.spec == record.spec => {
@@ -130,16 +152,18 @@ impl PortRegistry {
             Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
             None => sides.require_no_host_traffic([None; 2]).await?,
         }
+        let exposure = sides.describe_exposure().await?;
         connect_sides(datapath, id, &sides).await?;
         let result = self.write_record(&mut file, id, Some(record));
         if result.is_err() {
             detach_devices(datapath, id).await;
         }
-        result
+        result.map(|()| exposure)
     }
 
     async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
         self.write_record(file, id, None)?;
+        self.detached_ports.lock().extend(datapath.has_probe_port().then(|| id.clone()));
         detach_devices(datapath, id).await;
         Ok(())
     }
@@ -155,6 +179,7 @@ impl PortRegistry {
         let result = result.and_then(|()| fs::rename(&temporary_path, &self.path));
         result.with_context(|| format!("cannot write {}", self.path.display()))?;
         *file = changed;
+        self.publish_file(file);
         Ok(())
     }
 }
@@ -196,25 +221,35 @@ pub(crate) fn close_ports(datapath: &Datapath) {
 }
 
 /// Returns the reason for which a port drops every frame, even under a valid lease.
-fn find_drop_reason(datapath: &Datapath, id: &PortId) -> Option<DropReason> {
+fn find_gate_fault(datapath: &Datapath, id: &PortId) -> Option<DropReason> {
     let Some(gate) = datapath.get_gate(id.vm.as_str()) else { return Some(DropReason::GateClosed) };
-    let identity = gate.identity.find_nic(id.nic.as_ref().map(Id::as_str));
+    let nic = id.nic.as_ref().map(Id::as_str);
+    let identity = gate.identity.find_nic(nic).filter(|_| has_distinct_tag(&gate.identity, nic));
     (!identity.is_some_and(is_identity_declared)).then_some(DropReason::IdentityUndeclared)
 }
 
-fn describe_port(node: &AgentNode, id: &PortId, spec: PortSpec) -> Port {
-    let (datapath, has_lease) = (&node.datapath, node.read(Agent::has_lease));
-    let PortStatus { counters, disconnections } = datapath.get_port_status(id).unwrap_or_default();
-    let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } = counters;
-    let drop_reason = find_drop_reason(datapath, id)
-        .or((!has_lease).then_some(DropReason::LeaseExpired))
-        .map(|reason| reason.to_string());
+/// Returns the reason for which the VM's or the host's state makes a port drop every frame, in the order of the checks.
+pub(super) fn find_drop_reason(node: &AgentNode, id: &PortId) -> Option<DropReason> {
+    match find_gate_fault(&node.datapath, id) {
+        None | Some(DropReason::IdentityUndeclared) if !node.read(Agent::has_lease) => Some(DropReason::LeaseExpired),
+        reason => reason,
+    }
+}
+
+/// `failure` says why the datapath lacks the port, if it does.
+fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Option<&str>) -> Port {
+    let status = node.datapath.get_port_status(id);
+    let PortFaults { disconnections, size_limits } = PortFaults::inspect(record, status.as_ref(), failure);
+    let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } =
+        status.unwrap_or_default().counters;
+    let drop_reason = find_drop_reason(node, id).map(|reason| reason.to_string());
     let PortId { vm, nic } = id.clone();
     Port {
         vm,
         nic,
-        spec,
+        spec: record.spec.clone(),
         disconnections,
+        warnings: size_limits,
         received,
         transmitted,
         transmit_errors,
@@ -230,16 +265,7 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
 
 pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
     let file = node.ports.file.lock().await;
-    let describe_record = |(id, record): (&PortId, &PortRecord)| {
-        let mut port = describe_port(&node, id, record.spec.clone());
-        port.disconnections.extend(record.list_lost_interfaces());
-        if node.datapath.get_port_status(id).is_none() {
-            let reason = file.failures.get(id).map_or("the agent is attaching it", String::as_str);
-            port.disconnections.push(format!("not attached: {reason}"));
-        }
-        port.disconnections.extend(record.list_link_faults());
-        port
-    };
+    let describe_record = |(id, record)| describe_port(&node, id, record, file.failures.get(id).map(String::as_str));
     Json(file.ports.iter().map(describe_record).collect())
 }
 
@@ -249,16 +275,23 @@ pub(super) async fn attach_port(
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
     let AgentNode { ports, datapath, .. } = &*node;
-    ports.attach_port(datapath, &id, spec.clone()).await.map_err(describe_refusal)?;
+    let exposure = ports.attach_port(datapath, &id, spec.clone()).await.map_err(describe_refusal)?;
     tracing::info!(port = %id, ?spec, "port attached");
-    Ok(Json(describe_port(&node, &id, spec)))
+    let mut port = describe_recorded_port(&node, &id, &ports.get_published_file())?;
+    port.warnings.extend(exposure);
+    port.warnings.iter().for_each(|warning| tracing::warn!(port = %id, "{warning}"));
+    Ok(Json(port))
+}
+
+fn describe_recorded_port(node: &AgentNode, id: &PortId, file: &PortFile) -> Result<Port> {
+    let record = file.ports.get(id);
+    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))?;
+    Ok(describe_port(node, id, record, file.failures.get(id).map(String::as_str)))
 }
 
 pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
-    let record = file.ports.get(&id).cloned();
-    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))?;
-    let port = describe_port(&node, &id, record.spec);
+    let port = describe_recorded_port(&node, &id, &file)?;
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     tracing::info!(port = %id, "port detached");
     Ok(Json(port))

@@ -35,7 +35,7 @@ impl AgentNode {
             };
             match attach_port.await {
                 Ok(sides) => attached_ports.push((id, sides)),
-                Err(error) => record_failure(&mut file, id, &error),
+                Err(error) => self.record_failure(&mut file, id, &error),
             }
         }
         self.renew_filters(&mut file, attached_ports).await;
@@ -52,7 +52,7 @@ impl AgentNode {
         for (id, sides) in ports {
             if let Err(error) = sides.install_filters().await {
                 detach_devices(&self.datapath, &id).await;
-                record_failure(file, id, &error);
+                self.record_failure(file, id, &error);
             }
         }
     }
@@ -73,7 +73,7 @@ impl AgentNode {
                 }
                 match async { connect_sides(&self.datapath, &id, &inspect_record(&record, &[]).await?).await }.await {
                     Ok(()) => tracing::info!(port = %id, "port attached again"),
-                    Err(error) => record_failure(&mut file, id, &error),
+                    Err(error) => self.record_failure(&mut file, id, &error),
                 }
             }
         }
@@ -87,7 +87,17 @@ impl AgentNode {
             reason.inspect(|reason| tracing::warn!(port = %id, "the port was not attached again: {reason}")).is_none()
         });
         file.failures.retain(|id, _| file.ports.contains_key(id) && is_missing(id));
+        self.ports.publish_file(file);
         file.ports.iter().filter(|(id, _)| is_missing(id)).map(|(id, record)| (id.clone(), record.clone())).collect()
+    }
+
+    fn record_failure(&self, file: &mut PortFile, id: PortId, error: &anyhow::Error) {
+        let reason = format!("{error:#}");
+        if file.failures.get(&id) != Some(&reason) {
+            tracing::warn!(port = %id, "the port was not attached again, and is retried: {reason}");
+            file.failures.insert(id, reason);
+            self.ports.publish_file(file);
+        }
     }
 }
 
@@ -95,12 +105,4 @@ async fn inspect_record(record: &PortRecord, known: &[Interface]) -> Result<Port
     let sides = PortSides::inspect(&record.spec, known).await?;
     ensure!(sides.get_interface_indexes() == record.interface_indexes, "its interfaces have been replaced");
     Ok(sides)
-}
-
-fn record_failure(file: &mut PortFile, id: PortId, error: &anyhow::Error) {
-    let reason = format!("{error:#}");
-    if file.failures.get(&id) != Some(&reason) {
-        tracing::warn!(port = %id, "the port was not attached again, and is retried: {reason}");
-        file.failures.insert(id, reason);
-    }
 }

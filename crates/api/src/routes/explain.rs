@@ -1,4 +1,4 @@
-//! The verdict of a VM's port for one packet, under the committed rules and the host's connection table.
+//! The verdict of a VM's port for one packet, under the committed rules, the host's connection table and the port's state.
 
 mod matches;
 
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::response::Response;
-use epochwall_client::types::{Explanation, PacketQuery, Verdict};
+use epochwall_client::types::{Explanation, PacketQuery, PortState, Verdict};
 use epochwall_datapath::{
     Decision, DropReason, Prediction, is_configuration_message, is_identity_declared, predict_verdict,
 };
@@ -16,13 +16,16 @@ use epochwall_state::{Host, State, Tables};
 use tokio::time::{Instant, timeout_at};
 
 use self::matches::Matcher;
+use super::ports::PortQuery;
 use super::vms::check_address;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
+use crate::host_queries::QueryKind;
 use crate::parameters::{PathId, parse_query};
 
 const DEFAULT_SOURCE_PORT: u16 = 49_152;
-const CONNECTION_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// For all queries of one explanation.
+const HOST_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the verdict on a packet, and the check, rule or tracked connection that decides it.
 #[utoipa::path(get, path = "/v1/vms/{id}/explain", tag = "vms", params(PathId, PacketQuery),
@@ -34,7 +37,7 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
     let read_tables =
         |state: &State| Ok((Tables::clone(state), state.get_tenant_vms(&call.caller.find_vm(state, &id)?.spec.tenant)));
     let (tables, tenant_vms) = call.read_state(read_tables).await?;
-    let caller = call.caller.clone();
+    let (caller, nic) = (call.caller.clone(), packet.nic.clone());
     let build_explanations = move || {
         let vm = caller.find_vm(&tables, &id)?;
         let identity = vm.spec.identity.find_nic(packet.nic.as_ref().map(Id::as_str));
@@ -51,17 +54,48 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
                 explanation: explain_tracked_packet(&matcher, origin, &header, is_revoked),
             }
         });
-        Ok((explanation, tracked))
+        Ok((explanation, tracked, vm.get_placement().and_then(|_| PortQuery::new(&tables, &id, vm))))
     };
-    let (mut explanation, tracked) = call.run_blocking(build_explanations).await?;
+    let (mut explanation, tracked, port_query) = call.run_blocking(build_explanations).await?;
+    let deadline = call.deadline.min(Instant::now() + HOST_QUERY_TIMEOUT);
     if let Some(tracked) = tracked {
-        match query_connection(&call, &tracked).await {
+        match query_connection(&call, &tracked, deadline).await {
             Some(true) => explanation = tracked.explanation,
             Some(false) => {}
             None => explanation.reason += "; the host's connection table was not available",
         }
     }
+    if let Some(query) = port_query.filter(|_| explanation.verdict == Verdict::Forward) {
+        apply_port_state(&mut explanation, query_port_state(&call, &query, nic, deadline).await);
+    }
     Ok(encode_json(&explanation))
+}
+
+/// Returns `None` like [`query_connection`].
+async fn query_port_state(call: &Call, query: &PortQuery, nic: Option<Id>, deadline: Instant) -> Option<PortState> {
+    if query.host.session.is_none() {
+        return Some(PortState::LeaseExpired);
+    }
+    call.api.host_queries.admit_caller(&call.caller, QueryKind::Ports).ok()?;
+    let ports = query.fetch_ports(call, deadline).await.ok()?;
+    ports.into_iter().find(|port| port.nic == nic).map(|port| port.state)
+}
+
+/// `explanation` is that of a packet which the filter forwards.
+fn apply_port_state(explanation: &mut Explanation, state: Option<PortState>) {
+    explanation.port_state = state;
+    match state {
+        None => explanation.exceptions.push("the VM has no working port; its host did not say".to_owned()),
+        Some(PortState::Lossy) => explanation.exceptions.push("the frame is too large for the port".to_owned()),
+        Some(state) if state.passes_frames() => {}
+        Some(state) => {
+            explanation.verdict = Verdict::Drop;
+            explanation.reason =
+                format!("no frame passes while the NIC's state is {state}; then {}", explanation.reason);
+            explanation.drop_reason = Some(state.to_string());
+            explanation.exceptions.clear();
+        }
+    }
 }
 
 /// The explanation that holds if `host` answers `query` with true.
@@ -72,10 +106,13 @@ struct TrackedCase {
 }
 
 /// Returns `None` if the host does not answer in time, or if the tenant has used up its queries of hosts.
-async fn query_connection(call: &Call, TrackedCase { host, query, .. }: &TrackedCase) -> Option<bool> {
+async fn query_connection(
+    call: &Call,
+    TrackedCase { host, query, .. }: &TrackedCase,
+    deadline: Instant,
+) -> Option<bool> {
     let queries = &call.api.host_queries;
-    call.caller.get_tenant().into_iter().try_for_each(|tenant| queries.admit_tenant(tenant)).ok()?;
-    let deadline = call.deadline.min(Instant::now() + CONNECTION_QUERY_TIMEOUT);
+    queries.admit_caller(&call.caller, QueryKind::Traffic).ok()?;
     timeout_at(deadline, queries.query_host(host, query)).await.ok()?.ok()?
 }
 
@@ -149,6 +186,7 @@ fn build_explanation(
         verdict: if drop_reason.is_some() { Verdict::Drop } else { Verdict::Forward },
         reason,
         drop_reason: drop_reason.map(|reason| reason.to_string()),
+        port_state: None,
         exceptions: exceptions.iter().map(ToString::to_string).collect(),
         policy: found.map(|found| found.policy),
         members: matcher.list_members(rule.as_ref(), header),

@@ -14,6 +14,7 @@ mod hosts;
 mod leases;
 mod migrations;
 mod policies;
+mod ports;
 mod reconciliation;
 mod suspension;
 mod traffic;
@@ -53,6 +54,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
         .routes(routes!(traffic::get_vm_drops))
+        .routes(routes!(ports::get_vm_ports))
         .routes(routes!(migrations::place_vm))
         .routes(routes!(migrations::prepare_migration))
         .routes(routes!(migrations::cut_over_migration))

@@ -1,7 +1,5 @@
 //! A VM's counters and recent drops, from its host.
 
-use std::time::Duration;
-
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -11,12 +9,11 @@ use epochwall_state::State;
 use epochwall_state::command::Refusal;
 use tokio::time::{sleep, timeout_at};
 
+use super::ports::PortQuery;
 use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
+use crate::host_queries::{QueryKind, RETRY_DELAYS, describe_failure};
 use crate::parameters::PathId;
-
-/// A host may not have applied the VM's newest grant yet, or may have applied a later one.
-const RETRY_DELAYS: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
 
 /// Returns a VM's packet counters and a sample of its recent drops. 502 `host-unreachable` if its host does not answer.
 #[utoipa::path(get, path = "/v1/vms/{id}/drops", tag = "vms", params(PathId),
@@ -26,18 +23,18 @@ const RETRY_DELAYS: [Duration; 3] = [Duration::from_millis(10), Duration::from_m
 pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_tenant()?;
     let queries = &call.api.host_queries;
-    call.caller.get_tenant().into_iter().try_for_each(|tenant| queries.admit_tenant(tenant))?;
+    queries.admit_caller(&call.caller, QueryKind::Traffic)?;
     let find_host = |state: &State| {
         let vm = call.caller.find_vm(state, &id)?;
         let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
         let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
         // A host that has not applied a change of tenant has the previous tenant's figures.
         let first_version = call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(0);
-        Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version))
+        Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version, PortQuery::new(state, &id, vm)))
     };
     let mut retry_delays = RETRY_DELAYS.into_iter();
     loop {
-        let (host, epoch, first_version) = call.read_state(find_host).await?;
+        let (host, epoch, first_version, port_query) = call.read_state(find_host).await?;
         let query = match call.caller.get_tenant().filter(|_| first_version > 0) {
             Some(tenant) => HostQuery::TenantTraffic { vm: id.clone(), epoch, tenant: tenant.clone() },
             None => HostQuery::Traffic { vm: id.clone(), epoch },
@@ -45,6 +42,11 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
         let result = timeout_at(call.deadline, queries.query_host::<VmTraffic>(&host, &query)).await;
         let cause = match result.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer within timeout_ms"))) {
             Ok(Some(mut traffic)) => {
+                if let Some(query) = port_query {
+                    traffic.ports = query.fetch_ports(&call, call.deadline).await.ok();
+                }
+                traffic.is_forwarding &=
+                    traffic.ports.as_ref().is_none_or(|ports| ports.iter().any(|port| port.state.passes_frames()));
                 // The VM may have left the caller's tenant while its host answered.
                 call.read_local_state(|state| call.caller.find_vm(state, &id).map(drop))?;
                 traffic.drops.retain(|drop| drop.version >= first_version);
@@ -65,9 +67,7 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
                 None if first_version > 0 => format!("has not received epoch {epoch}, or the VM's change of tenant"),
                 None => format!("has not received epoch {epoch}, and forwards nothing under it"),
             },
-            // A tenant must not learn the host's address.
-            Err(_) if call.caller.get_tenant().is_some() => "does not answer".to_owned(),
-            Err(error) => format!("does not answer at {}: {error:#}", host.handoff_address),
+            Err(error) => describe_failure(&call.caller, &host, &error),
         };
         let detail = format!("the drops of VM {id} are kept on host {}, which {cause}", host.id);
         return Err(ApiError::new(StatusCode::BAD_GATEWAY, "host-unreachable", detail));

@@ -14,7 +14,7 @@ use epochwall_client::{DEFAULT_TIMEOUT_MS, MAX_BODY_BYTES, MAX_TIMEOUT_MS};
 use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
-use super::output::{format_fields, format_optional, format_table, print_line};
+use super::output::{format_fields, format_optional, format_table, print_diagnostic, print_line};
 use super::traffic::{format_counts, format_drops};
 
 #[derive(Subcommand)]
@@ -126,7 +126,11 @@ impl LocalGroup<PortCommand> {
                     uplink: uplink.clone(),
                     uplink_vhost_user: resolve_path(uplink_vhost_user)?,
                 };
-                let attach = async |agent: AgentClient| agent.attach_port(vm, nic.as_ref(), &spec).await;
+                let attach = async |agent: AgentClient| {
+                    let port = agent.attach_port(vm, nic.as_ref(), &spec).await?;
+                    port.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+                    Ok(port)
+                };
                 self.call_agent(attach, |port| format!("{}: attached", format_port_id(port)))
             }
             PortCommand::Detach { vm, nic } => {
@@ -185,7 +189,11 @@ fn format_port_side(interface: &Option<String>, socket: &Option<PathBuf>) -> Str
 fn format_ports(ports: &[Port]) -> String {
     let rows = ports.iter().map(|port| {
         let reason = port.drop_reason.as_ref().or(port.disconnections.first());
-        let state = reason.map_or("open".to_owned(), |reason| format!("drops all: {reason}"));
+        let state = match (reason, port.warnings.first()) {
+            (Some(reason), _) => format!("drops all: {reason}"),
+            (None, Some(warning)) => format!("lossy: {warning}"),
+            (None, None) => "open".to_owned(),
+        };
         let [received, transmitted, receive_errors, transmit_errors] =
             [port.received, port.transmitted, port.receive_errors, port.transmit_errors].map(|count| count.to_string());
         [

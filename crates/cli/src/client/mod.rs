@@ -25,6 +25,7 @@ mod status;
 mod temporary_file;
 mod traffic;
 mod vm;
+mod vm_ports;
 
 pub use migrate_hook::execute_hook_if_launcher;
 

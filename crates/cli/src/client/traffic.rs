@@ -9,9 +9,11 @@ use epochwall_policy::PacketHeader;
 use super::output::{format_fields, format_list, format_optional, format_table, format_time};
 
 pub fn format_traffic(traffic: &VmTraffic) -> String {
-    let state = if traffic.is_forwarding { "" } else { " (drops every frame: closed gate or no lease)" };
+    let state =
+        if traffic.is_forwarding { "" } else { " (drops every frame: closed gate, no lease or no working port)" };
     let fields = format_fields([
         ("host", format!("{}{state}", traffic.host)),
+        ("ports", traffic.ports.as_deref().map_or("unknown".to_owned(), super::vm_ports::format_states)),
         ("since", format_time(traffic.since_unix_time_ms)),
         ("ingress", format_counts(&traffic.ingress)),
         ("egress", format_counts(&traffic.egress)),

@@ -17,6 +17,7 @@ use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
 use super::progress::{WaitArgs, describe_partial_failure, describe_skipped_writes, format_change};
 use super::rules::format_rule;
+use super::vm_ports::{VmWithPorts, format_ports};
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -53,6 +54,9 @@ pub enum VmCommand {
         /// Only the VMs with an undecided migration
         #[arg(long)]
         migrating: bool,
+        /// Also ask each listed VM's host whether its ports pass frames
+        #[arg(long)]
+        ports: bool,
         #[command(flatten)]
         page: PageArgs,
     },
@@ -79,6 +83,8 @@ pub enum VmCommand {
     Explain(ExplainArgs),
     /// Show a VM's packet counters, and why its recent packets were dropped
     Drops { vm: Id },
+    /// Show whether the port of each of a VM's NICs passes frames, and why not
+    Ports { vm: Id },
 }
 
 #[derive(Args)]
@@ -239,21 +245,23 @@ impl VmCommand {
                 let change = update_vm(context, &vm, fields, &wait).await?;
                 context.print(&change, |change| format!("{vm}: {}", format_change(change)))
             }
-            Self::Get { vm } => context.print(&client.get_vm(&vm).await?, format_vm),
-            Self::List { tenant, host, policy, migrating, page } => {
+            Self::Get { vm } if context.is_json => context.print(&client.get_vm(&vm).await?, |_| String::new()),
+            Self::Get { vm } => {
+                context.print(&VmWithPorts::fetch_within_timeout(context, client.get_vm(&vm).await?).await, format_vm)
+            }
+            Self::Ports { vm } => context.print(&client.get_vm_ports(&vm).await?, format_ports),
+            Self::List { tenant, host, policy, migrating, ports, page } => {
                 let filter =
                     VmFilter { tenant, host, policy, migrating: migrating.then_some(true), departing_from: None };
                 let page = page.fetch(async |query| client.list_vms(&filter, query).await).await?;
-                context.print_page(&page, ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"], |vm| {
-                    [
-                        vm.id.to_string(),
-                        vm.tenant.to_string(),
-                        format_optional(vm.host.as_ref()),
-                        vm.epoch.to_string(),
-                        vm.version.to_string(),
-                        format_migration(vm),
-                        format_list(vm.operator_policies.iter().chain(&vm.policies)),
-                    ]
+                if !ports {
+                    let header = ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"];
+                    return context.print_page(&page, header, format_row);
+                }
+                let header = ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES", "PORTS"];
+                context.print_page(&VmWithPorts::fetch_page(context, page).await, header, |row| {
+                    let [id, tenant, host, epoch, version, migration, policies] = format_row(&row.vm);
+                    [id, tenant, host, epoch, version, migration, policies, row.format_states()]
                 })
             }
             Self::Place { vm, host, expected_epoch } => {
@@ -335,12 +343,25 @@ fn format_nic(nic: &Nic) -> String {
     format!("{} ({}; {})", nic.id, format_optional(nic.mac), format_list(&nic.addresses))
 }
 
-fn format_vm(vm: &Vm) -> String {
+fn format_row(vm: &Vm) -> [String; 7] {
+    [
+        vm.id.to_string(),
+        vm.tenant.to_string(),
+        format_optional(vm.host.as_ref()),
+        vm.epoch.to_string(),
+        vm.version.to_string(),
+        format_migration(vm),
+        format_list(vm.operator_policies.iter().chain(&vm.policies)),
+    ]
+}
+
+fn format_vm(details @ VmWithPorts { vm, .. }: &VmWithPorts) -> String {
     let gap = vm.last_cutover.and_then(|cutover| cutover.gap_us).map(|gap_us| format!("{gap_us} us"));
     format_fields([
         ("VM", vm.id.to_string()),
         ("Tenant", vm.tenant.to_string()),
         ("Host", format_optional(vm.host.as_ref())),
+        ("Ports", details.format_states()),
         ("Epoch", vm.epoch.to_string()),
         ("Latest epoch", vm.latest_epoch.to_string()),
         ("Version", vm.version.to_string()),
@@ -387,5 +408,6 @@ fn format_explanation(explanation: &Explanation) -> String {
         ("Version", explanation.version.to_string()),
         ("Epoch", explanation.epoch.to_string()),
         ("Host", format_optional(explanation.host.as_ref())),
+        ("Port", format_optional(explanation.port_state)),
     ])
 }

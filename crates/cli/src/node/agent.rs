@@ -11,6 +11,7 @@ use clap::Args;
 use epochwall_agent::{
     AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover, read_namespace_offset,
 };
+use epochwall_client::types::PortState;
 use epochwall_datapath::{DatapathConfig, DropReason};
 use epochwall_transport::renewal::run_agent_renewals;
 use epochwall_transport::{Endpoint, Role};
@@ -166,6 +167,10 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
     writer.write_counter("agent_forwarded_packets", "Frames that were forwarded", counters.forwarded as f64)?;
     let drop_counts = DropReason::ALL.map(|reason| (reason.to_string(), counters.get_drop_count(reason)));
     writer.write_counters(("agent_dropped_packets", "Frames that were dropped"), "reason", drop_counts)?;
+    let nic_states = node.list_nic_states();
+    let count_nics = |state| nic_states.iter().filter(|&&other| other == state).count() as u64;
+    let nic_counts = PortState::ALL.map(|state| (state.to_string(), count_nics(state)));
+    writer.write_gauges(("agent_nics", "NICs of the VMs whose gates are open"), "state", nic_counts)?;
     node.read(|agent, now| {
         let open_count = agent.list_vm_statuses(now).filter(|status| status.is_open).count();
         writer.write_gauge(
@@ -189,7 +194,7 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
             "VMs that are placed or staged here",
             agent.list_vm_statuses(now).count() as f64,
         )?;
-        writer.write_gauge("agent_open_gates", "VMs whose traffic is forwarded", open_count as f64)?;
+        writer.write_gauge("agent_open_gates", "VMs whose gates are open", open_count as f64)?;
         let help = "Time for which running VMs had no open gate or no lease, summed over VMs";
         writer.write_counter("agent_dropped_vm_seconds", help, agent.get_dropped_vm_time().as_secs_f64())
     })

@@ -37,8 +37,19 @@ impl MetricWriter<'_, '_> {
         label: &str,
         keys: impl IntoIterator<Item = String>,
     ) -> fmt::Result {
+        self.write_gauges((name, help), label, keys.into_iter().map(|key| (key, 1)))
+    }
+
+    /// Writes one gauge for each value of `label`. Label values are not escaped.
+    pub fn write_gauges(
+        &mut self,
+        (name, help): (&str, &str),
+        label: &str,
+        values: impl IntoIterator<Item = (String, u64)>,
+    ) -> fmt::Result {
         let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        keys.into_iter().try_for_each(|key| ConstGauge::new(1_i64).encode(encoder.encode_family(&[(label, key)])?))
+        (values.into_iter())
+            .try_for_each(|(key, value)| ConstGauge::new(value).encode(encoder.encode_family(&[(label, key)])?))
     }
 
     /// Writes one counter for each value of `label`. Label values are not escaped.
@@ -125,10 +136,15 @@ pub async fn serve_monitoring(
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     };
+    // An agent reads the interfaces of every port, which must not delay its event loop.
+    let get_metrics = async move || match tokio::task::spawn_blocking(move || render()).await {
+        Ok(text) => Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
+        Err(_) => Err(StatusCode::INTERNAL_SERVER_ERROR),
+    };
     let router = Router::new()
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(get_readiness))
-        .route("/metrics", get(async move || ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], render())));
+        .route("/metrics", get(get_metrics));
     tokio::spawn(axum::serve(listener, router).into_future());
     Ok(())
 }

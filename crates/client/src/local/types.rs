@@ -76,10 +76,13 @@ pub struct Port {
     /// The path of each vhost-user socket without a front end, and the name of each interface that is deleted or down, with the reason.
     #[serde(default)]
     pub disconnections: Vec<String>,
+    /// Why large frames are lost, as with different MTUs. The answer to an attachment also says if the TAP was up without a filter.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// Frames in both directions, counted by this agent process.
     pub received: u64,
     pub transmitted: u64,
-    /// Frames that passed the filter, and that an interface refused because it was down or full.
+    /// Frames that passed the filter, and that an interface refused because it was down or full, or its MTU was too low.
     pub transmit_errors: u64,
     /// Frames that were lost before the filter, mostly because the port's queue was full.
     pub receive_errors: u64,

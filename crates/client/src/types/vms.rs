@@ -11,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use self::nics::{Nic, NicPatch};
 use super::bounded::{deserialize_list, deserialize_optional_list};
-use super::{MatchedMember, PassedTier};
+use super::{MatchedMember, PassedTier, PortState};
 
 const MAX_ADDRESSES_PER_VM: usize = 256;
 pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
@@ -372,13 +372,16 @@ pub enum Verdict {
     Drop,
 }
 
-/// What the VM's port decides for a packet, under the committed rules and its tracked connections.
+/// What the VM's port decides for a packet, under the committed rules, its tracked connections and its present state.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub verdict: Verdict,
     pub reason: String,
-    /// The counter of a dropped packet, such as `denied_by_rule`.
+    /// The counter of a dropped packet, such as `denied_by_rule`, or the `port_state` that stops a permitted one.
     pub drop_reason: Option<String>,
+    /// Null if the filter drops the packet, the VM is not placed, or its host did not say.
+    #[serde(default)]
+    pub port_state: Option<PortState>,
     /// The conditions under which the verdict is the opposite. Each depends on the payload or on the host's state.
     pub exceptions: Vec<String>,
     /// Null if no rule matches, or if the packet is decided before the rules.

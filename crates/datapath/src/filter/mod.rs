@@ -317,6 +317,10 @@ impl VmState {
         }
     }
 
+    pub fn record_transmit_failures(&mut self, direction: Direction, count: usize) {
+        self.counters[direction as usize].add_transmit_failures(count);
+    }
+
     /// Parses and classifies the frame again, so that batches need not keep these details for every frame.
     #[cold]
     fn log_drop(&mut self, gate: &Gate, batch: &Batch<'_>, frame: &[u8], reason: DropReason, now: u64) {

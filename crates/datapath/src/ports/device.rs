@@ -137,6 +137,12 @@ impl PortDevice {
         output.into_iter().chain([input]).filter_map(|device| device.read_mtu(&input.descriptor)).min()
     }
 
+    /// Returns the MTUs of this device, whose packet socket the queries use, and of `other`.
+    pub(super) fn read_both_mtus(&self, other: &Self) -> Option<[usize; 2]> {
+        let (Self::Kernel(own), Self::Kernel(other)) = (self, other) else { return None };
+        Some([own.read_mtu(&own.descriptor)?, other.read_mtu(&own.descriptor)?])
+    }
+
     /// Returns how many buffers the receiver has for transmitted frames, if the device knows it.
     pub(super) fn count_receive_buffers(&self) -> Option<usize> {
         if let Self::VhostUser(device) = self { device.count_receive_buffers() } else { None }

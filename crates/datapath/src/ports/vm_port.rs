@@ -11,7 +11,7 @@ use super::deferred::DeferredFrames;
 use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
-use super::{FrameBuffers, NextPoll, Port};
+use super::{FRAME_CAPACITY, FrameBuffers, NextPoll, Port};
 use crate::clock::read_clock;
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::mask::iter_bits;
@@ -20,6 +20,8 @@ use crate::verdict::{BatchResult, Verdict};
 
 /// For this long after a takeover, a backlog waits for the buffers of a vhost-user receiver.
 const PACING_PERIOD: Duration = Duration::from_millis(200);
+/// For this long after a frame that exceeded the receive buffers, the port's status reports it.
+const OVERSIZE_REPORT_PERIOD: Duration = Duration::from_secs(60);
 
 /// Both sides of one VM's port. No other port may use either.
 #[derive(Debug)]
@@ -47,6 +49,10 @@ pub struct PortStatus {
     pub counters: PortCounters,
     /// The path of each vhost-user socket without a front end, with the reason.
     pub disconnections: Vec<String>,
+    /// Of the guest's side and the uplink, if both are interfaces.
+    pub mtus: Option<[usize; 2]>,
+    /// Whether a frame has recently exceeded 64 KiB, as those of BIG TCP do.
+    pub has_oversized_frames: bool,
 }
 
 /// The frames of one port since it was attached, in both directions.
@@ -75,6 +81,7 @@ pub(crate) struct VmPort {
     /// Newer than the deferred frames, and older than those in the devices' queues.
     pub backlogs: PortBacklogs,
     pacing_deadline: Duration,
+    oversized_frame_time: Option<Duration>,
     is_receiving: bool,
     /// Whether frames only go to `backlogs`, and a front end's requests wait.
     is_buffering: bool,
@@ -94,6 +101,7 @@ impl VmPort {
             deferred: Direction::ALL.map(|_| DeferredFrames::new()),
             backlogs,
             pacing_deadline: read_clock() + PACING_PERIOD,
+            oversized_frame_time: None,
             is_receiving: true,
             is_buffering: false,
             frame_limit: BATCH_SIZE,
@@ -107,7 +115,14 @@ impl VmPort {
             self.counters.receive_errors += device.take_overflow_count();
             disconnections.extend(device.get_vhost_user().and_then(|device| device.describe_disconnection()));
         }
-        PortStatus { counters: self.counters, disconnections }
+        PortStatus {
+            counters: self.counters,
+            disconnections,
+            mtus: self.devices.as_ref().and_then(|devices| devices.guest.read_both_mtus(&devices.uplink)),
+            has_oversized_frames: self
+                .oversized_frame_time
+                .is_some_and(|time| read_clock() < time + OVERSIZE_REPORT_PERIOD),
+        }
     }
 
     /// Stops filtering. The held and the unfiltered frames, and all later ones, go to `backlogs`.
@@ -190,7 +205,10 @@ impl Port for VmPort {
                     iter_bits(result.forwarded).map(|index| frames[index]).collect();
                 let refused_count = output.transmit_frames(&forwarded);
                 counters.transmitted += (forwarded.len() - refused_count) as u64;
-                counters.transmit_errors += refused_count as u64;
+                if refused_count > 0 {
+                    counters.transmit_errors += refused_count as u64;
+                    pipeline.record_transmit_failures(vm, direction, refused_count);
+                }
                 result
             };
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
@@ -229,6 +247,12 @@ impl Port for VmPort {
             received_count += frames.len() as u64;
             let result = forward_frames(pipeline, output, direction, &frames, held.has_capacity());
             *frame_limit = result.frame_limit;
+            // The filter drops a frame that was truncated to its buffer.
+            if (result.forwarded.count_ones() as usize) < frames.len()
+                && frames.iter().any(|frame| frame.len() >= FRAME_CAPACITY)
+            {
+                self.oversized_frame_time = Some(pipeline.now);
+            }
             has_first_fragment |= result.has_first_fragment;
             for (frame, _) in frames.iter().zip(result.verdicts).filter(|(_, verdict)| *verdict == Verdict::Hold) {
                 held.hold_frame(direction, frame, pipeline.now);
@@ -255,18 +279,46 @@ mod tests {
 
     use super::*;
     use crate::ports::create_frame_buffers;
+    use crate::statistics::VerdictCounters;
     use crate::tests::fixture::{TestVm, create_id};
     use crate::tests::frames::{FAMILIES, Packet};
-    use crate::{DeviceKind, KernelDevice};
+    use crate::{DeviceKind, DropReason, KernelDevice};
 
-    #[test]
-    fn a_turn_makes_at_most_1024_segments_and_the_other_frames_follow_in_order() {
+    /// Returns the peers of the guest's side and of the uplink, and the port.
+    fn create_port() -> (UnixDatagram, UnixDatagram, VmPort) {
         let [(guest_peer, guest), (uplink_peer, uplink)] = [(); 2].map(|()| {
             let (peer, device) = UnixDatagram::pair().unwrap();
             [&peer, &device].into_iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
             (peer, KernelDevice::new(DeviceKind::PacketSocket, device.into()).into())
         });
-        let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default());
+        let port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink }, PortBacklogs::default());
+        (guest_peer, uplink_peer, port)
+    }
+
+    #[test]
+    fn a_refused_frame_counts_as_dropped_and_an_oversized_one_is_reported() {
+        let (guest_peer, uplink_peer, mut port) = create_port();
+        let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());
+        let message =
+            [&[0; 10][..], &Packet::create_udp(FAMILIES[0], Direction::Egress, [1, 53], 40).to_frame()].concat();
+        let mut send_message = |message: &[u8]| {
+            guest_peer.send(message).unwrap();
+            port.poll_port(&mut vm.pipeline, &mut buffers);
+            port.read_status()
+        };
+        assert_eq!(send_message(&message).counters.transmitted, 1);
+        drop(uplink_peer);
+        assert!(!send_message(&message).has_oversized_frames);
+        let oversized_message = [&[1, 1][..], &message[2..], &vec![0; FRAME_CAPACITY]].concat();
+        assert!(send_message(&oversized_message).has_oversized_frames);
+        for counters in [vm.gate.connections.get_counters().egress, VerdictCounters::sum([&*vm.pipeline.counters])] {
+            assert_eq!([counters.forwarded, counters.get_drop_count(DropReason::TransmitFailed)], [1, 1]);
+        }
+    }
+
+    #[test]
+    fn a_turn_makes_at_most_1024_segments_and_the_other_frames_follow_in_order() {
+        let (guest_peer, uplink_peer, mut port) = create_port();
         let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());
         // Each stands for 400 datagrams of one byte.
         let messages = [0, 1, 2, 3, 4, 5, 6].map(|source_port| {

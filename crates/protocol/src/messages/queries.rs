@@ -27,6 +27,8 @@ pub enum HostQuery {
     Inventories { first: HistoryId, history: HistoryId },
     /// Like `Traffic`, if the host also knows that the VM is `tenant`'s. Release 0.2 closes the link instead.
     TenantTraffic { vm: Id, epoch: Epoch, tenant: Id },
+    /// The API's `Vec<NicPort>`, under the condition of `Traffic`. Release 0.3 closes the link instead.
+    Ports { vm: Id, epoch: Epoch, additional_nics: Vec<Id> },
 }
 
 /// What a host held when its last session of a history ended. It is the host's claim, and proves nothing.

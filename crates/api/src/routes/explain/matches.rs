@@ -33,7 +33,7 @@ impl Matcher<'_> {
         let denies_any_address = |rule: Rule| rule.action == Action::Deny && !rule.names_remote_address();
         let policies = self.tables.list_tiered_policies(self.vm).filter(|(tier, _, rules)| {
             *tier != Tier::Tenant
-                && !rules.find_match_with(direction, header, &is_member).is_some_and(denies_any_address)
+                && !rules.find_match_with(direction, header, is_member).is_some_and(denies_any_address)
         });
         let found = find_tiered_match(policies, direction, header, is_member);
         let is_denied = found.decision.as_ref().is_some_and(|(_, found)| found.rule.action == Action::Deny);

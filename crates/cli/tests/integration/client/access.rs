@@ -79,6 +79,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "PUT /v1/vms/owner-vm 404",
             "GET /v1/vms/owner-vm/drops 404",
             "GET /v1/vms/owner-vm/explain 404",
+            "GET /v1/vms/owner-vm/ports 404",
         ]
     );
     assert_eq!(
@@ -103,6 +104,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "POST /v1/vms/owner-vm/migration/cutover 400",
             "PATCH /v1/vms/owner-vm/nics 400",
             "POST /v1/vms/owner-vm/place 400",
+            "GET /v1/vms/owner-vm/ports 200",
         ]
     );
     for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=owner.web"] {

@@ -51,6 +51,7 @@ fn tenant_sees_why_its_packets_were_dropped_across_migrations() {
     let traffic = tenant.get("/v1/vms/dr1-vm/drops");
     assert_eq!(traffic["ingress"], json!({"forwarded": 1, "dropped": {"denied_by_rule": 2, "no_matching_rule": 1}}));
     assert_eq!((&traffic["host"], &traffic["is_forwarding"]), (&json!("host-0"), &json!(true)));
+    assert_eq!(traffic["ports"][0]["state"], "probe_only");
     let run = tenant.run("vm drops dr1-vm");
     assert_contains(&run.expect(0, "tcp 203.0.113.9:50000 > 10.0.0.5:22").stdout, "denied_by_rule=2");
     SHARED.create_tenant("dr2").run("vm drops dr1-vm").expect(3, "does not exist");

@@ -58,6 +58,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/migration/cutover", "post", ORCHESTRATOR),
     ("/vms/{id}/nics", "patch", ORCHESTRATOR),
     ("/vms/{id}/place", "post", ORCHESTRATOR),
+    ("/vms/{id}/ports", "get", BOTH),
 ];
 
 fn list_keys(object: &Value) -> BTreeSet<String> {

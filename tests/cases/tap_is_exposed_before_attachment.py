@@ -1,0 +1,45 @@
+"""The recipe of docs/hypervisor.md sets the TAP and the uplink up before `port attach`, which joins the guest and the VMs'
+network to the host's own stack until then.
+
+Expected: with the manual's commands, no interface of the port is up without its filter, and the port passes frames. With the
+former order, `port attach` warns. Both hold again after the TAP is recreated.
+--control: only the manual's commands run.
+"""
+
+import re
+from pathlib import Path
+
+from packet_driver import run_local_command, run_shell, start_configured_cluster, wait_until
+from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, run_check
+
+MANUAL = Path(__file__).resolve().parents[2] / "docs/hypervisor.md"
+
+
+def list_exposed_interfaces():
+    up_names = re.findall(r"^\d+: (tap0|uplink0)[:@]", run_shell("ip -oneline link show up"), re.MULTILINE)
+    return [name for name in up_names if "bytecode" not in run_shell(f"tc filter show dev {name} ingress")]
+
+
+def run_case():
+    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+        cluster.create_vm("web-1", "host-0", [])
+        cluster.call_api("PATCH", "/v1/vms/web-1", {"mac": GUEST_MAC, "addresses": [GUEST_ADDRESS]})
+        environment = (
+            f'epochwall() {{ {cluster.binary} "$@" --data-directory {cluster.nodes["host-0"]["data_directory"]}; }}'
+        )
+        failures = []
+        for line in re.search(r"```sh\n(.*?)```", MANUAL.read_text(), re.DOTALL)[1].splitlines():
+            run_shell(f"{environment}\n{line}")
+            failures += [f"{name} is up without a filter after `{line}`" for name in list_exposed_interfaces()]
+        list_ports = lambda: run_local_command(cluster, "host-0", "port", "list")
+        if not wait_until(lambda: list_ports()[0]["disconnections"] == []):
+            failures.append(f"the manual's port does not work: {list_ports()}")
+        for is_up in [] if IS_CONTROL else [True, False]:
+            run_shell("ip link delete tap0; ip tuntap add tap0 mode tap vnet_hdr" + "; ip link set tap0 up" * is_up)
+            port = run_local_command(cluster, "host-0", *"port attach web-1 --tap tap0 --uplink uplink0".split())
+            if any("without a filter" in warning for warning in port.get("warnings", [])) != is_up:
+                failures.append(f"a recreated TAP that is {'up' if is_up else 'down'} gave {port}")
+        return bool(failures), f"failures: {failures}"
+
+
+run_check(run_case)
