@@ -12,8 +12,8 @@ from testbed.upgrade_traffic import REVOKED_PORT, RULES, SERVICE_PORT, VM_HOSTS,
 
 # The stored state is then a snapshot and the entries after it.
 SNAPSHOT_ARGUMENT = "--store-argument=--snapshot-threshold-bytes=2000"
-# These describe the running cluster, and are not stored.
-LIVE_FIELDS = {"is_forwarding", "is_enforced", "state", "applied_revision"}
+# Release 0.2 counts no VM for a fleet policy.
+DERIVED_FIELDS = {"vm_count"}
 
 
 def write_data(cluster: UpgradingCluster, release: str) -> list[str]:
@@ -25,10 +25,10 @@ def write_data(cluster: UpgradingCluster, release: str) -> list[str]:
     cluster.call_api("POST", "vms/migrated/migration/cutover", {"epoch": epoch})
     cluster.call_api("PATCH", "policies/vm-0", {"remove": ["revoked"]})
     cluster.call_api("POST", "tokens", {"id": "reader", "role": "tenant", "tenant": "t"})
-    paths = ["vms", "policies", "tokens", "policies/vm-0/versions", *(f"policies/{vm}" for vm in VM_HOSTS)]
+    paths = ["vms", "policies", "tokens", "policies/vm-0/history", *(f"policies/{vm}" for vm in VM_HOSTS)]
     if release != "0.1":
         cluster.call_api("PUT", "address-sets/blocked", {"addresses": ["192.0.2.0/24", "2001:db8::/32"]})
-        denial = {**RULES[0], "action": "deny", "source": "set:blocked"}
+        denial = {**RULES[0], "action": "deny", "source_set": "blocked"}
         cluster.call_api("PUT", "policies/fleet", {"rules": [denial]})
         cluster.call_api("PUT", "fleet-policies", {"policies": ["fleet"]})
         paths += ["address-sets/blocked", "policies/fleet", "fleet-policies"]
@@ -38,7 +38,7 @@ def write_data(cluster: UpgradingCluster, release: str) -> list[str]:
 def find_difference(actual: JsonValue, expected: JsonValue, path: str) -> str | None:
     """`actual` may have further fields."""
     if isinstance(expected, dict) and isinstance(actual, dict):
-        names = sorted(expected.keys() - LIVE_FIELDS)
+        names = sorted(expected.keys() - DERIVED_FIELDS)
         differences = (find_difference(actual.get(name), expected[name], f"{path}.{name}") for name in names)
     elif isinstance(expected, list) and isinstance(actual, list) and len(actual) == len(expected):
         differences = (find_difference(*items, path) for items in zip(actual, expected, strict=True))
