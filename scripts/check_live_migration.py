@@ -39,6 +39,8 @@ RULES = [
     REVOCABLE_RULE,
 ]
 SLOW_COPY_BYTES_PER_S, FAST_COPY_BYTES_PER_S = 1 << 20, 1 << 30
+# A repeat needs this after a copy that ended without a driver.
+RUN_STATE_OPTION = ("--run-state", "running")
 DOWNTIME_LIMIT_MS = 30
 
 
@@ -189,10 +191,10 @@ class Scenario:
         parameters = {"max-bandwidth": bytes_per_s, "downtime-limit": DOWNTIME_LIMIT_MS}
         self.running_copy.execute_command("migrate-set-parameters", parameters)
 
-    def migrate_guest(self, copy: Qemu) -> int:
+    def migrate_guest(self, copy: Qemu, *options: str) -> int:
         """Returns the driver's switchover time in microseconds."""
         self.set_copy_rate(FAST_COPY_BYTES_PER_S)
-        command = self.cluster.get_client_command(*self.get_migration_arguments(copy))
+        command = self.cluster.get_client_command(*self.get_migration_arguments(copy), *options)
         report = json.loads(self.cluster.control.run_command(*command))
         self.running_copy.process.wait(30)
         self.running_copy, self.source, self.target = copy, self.target, self.source
@@ -238,11 +240,11 @@ class Scenario:
         return copy
 
     def kill_driver_and_rerun(self) -> None:
-        self.migrate_guest(self.kill_driver_until_copy_ends())
+        self.migrate_guest(self.kill_driver_until_copy_ends(), *RUN_STATE_OPTION)
 
     def kill_driver_and_roll_back(self) -> None:
         copy = self.kill_driver_until_copy_ends()
-        driver = self.cluster.start_client(*self.get_migration_arguments(copy), "--roll-back")
+        driver = self.cluster.start_client(*self.get_migration_arguments(copy), "--roll-back", *RUN_STATE_OPTION)
         check_condition(driver.wait(60) == 0, "the rollback failed")
         copy.process.wait(30)
 
@@ -260,7 +262,7 @@ class Scenario:
         self.source.run_local_command("local", "release", VM, "--epoch", epoch)
         self.target.run_local_command("local", "wait", VM, "--epoch", epoch)
         copy.process.kill()
-        driver = self.cluster.start_client(*self.get_migration_arguments(copy))
+        driver = self.cluster.start_client(*self.get_migration_arguments(copy), *RUN_STATE_OPTION)
         check_condition(driver.wait(60) != 0, "a migration without a target succeeded")
 
     def pause_store_during_copy(self) -> None:

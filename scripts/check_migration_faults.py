@@ -39,6 +39,9 @@ SECTOR_BYTES = 512
 TARGET_MODES = ("defer", "defer -S", "tcp", "tcp -S")
 MONITOR_NAMES = ("qmp", "observer", "events")
 FIRST_PORT = 10000
+RUN_STATE_OPTION = ("--run-state", "running")
+# Part of an error, and the option that it asks for.
+INSTRUCTIONS = [("repeat this with --roll-back", ("--roll-back",)), ("no command has recorded", RUN_STATE_OPTION)]
 
 
 @dataclass(frozen=True)
@@ -166,11 +169,14 @@ class Migration:
         if plan.step and not plan.step[1].startswith("query-"):
             check_condition(plan.step in plan.steps, "the driver did not reach the step")
         if not has_succeeded and self.case.tries_rollback:
-            self.run_driver(FaultPlan(unreachable_peers={"target-qmp"}), "--roll-back")
+            self.run_driver(FaultPlan(unreachable_peers={"target-qmp"}), "--roll-back", *RUN_STATE_OPTION)
         if not has_succeeded:
             message = self.run_driver(FaultPlan())[1]
-        if "repeat this with --roll-back" in message:
-            message = self.run_driver(FaultPlan(), "--roll-back")[1]
+        options = list[str]()
+        for instruction, option in INSTRUCTIONS * 2:
+            if instruction in message:
+                options += option
+                message = self.run_driver(FaultPlan(), *options)[1]
         self.check_no_stale_copy_ran()
         states = [copy.get_run_state() for copy in (self.source, self.target)]
         check_condition(states.count("running") == 1, f"the run states are {states} after: {message}")

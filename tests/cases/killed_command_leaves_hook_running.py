@@ -5,6 +5,7 @@ operator repeats the command.
 Expected (docs/cli.md): the repeat "runs the hook again", and a hook ends at `--hook-timeout`.
 Got: two hooks run at once for one VM and epoch, and nothing ever ends the first.
 `--control` sends no signal, and repeats the command after its hook's timeout.
+`--slow-exit`: the hook takes 2 s to exit after SIGTERM. `--stop`: the signal is SIGSTOP, so only the timeout can end the hook.
 """
 
 import os
@@ -12,12 +13,14 @@ import signal
 import subprocess
 
 import migration_driver as driver
+import packet_driver
 
 
 def run_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     id_file = testbed.directory / "hook-ids"
-    hook = testbed.write_program("hook", f"echo $$ >>{id_file}; exec sleep 30")
+    body = "trap 'sleep 2' TERM; sleep 30 & wait" if arguments.slow_exit else "exec sleep 30"
+    hook = testbed.write_program("hook", f"echo $$ >>{id_file}; {body}")
     list_hook_ids = lambda: list(map(int, id_file.read_text().split())) if id_file.exists() else []
     count_running_hooks = lambda: sum(not driver.has_exited(hook_id) for hook_id in list_hook_ids())
     command = testbed.get_client_command(
@@ -25,6 +28,10 @@ def run_case(testbed, arguments):
     )
     client = testbed.start_process(command, start_new_session=True, stdout=subprocess.DEVNULL)
     driver.wait_until(lambda: len(list_hook_ids()) == 1, "the hook runs")
+    if arguments.stop:
+        os.killpg(client.pid, signal.SIGSTOP)
+        has_ended = packet_driver.wait_until(lambda: count_running_hooks() == 0, 20)
+        return not has_ended, f"the hook of the stopped command ended at its timeout: {has_ended}"
     if not arguments.control:
         os.killpg(client.pid, signal.SIGKILL)
     client.wait(30)
@@ -39,4 +46,9 @@ def run_case(testbed, arguments):
     )
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+def add_arguments(parser):
+    parser.add_argument("--slow-exit", action="store_true")
+    parser.add_argument("--stop", action="store_true")
+
+
+driver.run_script(run_case, __doc__, needs_qemu=False, add_arguments=add_arguments)

@@ -306,6 +306,20 @@ class Testbed:
             wait_for_disk_write(disk)
         return copy
 
+    def start_slowly_copied_guests(self, disk):
+        """Returns a source and its target. QEMU sends at least 1.3 MB/s, and 9 bytes for each unused page, so their copy takes 7 s."""
+        options = ["-m", "4096", "-drive", f"file={disk},format=raw,throttling.iops-total=400"]
+        source, target = self.start_qemu(options, is_incoming=False), self.start_qemu(options, is_incoming=True)
+        wait_for_disk_write(disk)
+        source.set_copy_rate(64 << 10)
+        return source, target
+
+    def is_run_state_required(self, command, source, target):
+        """Returns whether `command` asks for `--run-state`, and leaves both copies paused and the gate on host-0."""
+        exit_code, output = self.run_client(*command)
+        states = [source.get_run_state(), target.get_run_state(), self.is_gate_open("host-0", "web")]
+        return exit_code != 0 and "--run-state" in output and states == ["postmigrate", "paused", True]
+
     def get_migration_arguments(self, vm, source_host, target_host, source, target):
         return [
             "vm",

@@ -30,6 +30,7 @@ def run_case(testbed, arguments):
     driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
     if not arguments.control:
         qmp_proxy.cut_connections()
+    first_attempt += ["--run-state", "running"]
     testbed.run_client(*first_attempt, *(["--roll-back"] if arguments.control else []))
     driver.wait_for_disk_write(disk)
     qmp_proxy.is_cut = False

@@ -23,7 +23,7 @@ def run_case(testbed, arguments):
         client.wait()
     testbed.run_local_command("host-1", "port", "detach", "web")
     if not arguments.control:
-        client = testbed.start_client(*command)
+        client = testbed.start_client(*command, "--run-state", "running")
     source.set_copy_rate(1 << 30)
     exit_code, _ = testbed.finish_client(client)
     is_reachable = driver.is_guest_reachable(5)

@@ -2,7 +2,7 @@
 
 Trigger: the owner pauses the guest during the copy (QMP `stop`). The command is killed, the owner resumes the guest (`cont`),
 and the copy ends with a running guest. The command is repeated.
-Expected (E13): the VM runs on its target.
+Expected (E13): the repeat asks for `--run-state`, and with that the VM runs on its target.
 Got: exit code 0, and the target stays paused.
 `--control` resumes the guest before the kill. `--roll-back` repeats with that flag, and expects the source to run.
 """
@@ -15,11 +15,7 @@ import migration_driver as driver
 def run_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
-    # QEMU sends at least 1.3 MB/s, and 9 bytes for each unused page. So this copy takes 7 s.
-    options = ["-m", "4096", "-drive", f"file={disk},format=raw,throttling.iops-total=400"]
-    source, target = testbed.start_qemu(options, is_incoming=False), testbed.start_qemu(options, is_incoming=True)
-    driver.wait_for_disk_write(disk)
-    source.set_copy_rate(64 << 10)
+    source, target = testbed.start_slowly_copied_guests(disk)
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     client = testbed.start_client(*command)
     source.wait_for_copy_start()
@@ -35,7 +31,10 @@ def run_case(testbed, arguments):
     client.wait()
     source.set_copy_rate(1 << 30)
     driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
-    result = testbed.finish_client(testbed.start_client(*command, *["--roll-back"] * arguments.roll_back))
+    command += ["--roll-back"] * arguments.roll_back
+    if not testbed.is_run_state_required(command, source, target):
+        return True, "the repeat chose a run state that it had not observed"
+    result = testbed.run_client(*command, "--run-state", "running")
     driver.require_condition(result[0] == 0, f"the repeat failed: {result}")
     run_state = (source if arguments.roll_back else target).get_run_state()
     return run_state != "running", f"the guest's run state was {run_state} after the repeat: {result}"

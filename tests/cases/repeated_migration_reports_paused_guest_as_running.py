@@ -14,10 +14,7 @@ import migration_driver as driver
 def run_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
-    options = ["-m", "4096", "-drive", f"file={disk},format=raw,throttling.iops-total=400"]
-    source, target = testbed.start_qemu(options, is_incoming=False), testbed.start_qemu(options, is_incoming=True)
-    driver.wait_for_disk_write(disk)
-    source.set_copy_rate(64 << 10)
+    source, target = testbed.start_slowly_copied_guests(disk)
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     client = testbed.start_client(*command)
     source.wait_for_copy_start()

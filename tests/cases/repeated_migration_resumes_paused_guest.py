@@ -2,7 +2,7 @@
 
 Trigger: QMP `stop` on another monitor of the source during the copy. The command is killed, the copy ends, and the command
 is repeated.
-Expected: the VM moves, and stays paused.
+Expected: the repeat asks for `--run-state`, and with that the VM moves, and stays paused.
 Got: the target runs.
 `--unobserved` kills the command before the pause. `--control` resumes the guest before the kill, and expects it to run.
 """
@@ -15,11 +15,7 @@ import migration_driver as driver
 def run_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
-    # QEMU sends at least 1.3 MB/s, and 9 bytes for each unused page. So this copy takes 7 s.
-    options = ["-m", "4096", "-drive", f"file={disk},format=raw,throttling.iops-total=400"]
-    source, target = testbed.start_qemu(options, is_incoming=False), testbed.start_qemu(options, is_incoming=True)
-    driver.wait_for_disk_write(disk)
-    source.set_copy_rate(64 << 10)
+    source, target = testbed.start_slowly_copied_guests(disk)
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     client = testbed.start_client(*command)
     source.wait_for_copy_start()
@@ -34,9 +30,12 @@ def run_case(testbed, arguments):
     client.wait()
     source.set_copy_rate(1 << 30)
     driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
-    driver.require_condition(testbed.finish_client(testbed.start_client(*command))[0] == 0, "the repeat failed")
+    if not testbed.is_run_state_required(command, source, target):
+        return True, "the repeat chose a run state that it had not observed"
+    expected_state = "running" if arguments.control else "paused"
+    driver.require_condition(testbed.run_client(*command, "--run-state", expected_state)[0] == 0, "the repeat failed")
     run_state = target.get_run_state()
-    return run_state != ("running" if arguments.control else "paused"), f"the target was {run_state}"
+    return run_state != expected_state, f"the target was {run_state}"
 
 
 driver.run_script(

@@ -75,6 +75,7 @@ def run_case(testbed, arguments):
     source.set_copy_rate(1 << 20)
     interrupt_migration = crash_source_host if arguments.case == "source-crash" else delay_cutover_reply
     interrupt_migration(testbed, migration, source, target, arguments.control)
+    migration += ["--run-state", "running"]
     exit_codes = [testbed.run_client(*migration)[0] for _ in range(REPEAT_COUNT)]
     if target.get_run_state() != "running":
         exit_codes.append(testbed.run_client(*migration, "--roll-back")[0])

@@ -36,7 +36,7 @@ def run_case(testbed, arguments):
     else:
         proxy.requests_pass.clear()
     start_time = time.monotonic()
-    testbed.start_client(*command)
+    testbed.start_client(*command, "--run-state", "running")
     driver.wait_until(lambda: target.get_run_state() == "running", "the target runs", 90)
     pause_s = time.monotonic() - start_time
     has_bug = pause_s > PAUSE_LIMIT_S

@@ -1,8 +1,10 @@
 """`vm migrate` cancels a copy whose target receives data all the time, and reports that it accepted none.
 
 Trigger: the link needs over 20 s for the bytes that the source QEMU has written to its socket buffer. Here it has 128 kbit/s.
-Expected (docs/hypervisor.md): a rollback only if "the target accepts no data for 20 s".
-Got: QEMU's `transferred` counts the bytes written to the socket, so it is constant while that buffer drains.
+Expected (docs/hypervisor.md): the guest is paused meanwhile, so the VM returns to its source at `--pause-timeout`, and the
+error names that option. With `--long-timeout`, the option is raised, and the VM moves.
+Got: QEMU's `transferred` counts the bytes written to the socket, so it is constant while that buffer drains. No option
+let the copy finish.
 `--control` uses 2 Mbit/s.
 """
 
@@ -20,9 +22,16 @@ def run_case(testbed, arguments):
     packet_driver.run_shell(f"""ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb
         tc class add dev lo parent 1: classid 1:1 htb rate {2000 if arguments.control else 128}kbit
         tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1""")
-    exit_code, output = testbed.finish_client(testbed.start_client(*command), 150)
-    has_bug = "accepted no data" in output
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the target QEMU is {target.get_run_state()}"
+    command += ["--pause-timeout", "5m"] * arguments.long_timeout
+    exit_code, output = testbed.finish_client(testbed.start_client(*command), 300)
+    run_states = [source.get_run_state(), target.get_run_state()]
+    if arguments.control or arguments.long_timeout:
+        has_bug = exit_code != 0 or run_states[1] != "running"
+    else:
+        has_bug = "--pause-timeout" not in output or run_states != ["running", "absent"]
+    return has_bug, f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the source and target QEMU are {run_states}"
 
 
-driver.run_script(run_case, __doc__)
+driver.run_script(
+    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--long-timeout", action="store_true")
+)

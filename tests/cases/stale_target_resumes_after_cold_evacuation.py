@@ -43,7 +43,7 @@ def run_case(testbed, arguments):
     driver.wait_until(lambda: any(host["state"] != "live" for host in hosts()), "host-0 is no longer live", 60)
     if not arguments.control:
         testbed.run_client("host", "evacuate", "host-0", "--cold")
-    exit_code, _ = testbed.run_client(*migration)
+    exit_code, _ = testbed.run_client(*migration, "--run-state", "running")
     time.sleep(0.5)
     state = target.get_run_state()
     result = (

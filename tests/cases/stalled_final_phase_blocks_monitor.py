@@ -1,10 +1,10 @@
 """A target that accepts no data in the last phase keeps the guest paused, if the rest of the copy exceeds the socket buffers.
 
 Trigger: the migration's TCP connection is cut just before QEMU pauses the guest with megabytes of memory left to send.
-Expected (docs/hypervisor.md, "The target accepts no data for 20 s while the guest is paused"): the VM runs on its source.
+Expected (docs/hypervisor.md, a pause of over `--pause-timeout`): the VM runs on its source.
 Got: the source QEMU blocks in its write while it holds its global lock, and answers neither `query-migrate` nor
 `migrate_cancel`. The command, a repeat and `--roll-back` all fail, and the guest stays paused.
-`--control` leaves the connection alone. `--yank` then sends QMP's out-of-band `yank`, which shows a possible repair.
+`--control` leaves the connection alone.
 """
 
 import json
@@ -39,7 +39,7 @@ def run_case(testbed, arguments):
         connection.settimeout(10)
         connection.connect(str(source.stem.with_suffix(".observer")))
         lines = connection.makefile()
-        send_message(connection, lines, {"execute": "qmp_capabilities", "arguments": {"enable": ["oob"]}})
+        send_message(connection, lines, {"execute": "qmp_capabilities"})
         if not arguments.control:
             drop_migration_packets(command[command.index("--migration-uri") + 1].rsplit(":", 1)[1])
         # This begins the last phase at once. QEMU's defaults leave up to 38 MiB for it: 300 ms at 128 MiB/s.
@@ -48,14 +48,7 @@ def run_case(testbed, arguments):
         started_at = time.monotonic()
         exit_codes = [testbed.finish_client(client, 150)[0]]
         is_reachable = driver.is_guest_reachable(3)
-        if arguments.yank:
-            print(
-                send_message(
-                    connection, lines, {"exec-oob": "yank", "arguments": {"instances": [{"type": "migration"}]}}
-                )
-            )
-            print(f"after yank, the guest answers: {driver.is_guest_reachable(5)}")
-        elif not is_reachable:
+        if not is_reachable:
             exit_codes += [testbed.run_client(*command, *options)[0] for options in ([], ["--roll-back"])]
             is_reachable = driver.is_guest_reachable(3)
     return not is_reachable, (
@@ -64,4 +57,4 @@ def run_case(testbed, arguments):
     )
 
 
-driver.run_script(run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--yank", action="store_true"))
+driver.run_script(run_case, __doc__)

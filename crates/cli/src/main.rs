@@ -77,7 +77,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    client::execute_hook_if_launcher();
+    client::run_hook_process_if_requested();
     let arguments = node::expand_config_file(std::env::args_os().collect());
     match arguments.and_then(|arguments| run_command(Cli::parse_from(arguments).command)) {
         Ok(()) => ExitCode::SUCCESS,

@@ -13,7 +13,10 @@
 //!    resumed or quit only if its tag names the migration that accounts for the VM's present placement.
 //!
 //! The store records only one of the cutover and the abort. An unreachable QEMU is never taken to be gone.
+//!
+//! A copy is resumed only if a driver has observed the guest running at the switchover, or the caller says that it was.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -26,19 +29,31 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
-use crate::firewall::{Firewall, convert_aborted_error, convert_decided_error, is_nic_in_use};
+use crate::firewall::{Firewall, is_nic_in_use};
 use crate::identity::{NicPort, VmNetwork, check_identity};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
-use crate::qemu::{Qemu, is_halted};
-use crate::qmp::QmpError;
-use crate::tag::{Role, Tag};
+use crate::qemu::Qemu;
+use crate::qmp::COMMAND_TIMEOUT;
+use crate::run_state::RunState;
+use crate::tag::{Notes, Role, Tag};
 
 /// How long the paused VM waits for the direct handoff before the store is asked to cut over.
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(500);
-const UNTAGGED: &str = "is not tagged with the VM's current migration";
-const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy \
+pub const UNTAGGED: &str = "is not tagged with the VM's current migration";
+pub const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy \
     without resuming the VM, run `epochwall vm migrate VM --cutover` and repeat this command; if both copies are \
     gone, run `epochwall vm migrate VM --abort`";
+pub const UNOBSERVED_RUN_STATE: &str = "QEMU does not show whether the guest should run, and no command has recorded \
+    that, so it stays paused; repeat this command with `--run-state running`, or with `--run-state paused` if its \
+    owner has paused it";
+
+#[derive(Clone, Copy, Debug)]
+pub struct DriverOptions {
+    /// How long the last part of the copy may keep the guest paused before the migration is rolled back.
+    pub pause_timeout: Duration,
+    /// The state in which to leave a guest whose state at the switchover is unknown.
+    pub run_state: Option<RunState>,
+}
 
 #[derive(Debug, Serialize)]
 pub struct MigrationReport {
@@ -48,23 +63,41 @@ pub struct MigrationReport {
     pub switchover_us: Option<u64>,
     /// Whether the VM stays paused, because its owner paused it during the copy.
     pub is_paused: bool,
+    /// The vhost-user netdevs whose links are down on the target, although their back ends are connected.
+    pub down_links: BTreeSet<String>,
 }
 
 pub struct Driver<F> {
-    firewall: F,
-    vm: Id,
-    source: Qemu,
-    target: Qemu,
+    pub(crate) firewall: F,
+    pub(crate) vm: Id,
+    pub(crate) source: Qemu,
+    pub(crate) target: Qemu,
+    pub(crate) options: DriverOptions,
 }
 
 impl<F: Firewall> Driver<F> {
-    pub fn new(firewall: F, vm: Id, source_qmp_socket: PathBuf, target_qmp_socket: PathBuf) -> Self {
-        Self { firewall, vm, source: Qemu::new(source_qmp_socket), target: Qemu::new(target_qmp_socket) }
+    pub fn new(firewall: F, vm: Id, source_qmp: PathBuf, target_qmp: PathBuf, options: DriverOptions) -> Self {
+        let source = Qemu::new(source_qmp, COMMAND_TIMEOUT.max(options.pause_timeout));
+        Self { firewall, vm, source, target: Qemu::new(target_qmp, COMMAND_TIMEOUT), options }
     }
 
     /// Migrates the VM over the QEMU migration URI `uri`, or continues an interrupted migration. A failure, or
     /// `cancellation` before the end of the copy, leaves the VM on its source.
     pub async fn migrate_vm(mut self, uri: &str, cancellation: impl Future<Output = ()>) -> Result<MigrationReport> {
+        let result = self.move_vm(uri, cancellation).await;
+        self.clean_up_after_error(result).await
+    }
+
+    /// Only a successful migration quits the source. A failure to restore it does not replace the error, because the
+    /// repeat that the error asks for tries again.
+    pub(crate) async fn clean_up_after_error<T>(&mut self, result: Result<T>) -> Result<T> {
+        if result.is_err() {
+            let _ = self.source.restore_capabilities(&self.vm).await;
+        }
+        result
+    }
+
+    async fn move_vm(&mut self, uri: &str, cancellation: impl Future<Output = ()>) -> Result<MigrationReport> {
         let pair = self.read_pair().await?;
         let Pair { source, target, placement, is_source_tagged, is_target_tagged, is_reverting, .. } = &pair;
         ensure!(
@@ -109,46 +142,51 @@ impl<F: Firewall> Driver<F> {
                 // The first run has checked that the target had each of the source's ports.
                 let mut ports = self.firewall.list_source_ports().await;
                 ports.iter_mut().for_each(|port| port.backend = None);
-                let copy = self.wait_for_copy(cancellation).await.map(|()| epoch);
+                let copy = self.wait_for_copy(epoch, cancellation).await.map(|()| epoch);
                 if *placement == Staged(epoch) { self.check_target_ports(copy, &ports).await } else { copy }
             }
             _ => Err(anyhow!("{pair}")),
         };
         let started_at = Instant::now();
-        let is_copied = preparation.is_ok();
-        let opening = async {
-            let epoch = preparation?;
-            // A repeat must know of the pause after the source has quit.
-            if self.source.is_paused_by_owner() {
-                let role = if pair.is_target_resuming { Role::Resuming } else { Role::Target };
-                self.target.write_tag_with_pause(&self.create_tag(epoch, role), true).await?;
-            }
-            Ok((epoch, self.open_target(epoch).await?))
+        let epoch = match preparation {
+            Ok(epoch) => epoch,
+            Err(error) => return Err(self.roll_back_after_error(error, false).await),
         };
-        let (epoch, is_handed_off) = match opening.await {
-            Ok(result) => result,
-            Err(error) => return Err(self.roll_back_after_error(error, is_copied).await),
-        };
-        if let Err(error) = self.raise_target_links(is_handed_off).await {
-            return Err(self.roll_back_after_error(error.into(), is_copied).await);
+        let run_state = self.require_run_state(epoch)?;
+        if let Err(error) = self.prepare_target(epoch).await {
+            return Err(self.roll_back_after_error(error, true).await);
         }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
-            let (tag, is_paused) = (self.create_tag(epoch, Role::Resuming), self.source.is_paused_by_owner());
-            let tagging = self.target.write_tag_with_pause(&tag, is_paused).await;
-            tagging.context("the target QEMU did not confirm its tag; repeat this command")?;
         }
-        if self.source.is_paused_by_owner() {
+        self.target.notes = Notes::default();
+        if run_state == RunState::Paused {
             return self.finish_migration(epoch, None).await;
         }
-        self.target.resume_vm().await.context("the target QEMU did not confirm cont; repeat this command")?;
+        // The record ends before `cont`, because the owner can pause the guest again from then on.
+        let resumption = async {
+            self.target.write_tag(&self.create_tag(epoch, Role::Resuming)).await?;
+            self.target.resume_vm().await
+        };
+        resumption
+            .await
+            .context("the target QEMU did not confirm cont; repeat this command with `--run-state running`")?;
         self.finish_migration(epoch, Some(started_at.elapsed().as_micros().saturating_as::<u64>())).await
     }
 
-    /// Returns the VM to its source, unless the target may have run it. The result is whether its owner's pause keeps it stopped.
-    pub async fn abort_migration(mut self) -> Result<bool> {
-        self.roll_back_migration().await?;
-        Ok(self.source.is_paused_by_owner())
+    /// Returns the guest's state at the switchover of the migration at `epoch`, if this run or an earlier one observed it,
+    /// and the target cannot have run since.
+    pub(crate) fn find_run_state(&self, epoch: u64) -> Option<RunState> {
+        if self.target.tag == Some(self.create_tag(epoch, Role::Resuming)) {
+            return None;
+        }
+        let is_tagged = |qemu: &&Qemu| qemu.tag.as_ref().is_some_and(|tag| tag.vm == self.vm && tag.epoch == epoch);
+        let record = [&self.source, &self.target].into_iter().filter(is_tagged).find_map(|qemu| qemu.notes.run_state);
+        record.or(self.source.get_observed_run_state())
+    }
+
+    pub(crate) fn require_run_state(&self, epoch: u64) -> Result<RunState> {
+        self.find_run_state(epoch).or(self.options.run_state).context(UNOBSERVED_RUN_STATE)
     }
 
     /// Refuses a QEMU that is tagged with another VM.
@@ -174,11 +212,7 @@ impl<F: Firewall> Driver<F> {
             (Deferred | Listening, _) if is_source_tagged && source != Running => (Unreachable, false),
             (state, _) => (state, false),
         };
-        if source == Unreachable && is_target_tagged {
-            self.source.has_pause_record = self.target.has_pause_record;
-        }
-        let is_target_resuming = target_role == Some(Role::Resuming);
-        Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged, is_target_resuming, is_reverting })
+        Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged, is_reverting })
     }
 
     /// Every later step trusts the tags that the copy writes. Returns the target's ports for the source's NICs.
@@ -197,7 +231,7 @@ impl<F: Firewall> Driver<F> {
         self.firewall.find_dead_target_port(ports).await.map_or(Ok(epoch), |description| Err(anyhow!(description)))
     }
 
-    fn create_tag(&self, epoch: u64, role: Role) -> Tag {
+    pub(crate) fn create_tag(&self, epoch: u64, role: Role) -> Tag {
         Tag { vm: self.vm.clone(), epoch, role }
     }
 
@@ -209,36 +243,55 @@ impl<F: Firewall> Driver<F> {
         }
         // Staging is not cancelled, because an abandoned request could commit after the rollback.
         let epoch = self.firewall.stage_target().await?;
+        self.target.notes = Notes::default();
         self.target.write_tag(&self.create_tag(epoch, Role::Target)).await?;
         self.target.disable_autostart().await?;
         if pair.target == Deferred {
             self.target.start_receiving(uri).await?;
         }
-        self.source.write_tag(&self.create_tag(epoch, Role::Source)).await?;
-        self.source.start_sending(uri).await?;
-        self.wait_for_copy(cancellation).await?;
+        self.source.start_sending(&self.create_tag(epoch, Role::Source), uri).await?;
+        self.wait_for_copy(epoch, cancellation).await?;
         Ok(epoch)
     }
 
-    async fn wait_for_copy(&mut self, cancellation: impl Future<Output = ()>) -> Result<()> {
-        let completion = async {
-            let source = self.source.wait_for_copy_end().await?;
-            ensure!(source != Unreachable, "the source QEMU did not confirm the end of the copy");
-            let failure = self.source.last_failure.as_deref().unwrap_or("it was cancelled");
-            ensure!(source == Sent, "QEMU's migration failed: {failure}");
-            check_loaded(self.target.wait_for_copy_end().await?)
-        };
-        tokio::select! {
+    async fn wait_for_copy(&mut self, epoch: u64, cancellation: impl Future<Output = ()>) -> Result<()> {
+        let source = tokio::select! {
             biased;
-            () = cancellation => bail!("the migration was cancelled"),
-            result = completion => result,
+            () = cancellation => {
+                self.source.close_migration_connection().await;
+                bail!("the migration was cancelled")
+            }
+            source = self.source.wait_for_copy_end(self.options.pause_timeout) => source?,
+        };
+        ensure!(source != Unreachable, "the source QEMU did not confirm the end of the copy");
+        let failure = self.source.last_failure.as_deref().unwrap_or("it was cancelled");
+        ensure!(source == Sent, "QEMU's migration failed: {failure}");
+        // With a return path, the source completes after its target.
+        let (target, tag) = self.target.read_state_and_tag().await?;
+        check_loaded(target)?;
+        if let Some(run_state) = self.source.get_observed_run_state()
+            && let Some(tag) = tag.filter(|tag| *tag == self.create_tag(epoch, Role::Target))
+        {
+            self.target.notes.run_state = Some(run_state);
+            self.target.write_tag(&tag).await?;
         }
+        Ok(())
+    }
+
+    /// Opens the target's gate, and gives its links the source's states. Without the source, they stay as they migrated.
+    async fn prepare_target(&mut self, epoch: u64) -> Result<()> {
+        let Self { firewall, source, target, .. } = self;
+        let read_links = async { Ok(source.read_links().await.unwrap_or_default()) };
+        let ((), links) = tokio::try_join!(Self::open_target(firewall, target, epoch), read_links)?;
+        for netdev in links.list_enabled(&source.notes.disabled_links) {
+            target.raise_link(netdev).await?;
+        }
+        // The source has the only other copy, and is quit next.
+        check_loaded(target.read_state().await?)
     }
 
     /// Moves the gate while both copies are paused. The store takes part only if the direct handoff fails or is slow.
-    /// Returns whether the source's agent handed off.
-    async fn open_target(&mut self, epoch: u64) -> Result<bool> {
-        let Self { firewall, target, .. } = self;
+    async fn open_target(firewall: &F, target: &mut Qemu, epoch: u64) -> Result<()> {
         target.activate_disks().await?;
         let mut handoff = pin!(firewall.hand_off(epoch));
         // A cutover rules out the abort, so a target that could not take the VM gets none.
@@ -246,40 +299,17 @@ impl<F: Firewall> Driver<F> {
             firewall.check_target_agent().await?;
             check_loaded(target.read_state().await?)?;
             firewall.propose_cutover(epoch).await?;
-            firewall.cut_over(epoch).await.map(|_| false)
+            firewall.cut_over(epoch).await.map(drop)
         };
-        let is_handed_off = match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
-            Ok(Ok(())) => {
-                drop(cutover);
-                true
-            }
-            Ok(Err(error)) => cutover.await.with_context(|| format!("the handoff failed ({error:#})"))?,
+        match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(error)) => cutover.await.with_context(|| format!("the handoff failed ({error:#})")),
             // The store may be down, so the handoff can still come first.
             Err(_) => tokio::select! {
-                Ok(()) = handoff => true,
-                result = cutover => result.with_context(|| format!("the handoff took over {HANDOFF_TIMEOUT:?}"))?,
+                Ok(()) = handoff => Ok(()),
+                result = cutover => result.with_context(|| format!("the handoff took over {HANDOFF_TIMEOUT:?}")),
             },
-        };
-        // The source has the only other copy, and is quit next.
-        check_loaded(target.read_state().await?)?;
-        Ok(is_handed_off)
-    }
-
-    /// QEMU sets a NIC's link down while its vhost-user back end is disconnected, and that state migrates. A link whose back
-    /// end is connected on the source is down only if its owner has set it so.
-    async fn raise_target_links(&mut self, is_handed_off: bool) -> Result<(), QmpError> {
-        // Without a handoff, the source's agent may have been down when the copy ended, and have returned since.
-        let netdevs = if is_handed_off { self.source.list_vhost_user_netdevs().await.ok() } else { None };
-        if netdevs.as_ref().is_some_and(|netdevs| netdevs.values().all(|is_connected| *is_connected)) {
-            return Ok(());
         }
-        let source_netdevs = netdevs.unwrap_or_default();
-        for (name, is_connected) in self.target.list_vhost_user_netdevs().await? {
-            if is_connected && source_netdevs.get(&name) != Some(&true) {
-                self.target.raise_link(&name).await?;
-            }
-        }
-        Ok(())
     }
 
     async fn finish_migration(&mut self, epoch: u64, switchover_us: Option<u64>) -> Result<MigrationReport> {
@@ -293,143 +323,19 @@ impl<F: Firewall> Driver<F> {
             self.source.quit_process().await?;
         }
         // The owner may have paused or resumed the target since an earlier run.
-        let is_paused = switchover_us.is_none()
-            && match self.target.read_state().await {
-                Ok(Loaded | CopyState::Other(_)) => true,
-                Ok(Running) => false,
-                _ => self.source.is_paused_by_owner(),
-            };
-        Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused })
-    }
-
-    async fn roll_back_after_error(&mut self, error: anyhow::Error, is_copied: bool) -> anyhow::Error {
-        // Before the copy, the write of unknown outcome is the staging, which can commit after the rollback.
-        let convert_error = if is_copied { convert_decided_error } else { convert_aborted_error };
-        match self.roll_back_migration().await {
-            Ok(()) if self.source.is_paused_by_owner() => {
-                convert_error(error).context("the VM stays paused on its source")
-            }
-            Ok(()) => convert_error(error).context("the VM runs on its source"),
-            Err(failure) => {
-                error.context(format!("the rollback is incomplete until this command is repeated ({failure:#})"))
-            }
-        }
-    }
-
-    async fn roll_back_migration(&mut self) -> Result<()> {
-        // A target that does not answer is covered by the abort below.
-        let (target, target_tag) = self.target.read_state_and_tag().await.unwrap_or((Unreachable, None));
-        let (source, source_tag) = self.source.read_state_and_tag().await?;
-        let target_tag = target_tag.filter(|tag| tag.vm == self.vm);
-        ensure!(target != Running || target_tag.is_none(), "the VM already runs on its target");
-        ensure!(source != Unreachable, UNREACHABLE_SOURCE);
-        let placement = self.firewall.read_placement().await;
-        // Without the store, a copy is still cancelled.
-        let get_source_epoch =
-            |role| source_tag.as_ref().filter(|tag| tag.vm == self.vm && tag.role == role).map(|tag| tag.epoch);
-        let (source_epoch, reverting_epoch) = (get_source_epoch(Role::Source), get_source_epoch(Role::Reverting));
-        let epoch = placement.as_ref().map_or(source_epoch, |placement| placement.get_epoch());
-        let target_role = target_tag.filter(|tag| Some(tag.epoch) == epoch).map(|tag| tag.role);
-        // A run state such as `io-error` migrates with the VM, so it does not show that this migration's target has run.
-        let may_have_run = match target {
-            Running | Sent => true,
-            CopyState::Other(_) => target_role != Some(Role::Target),
-            _ => target_role == Some(Role::Resumed),
+        let is_paused = switchover_us.is_none() && {
+            let target = self.target.read_state().await?;
+            ensure!(target != Unreachable, "the VM has moved, but the target QEMU is unreachable; repeat this command");
+            target != Running
         };
-        ensure!(!may_have_run, "the target QEMU is {target:?}, so it may have run the VM");
-        if let (Sent, Some(epoch)) = (&source, reverting_epoch) {
-            return self.revert_cutover(epoch).await;
-        }
-        let Some(epoch) = source_epoch.filter(|_| source_epoch == epoch) else {
-            return self.roll_back_staging(&source, placement?).await;
-        };
-        if source == Sent
-            && target == Loaded
-            && matches!(placement, Ok(OnTarget(_)))
-            && (target_role == Some(Role::Discarded)
-                || (target_role == Some(Role::Target) && self.firewall.is_cutover_blocked().await))
-        {
-            self.target.write_tag(&self.create_tag(epoch, Role::Discarded)).await?;
-            check_loaded(self.target.read_state().await?)?;
-            let (tag, is_paused) = (self.create_tag(epoch, Role::Reverting), self.source.is_paused_by_owner());
-            self.source.write_tag_with_pause(&tag, is_paused).await?;
-            return self.revert_cutover(epoch).await;
-        }
-        // The source's `postmigrate` hides such a state, and `cont` would end it.
-        if matches!(&target, CopyState::Other(run_state) if is_halted(run_state)) {
-            self.source.keep_paused().await?;
-        }
-        self.source.cancel_migration().await?;
-        match self.source.wait_for_copy_end().await? {
-            Unreachable => bail!(UNREACHABLE_SOURCE),
-            // Only a running source proves that the target has never run, even after a cutover.
-            Running => {
-                self.discard_target(epoch).await;
-                self.firewall.return_to_source(epoch).await?;
-            }
-            source => {
-                if source == Sent {
-                    self.check_receiver(epoch).await?;
-                }
-                let abort = self.firewall.abort_migration(epoch).await;
-                abort.context("the source QEMU stays paused, because the target may have run the VM")?;
-                // As in a revert, the target may now hold the only copy.
-                ensure!(source != Sent || self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
-                self.discard_target(epoch).await;
-                if source == Sent && !self.source.is_paused_by_owner() {
-                    self.source.resume_vm().await?;
-                }
-            }
-        }
-        Ok(self.source.announce_addresses().await?)
-    }
-
-    /// Returns the VM to a source that is tagged [`Role::Reverting`]. The store refuses that after a later migration.
-    async fn revert_cutover(&mut self, epoch: u64) -> Result<()> {
-        self.firewall.return_to_source(epoch).await.context("the source QEMU stays paused until its gate is open")?;
-        // The source may have died during that wait, which leaves the only copy in the target.
-        ensure!(self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
-        self.discard_target(epoch).await;
-        if !self.source.is_paused_by_owner() {
-            self.source.resume_vm().await?;
-        }
-        Ok(self.source.announce_addresses().await?)
-    }
-
-    /// A source completes only once a QEMU has loaded the VM. Unless that is the target, nothing has kept it paused.
-    async fn check_receiver(&mut self, epoch: u64) -> Result<()> {
-        let (target, tag) = self.target.read_state_and_tag().await.unwrap_or((Unreachable, None));
-        ensure!(
-            !matches!(target, Deferred | Listening) || tag != Some(self.create_tag(epoch, Role::Target)),
-            "the source QEMU stays paused, because --migration-uri led to another QEMU than the target, which may have \
-             run the VM; only if it has not, quit it and the target, and repeat this with --roll-back"
-        );
-        Ok(())
-    }
-
-    /// Undoes a migration that `source` is not tagged with. Such a QEMU proves nothing, so no gate moves for it.
-    async fn roll_back_staging(&mut self, source: &CopyState, placement: Placement) -> Result<()> {
-        ensure!(*source == Running, "the source QEMU is {source:?}, and {UNTAGGED}");
-        self.firewall.check_source_agent().await?;
-        if let Some(epoch) = placement.get_epoch() {
-            self.firewall.abort_migration(epoch).await?;
-            self.discard_target(epoch).await;
-        }
-        Ok(())
-    }
-
-    /// Waits for the exit, which releases the disks' locks. An unreachable target stays paused.
-    async fn discard_target(&mut self, epoch: u64) {
-        let expected_tags = [Role::Target, Role::Discarded].map(|role| Some(self.create_tag(epoch, role)));
-        if self.target.read_state_and_tag().await.is_ok_and(|(_, tag)| expected_tags.contains(&tag))
-            && self.target.quit_process().await.is_ok()
-        {
-            self.target.wait_for_exit().await;
-        }
+        let links = self.target.read_links().await;
+        let links =
+            links.context("the VM has moved, but the target QEMU did not report its links; repeat this command")?;
+        Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused, down_links: links.list_down() })
     }
 }
 
-fn check_loaded(target: CopyState) -> Result<()> {
+pub fn check_loaded(target: CopyState) -> Result<()> {
     ensure!(target == Loaded, "expected the target QEMU to be paused with the VM loaded, but it is {target:?}");
     Ok(())
 }
@@ -442,7 +348,6 @@ struct Pair {
     /// Whether each process is tagged with its role in the migration of `placement`.
     is_source_tagged: bool,
     is_target_tagged: bool,
-    is_target_resuming: bool,
     /// Whether an earlier run has begun to revert the cutover, and has not resumed the source.
     is_reverting: bool,
 }

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 /// QEMU serves one client per socket, and greets the next one only when that one has left.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// QEMU answers no command while it copies the last of the VM's state.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// QEMU answers no in-band command while it copies the last of the VM's state.
+pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum QmpError {
@@ -25,6 +25,19 @@ pub enum QmpError {
     Refused { path: PathBuf, command: &'static str, class: String, description: String },
 }
 
+/// The events from which the guest's run state follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Stop,
+    Resume,
+    /// The source has begun another pass over the guest's memory.
+    Pass,
+    /// The source has stopped the guest, unless it was stopped, for the last part of the copy.
+    Switchover,
+    /// Events may have been missed.
+    ConnectionLoss,
+}
+
 /// A greeting, a reply or an event.
 #[derive(Deserialize)]
 struct Message {
@@ -32,6 +45,21 @@ struct Message {
     #[serde(default, rename = "return")]
     result: Value,
     error: Option<Refusal>,
+    event: Option<String>,
+    #[serde(default)]
+    data: Value,
+}
+
+impl Message {
+    fn parse_event(&self) -> Option<Event> {
+        match (self.event.as_deref()?, self.data["status"].as_str()) {
+            ("STOP", _) => Some(Event::Stop),
+            ("RESUME", _) => Some(Event::Resume),
+            ("MIGRATION_PASS", _) => Some(Event::Pass),
+            ("MIGRATION", Some("pre-switchover" | "device")) => Some(Event::Switchover),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -44,25 +72,32 @@ struct Connection {
     lines: Lines<BufReader<UnixStream>>,
     last_id: u64,
     has_unread_event: bool,
+    events: Vec<Event>,
 }
 
 impl Connection {
     async fn open(path: &Path) -> io::Result<Self> {
         let lines = BufReader::new(UnixStream::connect(path).await?).lines();
-        let mut connection = Self { lines, last_id: 0, has_unread_event: false };
-        connection.exchange_messages("qmp_capabilities", json!({})).await?;
+        let mut connection = Self { lines, last_id: 0, has_unread_event: false, events: Vec::new() };
+        let negotiation = json!({"execute": "qmp_capabilities", "arguments": {"enable": ["oob"]}});
+        // A monitor on a multiplexed character device has no out-of-band commands.
+        if connection.exchange_messages(negotiation).await?.error.is_some() {
+            connection.exchange_messages(json!({"execute": "qmp_capabilities"})).await?;
+        }
         Ok(connection)
     }
 
     async fn read_message(&mut self) -> io::Result<Message> {
         let line = self.lines.next_line().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok(serde_json::from_str(&line)?)
+        let message: Message = serde_json::from_str(&line)?;
+        self.events.extend(message.parse_event());
+        Ok(message)
     }
 
-    async fn exchange_messages(&mut self, command: &str, arguments: Value) -> io::Result<Message> {
+    async fn exchange_messages(&mut self, mut request: Value) -> io::Result<Message> {
         self.last_id += 1;
-        let request = format!("{}\n", json!({"execute": command, "arguments": arguments, "id": self.last_id}));
-        self.lines.get_mut().write_all(request.as_bytes()).await?;
+        request["id"] = self.last_id.into();
+        self.lines.get_mut().write_all(format!("{request}\n").as_bytes()).await?;
         loop {
             let message = self.read_message().await?;
             if message.id == Some(self.last_id) {
@@ -76,12 +111,15 @@ impl Connection {
 /// One QMP socket. It connects on first use and again after a failure, and its calls are cancel-safe.
 pub struct Monitor {
     path: PathBuf,
+    command_timeout: Duration,
     connection: Option<Connection>,
+    /// The events of earlier connections that [`Self::take_events`] has not returned.
+    earlier_events: Vec<Event>,
 }
 
 impl Monitor {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, connection: None }
+    pub fn new(path: PathBuf, command_timeout: Duration) -> Self {
+        Self { path, command_timeout, connection: None, earlier_events: Vec::new() }
     }
 
     pub async fn execute_command(&mut self, command: &'static str, arguments: Value) -> Result<Value, QmpError> {
@@ -94,17 +132,42 @@ impl Monitor {
                 absent.insert(opening.await.map_err(describe_timeout)?.map_err(describe_failure)?)
             }
         };
-        let reply = timeout(COMMAND_TIMEOUT, connection.exchange_messages(command, arguments));
+        let request = json!({"execute": command, "arguments": arguments});
+        let reply = timeout(self.command_timeout, connection.exchange_messages(request));
         match reply.await.map_err(describe_timeout)? {
             Ok(Message { error: None, result, .. }) => Ok(result),
             Ok(Message { error: Some(Refusal { class, desc }), .. }) => {
                 Err(QmpError::Refused { path: self.path.clone(), command, class, description: desc })
             }
             Err(reason) => {
-                self.connection = None;
-                Err(describe_failure(reason))
+                let error = describe_failure(reason);
+                self.close_connection();
+                Err(error)
             }
         }
+    }
+
+    /// Runs `command` even if QEMU's main loop is blocked. That needs an open connection, because the main loop negotiates
+    /// a new one. A later in-band command shows the outcome.
+    pub async fn execute_out_of_band(&mut self, command: &'static str, arguments: Value) {
+        let Some(connection) = &mut self.connection else { return };
+        let reply = connection.exchange_messages(json!({"exec-oob": command, "arguments": arguments}));
+        if let Ok(Err(_)) = timeout(GREETING_TIMEOUT, reply).await {
+            self.close_connection();
+        }
+    }
+
+    /// Returns the events since the last call, in order. Directly after a command, they all precede its reply.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        let mut events = std::mem::take(&mut self.earlier_events);
+        events.extend(self.connection.iter_mut().flat_map(|connection| connection.events.drain(..)));
+        events
+    }
+
+    fn close_connection(&mut self) {
+        self.earlier_events = self.take_events();
+        self.earlier_events.push(Event::ConnectionLoss);
+        self.connection = None;
     }
 
     /// Returns when QEMU has closed the connection, or after [`COMMAND_TIMEOUT`].
@@ -120,7 +183,7 @@ impl Monitor {
         if !std::mem::take(&mut connection.has_unread_event)
             && let Ok(Err(_)) = timeout(duration, connection.read_message()).await
         {
-            self.connection = None;
+            self.close_connection();
         }
     }
 }

@@ -1,7 +1,11 @@
 //! The tag that ties a QEMU process to one migration. It is stored in that process, and does not migrate with the VM.
 
+use std::collections::BTreeSet;
+
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
+
+use crate::run_state::RunState;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag {
@@ -18,7 +22,7 @@ pub enum Role {
     Target,
     /// A target that was seen running. If it is paused now, that is its owner's doing.
     Resumed,
-    /// A target that may have received `cont` while its source had not confirmed `quit`.
+    /// A target that may have received `cont`. If it is paused now, its owner may have done that.
     Resuming,
     /// A target that has never run, and that no driver resumes, although its cutover is recorded.
     Discarded,
@@ -26,12 +30,26 @@ pub enum Role {
     Reverting,
 }
 
+/// What a later run must know, and cannot read from QEMU.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    /// The guest's state at the switchover, if a driver has observed it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub run_state: Option<RunState>,
+    /// The migration capabilities that a driver has enabled on this source, and has not disabled again.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub enabled_capabilities: BTreeSet<String>,
+    /// The netdevs whose links the guest's owner had lowered before the copy.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub disabled_links: BTreeSet<String>,
+}
+
 /// What the QEMU object holds.
 #[derive(Serialize, Deserialize)]
 pub struct TagRecord {
     #[serde(flatten)]
     pub tag: Tag,
-    /// The guest's owner has paused it during the copy. QEMU's run states after the copy hide that.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_paused: bool,
+    #[serde(flatten)]
+    pub notes: Notes,
 }

@@ -16,10 +16,9 @@ use serde::Serialize;
 
 use super::Context;
 use super::exit_code::PendingError;
+use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook};
 use super::host::{HostSelection, format_host_state, is_reachable, set_cordons};
-use super::migrate_hook::{
-    DEFAULT_HOOK_TIMEOUT, Hook, describe_undecided_migration, migrate_vm, resume_migration, watch_interruption,
-};
+use super::migrate_hook::{describe_undecided_migration, migrate_vm, resume_migration, watch_interruption};
 use super::output::{format_count, format_optional, format_quantity, format_table, print_diagnostic};
 use super::progress::Progress;
 

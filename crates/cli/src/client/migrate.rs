@@ -10,7 +10,8 @@ use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
-use super::migrate_hook::{DEFAULT_HOOK_TIMEOUT, Hook, migrate_vm, resume_migration, watch_interruption};
+use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook};
+use super::migrate_hook::{migrate_vm, resume_migration, watch_interruption};
 use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
 

@@ -1,118 +1,16 @@
 //! A migration whose VM is moved by the operator's program, and the signals that interrupt a command that runs it.
 
-use std::os::unix::process::CommandExt as _;
-use std::path::Path;
-use std::process::Stdio;
-use std::time::Duration;
-
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, ensure};
 use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_hypervisor::{convert_aborted_error, convert_late_error};
 use epochwall_policy::Id;
-use rustix::process::{Pid, Signal, kill_process_group, setsid};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio::time::timeout;
 
+use super::hook::{Hook, HookError};
 use super::host::{format_host_state, is_reachable};
 use super::output::print_diagnostic;
-
-pub const DEFAULT_HOOK_TIMEOUT: &str = "2h";
-/// How long a hook that has timed out may take to exit after SIGTERM, before it gets SIGKILL.
-const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
-const GROUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The `argv[0]` with which this program starts a hook.
-const LAUNCHER_NAME: &str = "epochwall-hook-launcher";
-/// As in a shell. It is at most 128, so it says that the VM has not moved.
-const LAUNCH_FAILURE_EXIT_CODE: i32 = 127;
-
-#[derive(Clone, Copy)]
-pub struct Hook<'a> {
-    pub program: &'a Path,
-    pub timeout: Duration,
-    /// The program does not start once this is true.
-    pub interruption: &'a watch::Receiver<bool>,
-}
-
-enum HookError {
-    /// The hook did not start, or has said with its exit code that the VM did not move.
-    Failed(anyhow::Error),
-    /// The hook was ended, and may have moved the VM.
-    Interrupted(anyhow::Error),
-}
-
-impl Hook<'_> {
-    /// Runs `program VM TARGET EPOCH`, with its output on standard error so that `--json` output stays parsable.
-    async fn run_program(self, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
-        let name = self.program.display();
-        if *self.interruption.borrow() {
-            return Err(HookError::Failed(anyhow!("hook {name} was not started, because the command was interrupted")));
-        }
-        let mut command = tokio::process::Command::new("/proc/self/exe");
-        command.arg0(LAUNCHER_NAME).arg(self.program);
-        command.args([vm.as_str(), target.as_str(), &epoch.to_string()]).stdin(Stdio::null()).stdout(std::io::stderr());
-        let child = command.kill_on_drop(true).spawn();
-        let mut child = child.with_context(|| format!("cannot run hook {name}")).map_err(HookError::Failed)?;
-        let Ok(status) = timeout(self.timeout, child.wait()).await else {
-            // The hook is not reaped before that, so its id cannot be reused for another group.
-            if let Some(group_id) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-                terminate_process_group(group_id).await;
-            }
-            let duration = humantime::format_duration(self.timeout);
-            return Err(HookError::Interrupted(anyhow!("hook {name} ran for over --hook-timeout {duration}")));
-        };
-        let status = status.with_context(|| format!("cannot wait for hook {name}")).map_err(HookError::Interrupted)?;
-        let has_terminal = std::fs::File::open("/dev/tty").is_ok();
-        let note = if has_terminal { " (a hook has no terminal, so it cannot prompt for a password)" } else { "" };
-        match status.code() {
-            Some(0) => Ok(()),
-            // A shell reports a command that a signal has ended as 128 plus the signal's number, and ssh a lost link as 255.
-            // After a signal, the hook's output may be closed, so it can fail although it has moved the VM.
-            Some(..=128) if !*self.interruption.borrow() => {
-                Err(HookError::Failed(anyhow!("hook {name} failed with {status}{note}")))
-            }
-            _ => Err(HookError::Interrupted(anyhow!("hook {name} was interrupted with {status}{note}"))),
-        }
-    }
-}
-
-/// If this process was started as [`LAUNCHER_NAME`], replaces it by the hook in its arguments, in a new session. The
-/// terminal's SIGINT and SIGHUP do not reach that. With only a new process group, a prompt would stop the hook with SIGTTIN;
-/// in a new session, opening `/dev/tty` fails. `Command` cannot start a session without unsafe code.
-pub fn execute_hook_if_launcher() {
-    let mut arguments = std::env::args_os();
-    let (Some(name), Some(program)) = (arguments.next(), arguments.next()) else { return };
-    if name == LAUNCHER_NAME {
-        let error = setsid().map_or_else(Into::into, |_| std::process::Command::new(&program).args(arguments).exec());
-        print_diagnostic(&format!("cannot run hook {}: {error}", program.display()));
-        std::process::exit(LAUNCH_FAILURE_EXIT_CODE);
-    }
-}
-
-/// Sends SIGTERM to the group, and SIGKILL once its processes have exited or after [`TERMINATION_TIMEOUT`].
-async fn terminate_process_group(group_id: Pid) {
-    let _ = kill_process_group(group_id, Signal::TERM);
-    let exit = async {
-        while has_live_process(group_id) {
-            tokio::time::sleep(GROUP_POLL_INTERVAL).await;
-        }
-    };
-    let _ = timeout(TERMINATION_TIMEOUT, exit).await;
-    let _ = kill_process_group(group_id, Signal::KILL);
-}
-
-/// Reads `/proc`, because signal 0 also succeeds for a group of zombies. Without `/proc`, the result is true.
-fn has_live_process(group_id: Pid) -> bool {
-    let Ok(entries) = std::fs::read_dir("/proc") else { return true };
-    let group_id = group_id.as_raw_nonzero().to_string();
-    entries.filter_map(|entry| std::fs::read(entry.ok()?.path().join("stat")).ok()).any(|stat| {
-        // The state, the parent's id and the group's id follow the command's name, which is in parentheses.
-        let stat = String::from_utf8_lossy(&stat);
-        let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        fields.next() != Some("Z") && fields.nth(1) == Some(&group_id)
-    })
-}
 
 /// Returns a future that completes at the next SIGINT, SIGTERM or SIGHUP. These no longer end the process.
 pub fn catch_interruption() -> Result<impl Future<Output = ()>> {

@@ -9,6 +9,7 @@ mod connection;
 mod evacuate;
 mod exit_code;
 mod fleet_policies;
+mod hook;
 mod host;
 mod import;
 mod local;
@@ -27,7 +28,7 @@ mod traffic;
 mod vm;
 mod vm_ports;
 
-pub use migrate_hook::execute_hook_if_launcher;
+pub use hook::run_hook_process_if_requested;
 
 use clap::{Args, Subcommand};
 use epochwall_client::types::{Page, PageQuery};

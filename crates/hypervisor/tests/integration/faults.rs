@@ -23,7 +23,7 @@ pub fn run_test<T>(test: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test)
 }
 
-fn count_steps(faults: &[(usize, Fault)]) -> usize {
+pub fn count_steps(faults: &[(usize, Fault)]) -> usize {
     run_test(async {
         let testbed = Testbed::start(faults);
         run_until_no_crash(&testbed).await;
@@ -53,7 +53,7 @@ async fn recover_migration(testbed: &Testbed) {
             && world.copies[TARGET].run_state == "paused"
     };
     if message.contains("repeat this with --roll-back") {
-        testbed.create_driver().abort_migration().await.unwrap();
+        testbed.roll_back().await.unwrap();
     } else if message.contains("--cutover") && has_source_died_after_copy {
         let epoch = testbed.world.lock().placement.get_epoch().unwrap();
         testbed.cut_over(epoch).await.unwrap();
@@ -93,6 +93,7 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
         let is_placed = if side == SOURCE { is_on_source } else { is_on_target };
         assert_eq!((world.open_gate, is_placed), (Some(side), true), "{faults:?}: {world:?}");
         assert!(side == SOURCE || world.copies[TARGET].has_announced, "{faults:?}: {world:?}");
+        assert!(world.copies[side].capabilities.is_empty(), "{faults:?}: {world:?}");
         Some(side)
     })
 }
@@ -109,7 +110,7 @@ fn migration_without_faults_ends_the_source() {
         let testbed = Testbed::start(&[]);
         assert_eq!(testbed.run_driver().await.unwrap().unwrap(), EPOCH);
         assert_eq!(testbed.world.lock().copies.each_ref().map(|copy| copy.run_state), ["exited", "running"]);
-        let error = testbed.create_driver().abort_migration().await.unwrap_err();
+        let error = testbed.roll_back().await.unwrap_err();
         assert_eq!(error.to_string(), "the VM already runs on its target");
     });
 }
@@ -148,7 +149,7 @@ fn rollback_leaves_the_source_paused_after_the_target_has_run() {
             // The source missed its `quit`.
             testbed.world.lock().copies[SOURCE].run_state = "postmigrate";
             testbed.world.lock().copies[TARGET].run_state = run_state;
-            testbed.create_driver().abort_migration().await.unwrap_err();
+            testbed.roll_back().await.unwrap_err();
             assert_eq!(testbed.world.lock().copies.each_ref().map(|copy| copy.run_state), ["postmigrate", run_state]);
         });
     }
@@ -167,7 +168,7 @@ fn rollback_keeps_a_target_that_has_run_whatever_the_state_of_the_source() {
                 source.migration_status = migration_status;
                 target.run_state = "paused";
             }
-            let result = testbed.create_driver().abort_migration().await;
+            let result = testbed.roll_back().await;
             let world = testbed.world.lock();
             assert_eq!((world.copies[TARGET].run_state, world.open_gate), ("paused", Some(TARGET)));
             result.unwrap_err();
@@ -184,7 +185,7 @@ fn rollback_without_the_target_never_resumes_a_stale_source() {
                 testbed.run_driver().await;
                 testbed.repair_faults();
                 testbed.world.lock().copies[TARGET].is_disconnected = true;
-                let result = testbed.create_driver().abort_migration().await;
+                let result = testbed.roll_back().await;
                 let world = testbed.world.lock();
                 assert_eq!(world.violations, [""; 0], "{fault:?} at step {step}");
                 let is_returned = world.copies[SOURCE].run_state == "running" && world.open_gate == Some(SOURCE);

@@ -1,10 +1,12 @@
-//! Two mock QMP servers and a model of the firewall, with one injected fault. The QMP behaviour is QEMU 10.0's.
+//! Two mock QMP servers with injected faults. The QMP behaviour is QEMU 10.0's.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
-use epochwall_hypervisor::{Driver, Firewall, NicPort, Placement, VmNetwork};
+use anyhow::{Result, ensure};
+use epochwall_hypervisor::{Driver, DriverOptions, Placement, RunState, VmNetwork};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -21,6 +23,13 @@ const NETWORK_DESCRIPTION: &str = "nic: index=0,type=nic,model=virtio-net-pci,ma
  \\ unused: index=0,type=vhost-user,vhost-user0 to spare\r
  \\ kernel: index=0,type=tap,ifname=tap0,script=no,downscript=no\r
 ";
+const MEMORY_VIEWS: &str = "FlatView #0\r
+ AS \"memory\", root: system\r
+  00000000febfa000-00000000febfafff (prio 0, i/o): virtio-pci-device-virtio-net owner:{dev id=nic}\r
+";
+
+/// A reply's value, or its error class.
+type Reply = Result<Value, &'static str>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -34,6 +43,8 @@ pub enum Fault {
     BreakReturnPath,
     LoseHandoff,
     StopStore,
+    /// The guest's owner sends `stop` or `cont` to the copy that has the guest, outside the switchover.
+    SetRunState(RunState),
 }
 
 #[derive(Debug)]
@@ -47,8 +58,11 @@ pub struct MockQemu {
     pub was_killed: bool,
     pub has_run: bool,
     pub has_announced: bool,
-    /// The netdevs whose links were set up.
-    pub raised_links: Vec<Value>,
+    /// The link of the netdev `net`.
+    pub is_link_up: bool,
+    pub capabilities: BTreeSet<String>,
+    /// The events that precede the next reply.
+    events: Vec<Value>,
     /// The `identity` of the driver's object.
     pub tag: Option<Value>,
     /// The output of `info network` and of `info qtree`.
@@ -65,7 +79,12 @@ pub struct World {
     pub placement: Placement,
     pub network: VmNetwork,
     /// The epoch that the next preparation stages.
-    next_epoch: u64,
+    pub next_epoch: u64,
+    pub options: DriverOptions,
+    /// The state that the guest's owner has set last.
+    pub owner_run_state: RunState,
+    /// How many more queries the copy takes before its last part.
+    pub remaining_pass_count: usize,
     pub is_target_agent_down: bool,
     /// The target's agent confirms a lease, but its gate does not open.
     pub is_target_partitioned: bool,
@@ -73,7 +92,9 @@ pub struct World {
     pub is_target_lagging: bool,
     /// The target does not load the last part of the copy.
     pub is_final_phase_stalled: bool,
-    reverted_epoch: Option<u64>,
+    /// During that stall, the source answers only out-of-band commands.
+    pub is_monitor_blocked: bool,
+    pub reverted_epoch: Option<u64>,
     pub is_release_stalled: bool,
     pub is_target_port_dead: bool,
     /// The side whose process dies during the handoff.
@@ -91,11 +112,11 @@ pub struct World {
     crash: Arc<Notify>,
     cancellation: Arc<Notify>,
     /// Requests that a crashed driver has already sent have no effect.
-    is_driver_crashed: bool,
+    pub is_driver_crashed: bool,
 }
 
 impl World {
-    fn advance_step(&mut self) {
+    pub fn advance_step(&mut self) {
         let step = self.step_count;
         self.step_count += 1;
         for (_, fault) in self.faults.extract_if(.., |(at, _)| *at == step).collect::<Vec<_>>() {
@@ -114,11 +135,29 @@ impl World {
                 Fault::BreakReturnPath => self.is_return_path_broken = true,
                 Fault::LoseHandoff => self.is_handoff_lost = true,
                 Fault::StopStore => self.is_store_down = true,
+                Fault::SetRunState(run_state) => self.set_owner_run_state(run_state),
             }
         }
     }
 
-    fn end_process(&mut self, side: usize) {
+    pub fn set_owner_run_state(&mut self, run_state: RunState) {
+        let copy = &mut self.copies[if self.copies[TARGET].has_run { TARGET } else { SOURCE }];
+        let (status, event) = match (copy.run_state, run_state) {
+            ("running", RunState::Paused) => ("paused", "STOP"),
+            ("paused", RunState::Running) => ("running", "RESUME"),
+            _ => return,
+        };
+        (copy.run_state, self.owner_run_state) = (status, run_state);
+        copy.events.push(json!({"event": event}));
+    }
+
+    /// Lets a copy in progress end without a driver.
+    pub fn complete_copy(&mut self) {
+        self.remaining_pass_count = 0;
+        (0..3).for_each(|_| self.advance_copy());
+    }
+
+    pub fn end_process(&mut self, side: usize) {
         self.copies[side].run_state = "exited";
         self.end_copy("failed");
     }
@@ -128,8 +167,11 @@ impl World {
         let [source, target] = &mut self.copies;
         if source.migration_status == "active" {
             (source.migration_status, target.run_state) = (status, "exited");
-            if source.run_state != "exited" {
+            if source.run_state == "finish-migrate" && self.owner_run_state == RunState::Paused {
+                source.run_state = "paused";
+            } else if source.run_state == "finish-migrate" {
                 source.run_state = "running";
+                source.events.push(json!({"event": "RESUME"}));
             }
         }
     }
@@ -138,7 +180,17 @@ impl World {
         let [source, target] = &mut self.copies;
         match (source.run_state, source.migration_status) {
             (_, "active") if target.run_state == "exited" => self.end_copy("failed"),
-            ("running", "active") => source.run_state = "finish-migrate",
+            ("running" | "paused", "active") if self.remaining_pass_count > 0 => self.remaining_pass_count -= 1,
+            (status @ ("running" | "paused"), "active") => {
+                let (pass, has_events) = (json!({"event": "MIGRATION_PASS"}), source.capabilities.contains("events"));
+                source.events.extend(has_events.then(|| pass.clone()));
+                source.events.extend((status == "running").then(|| json!({"event": "STOP"})));
+                if has_events {
+                    source.events.extend([json!({"event": "MIGRATION", "data": {"status": "device"}}), pass]);
+                }
+                source.run_state = "finish-migrate";
+                target.is_link_up = source.is_link_up;
+            }
             ("finish-migrate", "active") if self.is_final_phase_stalled => {}
             ("finish-migrate", "active") => {
                 (source.migration_status, target.migration_status, target.run_state) =
@@ -161,19 +213,20 @@ impl World {
             SOURCE => !self.copies[TARGET].has_run,
             _ => !self.is_target_stale && self.copies[SOURCE].run_state != "running" && self.open_gate == Some(TARGET),
         };
-        if !is_safe {
+        if !is_safe || self.owner_run_state == RunState::Paused {
             self.violations.push(format!("copy {side} was resumed in {self:?}"));
         }
         self.is_target_stale |= side == SOURCE;
         self.copies[side].run_state = "running";
         self.copies[side].has_run = true;
+        self.copies[side].events.push(json!({"event": "RESUME"}));
     }
 
-    /// Returns the reply's value, or its error class.
-    fn execute_command(&mut self, side: usize, command: &str, arguments: &Value) -> Result<Value, &'static str> {
+    fn execute_command(&mut self, side: usize, command: &str, arguments: &Value) -> Reply {
         let copy = &mut self.copies[side];
         match (command, copy.run_state, copy.migration_status) {
             ("query-status", status, _) => return Ok(json!({"status": status})),
+            ("qom-get", ..) if arguments["property"] == "netdev" => return Ok("net".into()),
             ("qom-get", ..) => return copy.tag.clone().ok_or("DeviceNotFound"),
             ("qom-set", ..) => *copy.tag.as_mut().ok_or("DeviceNotFound")? = arguments["value"].clone(),
             ("object-add", ..) if copy.tag.is_none() => copy.tag = Some(arguments["identity"].clone()),
@@ -183,21 +236,38 @@ impl World {
                 return Ok(if status == "none" { json!({}) } else { json!({"status": status}) });
             }
             ("stop", "inmigrate", _) => copy.starts_when_loaded = false,
-            ("migrate-set-capabilities", _, status) if status != "active" && status != "setup" => {}
+            ("query-migrate-capabilities", ..) => {
+                let describe = |name| json!({"capability": name, "state": copy.capabilities.contains(name)});
+                return Ok(["events", "return-path", "xbzrle"].map(describe).into());
+            }
+            ("migrate-set-capabilities", _, status) if status != "active" && status != "setup" => {
+                for entry in arguments["capabilities"].as_array().unwrap() {
+                    let name = entry["capability"].as_str().unwrap();
+                    copy.capabilities.remove(name);
+                    copy.capabilities.extend((entry["state"] == true).then(|| name.to_owned()));
+                }
+            }
             ("migrate-incoming", "inmigrate", "none") => copy.migration_status = "setup",
-            ("migrate", "running", status) if status != "active" => {
+            ("migrate", "running" | "paused", status) if status != "active" => {
+                assert!(copy.capabilities.contains("return-path"));
                 self.copies.iter_mut().for_each(|copy| copy.migration_status = "active");
             }
-            ("human-monitor-command", ..) if arguments["command-line"] == "info qtree" => {
-                return Ok(copy.device_tree.as_str().into());
+            ("human-monitor-command", ..) => {
+                return Ok(match arguments["command-line"].as_str().unwrap() {
+                    "info qtree" => copy.device_tree.as_str().into(),
+                    "info network" => copy.network_description.as_str().into(),
+                    "info mtree -f -o" => MEMORY_VIEWS.into(),
+                    "xp /1bu 0xfebfa006" => format!("00000000febfa006:   {}\r\n", u8::from(copy.is_link_up)).into(),
+                    _ => "unknown command\r\n".into(),
+                });
             }
-            ("human-monitor-command", ..) => return Ok(copy.network_description.as_str().into()),
             ("query-block", ..) => return Ok(json!([{"inserted": {"file": copy.disk_file}}, {"device": "empty"}])),
             ("query-chardev", ..) => {
                 let filenames = [("port", copy.chardev_filenames[0]), ("spare", copy.chardev_filenames[1])];
                 return Ok(filenames.map(|(label, filename)| json!({"label": label, "filename": filename})).into());
             }
-            ("set_link", ..) => copy.raised_links.push(arguments["name"].clone()),
+            ("set_link", ..) => copy.is_link_up |= arguments["name"] == "net",
+            ("yank", _, "active") => self.end_copy("failed"),
             ("migrate_cancel", ..) => self.end_copy("cancelled"),
             ("blockdev-set-active", "paused", _) => {}
             ("cont", "paused" | "postmigrate", _) => self.resume_copy(side),
@@ -235,7 +305,9 @@ impl Testbed {
             was_killed: false,
             has_run: false,
             has_announced: false,
-            raised_links: Vec::new(),
+            is_link_up: true,
+            capabilities: BTreeSet::new(),
+            events: Vec::new(),
             tag: None,
             network_description: NETWORK_DESCRIPTION.to_owned(),
             device_tree: format!("      dev: virtio-net-pci, id \"nic\"\r\n        mac = \"{MAC}\"\r\n"),
@@ -248,10 +320,14 @@ impl Testbed {
             placement: Placement::OnSource,
             network: VmNetwork { macs: [MAC.parse().unwrap()].into(), ..VmNetwork::default() },
             next_epoch: EPOCH,
+            options: DriverOptions { pause_timeout: Duration::from_secs(600), run_state: None },
+            owner_run_state: RunState::Running,
+            remaining_pass_count: 0,
             is_target_agent_down: false,
             is_target_partitioned: false,
             is_target_lagging: false,
             is_final_phase_stalled: false,
+            is_monitor_blocked: false,
             reverted_epoch: None,
             is_release_stalled: false,
             is_target_port_dead: false,
@@ -294,11 +370,35 @@ impl Testbed {
     }
 
     pub fn create_driver(&self) -> Driver<Self> {
-        Driver::new(self.clone(), "vm".parse().unwrap(), self.get_socket(SOURCE), self.get_socket(TARGET))
+        let options = self.world.lock().options;
+        Driver::new(self.clone(), "vm".parse().unwrap(), self.get_socket(SOURCE), self.get_socket(TARGET), options)
+    }
+
+    /// Gives the next runs the owner's `--run-state`, if `result` is an error that asks for it.
+    fn answer_run_state_request<T>(&self, result: &Result<T>) -> bool {
+        let mut world = self.world.lock();
+        let is_requested = world.options.run_state.is_none()
+            && result.as_ref().is_err_and(|error| format!("{error:#}").contains("no command has recorded"));
+        if is_requested {
+            world.options.run_state = Some(world.owner_run_state);
+        }
+        is_requested
+    }
+
+    /// Runs `--roll-back`, and repeats it with `--run-state` if it asks for that.
+    pub async fn roll_back(&self) -> Result<RunState> {
+        let result = self.create_driver().abort_migration().await;
+        if self.answer_run_state_request(&result) { self.create_driver().abort_migration().await } else { result }
+    }
+
+    /// Like [`Self::run_driver_once`], and repeats the command with `--run-state` if it asks for that.
+    pub async fn run_driver(&self) -> Option<Result<u64>> {
+        let result = self.run_driver_once().await?;
+        if self.answer_run_state_request(&result) { self.run_driver_once().await } else { Some(result) }
     }
 
     /// Returns `None` if the driver crashed.
-    pub async fn run_driver(&self) -> Option<Result<u64>> {
+    pub async fn run_driver_once(&self) -> Option<Result<u64>> {
         let (crash, cancellation) = {
             let mut world = self.world.lock();
             (world.crash, world.cancellation, world.is_driver_crashed) = Default::default();
@@ -318,152 +418,43 @@ impl Testbed {
         lines.get_mut().write_all(b"{\"QMP\": {\"capabilities\": []}}\r\n").await?;
         while let Some(line) = lines.next_line().await? {
             let request: Value = serde_json::from_str(&line)?;
-            let reply = match self.answer_command(side, request["execute"].as_str().unwrap(), &request["arguments"])? {
+            let is_blocked = {
+                let world = self.world.lock();
+                world.is_monitor_blocked && world.copies[side].run_state == "finish-migrate"
+            };
+            let Some(command) = request["execute"].as_str().filter(|_| !is_blocked).or(request["exec-oob"].as_str())
+            else {
+                continue;
+            };
+            let (events, result) = self.answer_command(side, command, &request["arguments"])?;
+            let reply = match result {
                 Ok(result) => json!({"return": result, "id": request["id"]}),
                 Err(class) => json!({"error": {"class": class, "desc": "invalid state"}, "id": request["id"]}),
             };
-            lines.get_mut().write_all(format!("{}\r\n{reply}\r\n", json!({"event": "MIGRATION"})).as_bytes()).await?;
+            let messages = events.into_iter().chain([json!({"event": "MIGRATION"}), reply]);
+            lines
+                .get_mut()
+                .write_all(String::from_iter(messages.map(|message| format!("{message}\r\n"))).as_bytes())
+                .await?;
             ensure!(request["execute"] != "quit");
         }
         Ok(())
     }
 
-    fn answer_command(&self, side: usize, command: &str, arguments: &Value) -> Result<Result<Value, &'static str>> {
+    /// Returns the events that precede the reply, and the reply.
+    fn answer_command(&self, side: usize, command: &str, arguments: &Value) -> Result<(Vec<Value>, Reply)> {
         let mut world = self.world.lock();
         ensure!(world.is_reachable(side));
         if command == "qmp_capabilities" {
-            return Ok(Ok(json!({})));
+            world.copies[side].events.clear();
+            return Ok((Vec::new(), Ok(json!({}))));
         }
         world.advance_step();
         ensure!(world.is_reachable(side));
         let result = world.execute_command(side, command, arguments);
+        let events = std::mem::take(&mut world.copies[side].events);
         world.advance_step();
         ensure!(world.is_reachable(side) || (command == "quit" && !world.copies[side].is_disconnected));
-        Ok(result)
-    }
-
-    async fn call_firewall<T>(&self, needs_store: bool, call: impl FnOnce(&mut World) -> Result<T>) -> Result<T> {
-        tokio::task::yield_now().await;
-        let mut world = self.world.lock();
-        let is_available = |world: &World| !(world.is_driver_crashed || (needs_store && world.is_store_down));
-        world.advance_step();
-        ensure!(is_available(&world), "the store is unavailable");
-        let result = call(&mut world);
-        world.advance_step();
-        ensure!(is_available(&world), "the store is unavailable");
-        result
-    }
-}
-
-impl Firewall for Testbed {
-    async fn check_hosts(&self) -> Result<()> {
-        self.call_firewall(false, |_| Ok(())).await
-    }
-
-    async fn read_network(&self) -> Result<VmNetwork> {
-        self.call_firewall(false, |world| Ok(world.network.clone())).await
-    }
-
-    async fn list_source_ports(&self) -> Vec<NicPort> {
-        self.world.lock().network.source_nics.clone()
-    }
-
-    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
-        let world = self.world.lock();
-        (world.is_target_port_dead || expected.iter().any(|port| !port.is_among(&world.network.target_nics)))
-            .then(|| "the port is disconnected".to_owned())
-    }
-
-    async fn check_source_agent(&self) -> Result<()> {
-        self.call_firewall(false, |world| (world.open_gate == Some(SOURCE)).then_some(()).context("the gate is closed"))
-            .await
-    }
-
-    async fn check_target_agent(&self) -> Result<()> {
-        self.call_firewall(false, |world| (!world.is_target_agent_down).then_some(()).context("the agent is down"))
-            .await
-    }
-
-    async fn read_placement(&self) -> Result<Placement> {
-        // Without the store, only the target agent's grant is known.
-        let needs_store = matches!(self.world.lock().placement, Placement::OnSource | Placement::Aborted(_));
-        self.call_firewall(needs_store, |world| Ok(world.placement)).await
-    }
-
-    async fn stage_target(&self) -> Result<u64> {
-        let needs_store = !matches!(self.world.lock().placement, Placement::Staged(_));
-        self.call_firewall(needs_store, |world| {
-            if needs_store {
-                world.placement = Placement::Staged(world.next_epoch);
-                world.next_epoch += 1;
-            }
-            Ok(world.placement.get_epoch().unwrap())
-        })
-        .await
-    }
-
-    async fn hand_off(&self, epoch: u64) -> Result<()> {
-        if self.world.lock().is_release_stalled {
-            std::future::pending::<()>().await;
-        }
-        self.call_firewall(false, |world| {
-            ensure!(
-                world.placement == Placement::Staged(epoch) && !world.is_target_agent_down,
-                "the release is refused"
-            );
-            world.handoff_victim.into_iter().for_each(|side| world.end_process(side));
-            world.open_gate = if world.is_handoff_lost { None } else { Some(TARGET) };
-            ensure!(!world.is_handoff_lost, "the target's gate did not open");
-            Ok(())
-        })
-        .await
-    }
-
-    async fn is_handed_off(&self, _epoch: u64) -> Result<bool> {
-        self.call_firewall(false, |world| Ok(world.open_gate == Some(TARGET))).await
-    }
-
-    async fn propose_cutover(&self, _epoch: u64) -> Result<()> {
-        ensure!(!self.world.lock().is_target_lagging, "the target lacks a rule change");
-        Ok(())
-    }
-
-    async fn is_cutover_blocked(&self) -> bool {
-        self.world.lock().open_gate != Some(TARGET)
-    }
-
-    async fn cut_over(&self, epoch: u64) -> Result<u64> {
-        self.call_firewall(true, |world| {
-            if world.is_target_lagging {
-                world.violations.push("the paused VM waited for the whole timeout of a cutover".to_owned());
-                anyhow::bail!("the cutover timed out");
-            }
-            let is_accepted = [Placement::Staged(epoch), Placement::OnTarget(epoch)].contains(&world.placement);
-            ensure!(is_accepted, "the migration was aborted");
-            (world.placement, world.open_gate) = (
-                Placement::OnTarget(epoch),
-                (!world.is_target_agent_down && !world.is_target_partitioned).then_some(TARGET),
-            );
-            world.open_gate.map(|_| epoch).context("the target's gate did not open")
-        })
-        .await
-    }
-
-    async fn abort_migration(&self, epoch: u64) -> Result<()> {
-        ensure!(self.world.lock().placement != Placement::OnTarget(epoch), "the migration was cut over");
-        self.return_to_source(epoch).await
-    }
-
-    async fn return_to_source(&self, epoch: u64) -> Result<()> {
-        self.call_firewall(true, |world| {
-            let is_reverted = world.placement == Placement::OnSource && world.reverted_epoch == Some(epoch);
-            ensure!(is_reverted || world.placement.get_epoch() == Some(epoch), "epoch {epoch} is not staged");
-            let is_cut_over = is_reverted || world.placement == Placement::OnTarget(epoch);
-            world.reverted_epoch = is_cut_over.then_some(epoch);
-            world.placement = if is_cut_over { Placement::OnSource } else { Placement::Aborted(epoch) };
-            world.open_gate = Some(SOURCE);
-            Ok(())
-        })
-        .await
+        Ok((events, result))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwall_hypervisor::Placement;
+use epochwall_hypervisor::{Placement, RunState};
 
 use crate::faults::run_test;
 use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
@@ -36,7 +36,7 @@ fn interrupted_revert_leaves_one_running_copy_after_the_partition() {
                 testbed.repair_faults();
                 testbed.world.lock().is_target_partitioned = false;
                 if testbed.run_driver().await.unwrap().is_err_and(|error| error.to_string().contains("--roll-back")) {
-                    testbed.create_driver().abort_migration().await.unwrap();
+                    testbed.roll_back().await.unwrap();
                 }
                 let world = testbed.world.lock();
                 let running_sides: Vec<_> = (0..2).filter(|&side| world.copies[side].run_state == "running").collect();
@@ -65,7 +65,7 @@ fn cutover_is_not_reverted_after_the_target_has_run_and_was_paused() {
                 run_count += 1;
                 testbed.world.lock().copies[TARGET].run_state = "paused";
                 testbed.world.lock().open_gate = None;
-                testbed.create_driver().abort_migration().await.unwrap_err();
+                testbed.roll_back().await.unwrap_err();
                 assert_eq!(get_run_states(&testbed), ["postmigrate", "paused"], "step {step}");
             }
         });
@@ -87,13 +87,35 @@ fn lagging_target_causes_a_rollback_before_the_timeout_of_the_cutover() {
 
 #[test]
 fn copy_that_stalls_while_the_guest_is_paused_is_cancelled() {
+    for is_monitor_blocked in [false, true] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            {
+                let mut world = testbed.world.lock();
+                (world.is_final_phase_stalled, world.is_monitor_blocked) = (true, is_monitor_blocked);
+                world.options.pause_timeout = Duration::from_secs(1);
+            }
+            let result = tokio::time::timeout(Duration::from_secs(90), testbed.run_driver()).await;
+            let error = result.expect("the driver waits without a timeout").unwrap().unwrap_err();
+            assert!(format!("{error:#}").contains("for over --pause-timeout 1s"), "{error:#}");
+            assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+        });
+    }
+}
+
+#[test]
+fn cancellation_frees_a_source_whose_monitor_is_blocked() {
     run_test(async {
         let testbed = Testbed::start(&[]);
         testbed.world.lock().is_final_phase_stalled = true;
-        let result = tokio::time::timeout(Duration::from_secs(90), testbed.run_driver()).await;
-        let error = result.expect("the driver waits without a timeout").unwrap().unwrap_err();
-        assert!(format!("{error:#}").contains("the target accepted no data"), "{error:#}");
-        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+        testbed.world.lock().is_monitor_blocked = true;
+        let cancellation = async {
+            while get_run_states(&testbed)[SOURCE] != "finish-migrate" {
+                tokio::task::yield_now().await;
+            }
+        };
+        let error = testbed.create_driver().migrate_vm("tcp:192.0.2.1:4444", cancellation).await.unwrap_err();
+        assert_eq!(format!("{error:#}"), "the VM runs on its source: the migration was cancelled");
     });
 }
 
@@ -104,7 +126,7 @@ fn rollback_does_not_resume_a_guest_that_has_halted() {
             let testbed = start_after_copy();
             testbed.world.lock().copies[TARGET].run_state = run_state;
             testbed.run_driver().await.unwrap().unwrap_err();
-            assert!(testbed.create_driver().abort_migration().await.unwrap());
+            assert_eq!(testbed.roll_back().await.unwrap(), RunState::Paused);
             assert_eq!(get_run_states(&testbed), ["postmigrate", "exited"]);
         });
     }

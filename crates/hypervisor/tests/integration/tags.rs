@@ -4,17 +4,18 @@ use epochwall_hypervisor::{Backend, NicPort, Placement};
 use serde_json::{Value, json};
 
 use crate::faults::run_test;
-use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
+use crate::mock::{EPOCH, SOURCE, TARGET, Testbed};
 
 fn create_tag(vm: &str, epoch: u64, role: &str) -> Option<Value> {
-    Some(json!({"vm": vm, "epoch": epoch, "role": role}).to_string().into())
+    let run_state = (role == "target").then_some("running");
+    Some(json!({"vm": vm, "epoch": epoch, "role": role, "run_state": run_state}).to_string().into())
 }
 
 pub fn get_run_states(testbed: &Testbed) -> [&'static str; 2] {
     testbed.world.lock().copies.each_ref().map(|copy| copy.run_state)
 }
 
-/// Both copies are paused at the end of the copy of `EPOCH`.
+/// Both copies are paused at the end of the copy of `EPOCH`, which a driver has observed.
 pub fn start_after_copy() -> Testbed {
     let testbed = Testbed::start(&[]);
     {
@@ -51,7 +52,7 @@ fn source_of_an_earlier_migration_is_not_resumed() {
         run_test(async {
             let testbed = start_after_copy();
             testbed.world.lock().placement = placement;
-            testbed.create_driver().abort_migration().await.unwrap_err();
+            testbed.roll_back().await.unwrap_err();
             assert_eq!(get_run_states(&testbed), ["postmigrate", "paused"]);
         });
     }
@@ -84,7 +85,7 @@ fn qemu_of_another_vm_is_not_quit() {
                 }
                 testbed.run_driver().await.unwrap().unwrap_err();
                 assert_eq!(testbed.world.lock().placement, placement);
-                let _ = testbed.create_driver().abort_migration().await;
+                let _ = testbed.roll_back().await;
                 assert_eq!(get_run_states(&testbed), ["running", "paused"]);
             });
         }
@@ -101,7 +102,7 @@ fn untagged_source_does_not_get_the_gate_back() {
             world.copies[SOURCE].tag = create_tag("vm", EPOCH, "resumed");
         }
         testbed.run_driver().await.unwrap().unwrap_err();
-        testbed.create_driver().abort_migration().await.unwrap_err();
+        testbed.roll_back().await.unwrap_err();
         assert_eq!(testbed.world.lock().open_gate, Some(TARGET));
         assert_eq!(get_run_states(&testbed), ["running", "inmigrate"]);
     });
@@ -167,18 +168,6 @@ fn repeat_rolls_back_if_the_port_of_the_target_is_dead() {
 }
 
 #[test]
-fn connected_vhost_user_links_are_raised_only_without_a_handoff() {
-    for (is_handoff_lost, expected) in [(false, &[][..]), (true, &["net"])] {
-        run_test(async {
-            let testbed = start_after_copy();
-            testbed.world.lock().is_handoff_lost = is_handoff_lost;
-            testbed.run_driver().await.unwrap().unwrap();
-            assert_eq!(testbed.world.lock().copies[TARGET].raised_links, expected);
-        });
-    }
-}
-
-#[test]
 fn source_is_not_resumed_if_another_qemu_has_received_its_copy() {
     run_test(async {
         let testbed = start_after_copy();
@@ -187,11 +176,11 @@ fn source_is_not_resumed_if_another_qemu_has_received_its_copy() {
             (target.run_state, target.migration_status) = ("inmigrate", "setup");
         }
         let error = testbed.run_driver().await.unwrap().unwrap_err();
-        testbed.create_driver().abort_migration().await.unwrap_err();
+        testbed.roll_back().await.unwrap_err();
         assert_eq!(get_run_states(&testbed), ["postmigrate", "inmigrate"]);
         assert!(error.to_string().contains("led to another QEMU"), "{error}");
         testbed.world.lock().copies[TARGET].run_state = "exited";
-        testbed.create_driver().abort_migration().await.unwrap();
+        testbed.roll_back().await.unwrap();
         assert_eq!(get_run_states(&testbed), ["running", "exited"]);
     });
 }
@@ -204,32 +193,6 @@ fn first_run_rolls_back_if_the_port_of_the_target_is_dead_after_the_copy() {
         testbed.run_driver().await.unwrap().unwrap_err();
         assert_eq!(get_run_states(&testbed), ["running", "exited"]);
     });
-}
-
-#[test]
-fn guest_that_its_owner_paused_during_the_copy_stays_paused() {
-    for (is_target_port_dead, expected) in [(false, ["exited", "paused"]), (true, ["postmigrate", "exited"])] {
-        run_test(async {
-            let testbed = start_after_copy();
-            {
-                let mut world = testbed.world.lock();
-                world.is_target_port_dead = is_target_port_dead;
-                world.copies[TARGET].starts_when_loaded = false;
-                for (copy, run_state) in world.copies.iter_mut().zip(["paused", "inmigrate"]) {
-                    (copy.run_state, copy.migration_status) = (run_state, "active");
-                }
-            }
-            let finish_copy = async {
-                // The driver's first requests read the source's state.
-                while testbed.world.lock().step_count < 8 {
-                    tokio::task::yield_now().await;
-                }
-                testbed.world.lock().copies[SOURCE].run_state = "finish-migrate";
-            };
-            let (result, ()) = tokio::join!(testbed.run_driver(), finish_copy);
-            assert_eq!((result.unwrap().is_err(), get_run_states(&testbed)), (is_target_port_dead, expected));
-        });
-    }
 }
 
 #[test]
@@ -286,68 +249,6 @@ fn target_qemu_with_swapped_taps_is_refused() {
             }
             let error = testbed.run_driver().await.unwrap().err().map(|error| format!("{error:#}"));
             assert_eq!(error.map(|error| error.contains("the port of NIC storage")), is_refused.then_some(true));
-        });
-    }
-}
-
-#[test]
-fn link_whose_back_end_is_disconnected_on_the_source_is_raised() {
-    run_test(async {
-        let testbed = start_after_copy();
-        testbed.world.lock().copies[SOURCE].chardev_filenames = ["disconnected:unix:/port", "unix:/spare"];
-        testbed.world.lock().copies[TARGET].chardev_filenames = ["unix:/port", "unix:/spare"];
-        testbed.run_driver().await.unwrap().unwrap();
-        assert_eq!(testbed.world.lock().copies[TARGET].raised_links, ["net"]);
-    });
-}
-
-#[test]
-fn rollback_reports_whether_it_leaves_the_source_paused() {
-    for (run_state, expected_state) in [("paused", "postmigrate"), ("running", "running")] {
-        run_test(async {
-            let testbed = start_after_copy();
-            {
-                let mut world = testbed.world.lock();
-                world.copies[TARGET].starts_when_loaded = false;
-                for (copy, run_state) in world.copies.iter_mut().zip([run_state, "inmigrate"]) {
-                    (copy.run_state, copy.migration_status) = (run_state, "active");
-                }
-                world.faults.push((26, Fault::CrashDriver));
-            }
-            assert!(testbed.run_driver().await.is_none());
-            testbed.repair_faults();
-            testbed.world.lock().copies[SOURCE].run_state = "finish-migrate";
-            let is_paused = testbed.create_driver().abort_migration().await.unwrap();
-            assert_eq!((get_run_states(&testbed)[SOURCE], is_paused), (expected_state, run_state == "paused"));
-        });
-    }
-}
-
-#[test]
-fn repeat_after_the_copy_keeps_the_pause_that_the_first_run_saw() {
-    // The second run crashes at each step in turn, also after the source has quit.
-    for crash_offset in 0..70 {
-        run_test(async {
-            let testbed = start_after_copy();
-            {
-                let mut world = testbed.world.lock();
-                world.copies[TARGET].starts_when_loaded = false;
-                for (copy, run_state) in world.copies.iter_mut().zip(["paused", "inmigrate"]) {
-                    (copy.run_state, copy.migration_status) = (run_state, "active");
-                }
-                // The first run is waiting for the copy by then.
-                world.faults.push((26, Fault::CrashDriver));
-            }
-            assert!(testbed.run_driver().await.is_none());
-            {
-                let mut world = testbed.world.lock();
-                world.copies[SOURCE].run_state = "finish-migrate";
-                world.faults = vec![(world.step_count + crash_offset, Fault::CrashDriver)];
-            }
-            testbed.run_driver().await;
-            testbed.repair_faults();
-            testbed.run_driver().await.unwrap().unwrap();
-            assert_eq!(get_run_states(&testbed), ["exited", "paused"], "crash offset {crash_offset}");
         });
     }
 }

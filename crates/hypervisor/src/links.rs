@@ -1,0 +1,118 @@
+//! The link states of a guest's vhost-user NICs.
+//!
+//! QEMU lowers such a link when its back end disconnects, and raises it when one connects. The link's state migrates, so
+//! a disconnection on the source would last forever on the target. The source keeps following its back end after the
+//! copy, so its present state shows what the target's must be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::json;
+
+use crate::qemu::{Qemu, Result, find_chardev_filename, parse_vhost_user_line};
+use crate::qmp::QmpError;
+
+/// The offset of `status` in `virtio_net_config`, and its bit `VIRTIO_NET_S_LINK_UP` (virtio 1.2, section 5.1.4).
+const STATUS_OFFSET: u64 = 6;
+const LINK_UP_BIT: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LinkState {
+    Up,
+    /// The back end is connected, and the link is down.
+    Down,
+    Disconnected,
+}
+
+/// The state of each link by its netdev's id. It lacks a NIC whose configuration is not mapped as that of a PCI device.
+#[derive(Default)]
+pub struct Links(BTreeMap<String, LinkState>);
+
+impl Links {
+    /// On a source, only the guest's owner can have lowered these.
+    pub fn list_down(&self) -> BTreeSet<String> {
+        self.0.iter().filter(|(_, state)| **state == LinkState::Down).map(|(netdev, _)| netdev.clone()).collect()
+    }
+
+    /// Returns the links of this source that must be up on its target. `disabled` were down before the copy.
+    pub fn list_enabled<'a>(&'a self, disabled: &'a BTreeSet<String>) -> impl Iterator<Item = &'a str> {
+        self.0.iter().filter_map(|(netdev, state)| match state {
+            LinkState::Up => Some(netdev.as_str()),
+            LinkState::Disconnected if !disabled.contains(netdev) => Some(netdev.as_str()),
+            _ => None,
+        })
+    }
+}
+
+impl Qemu {
+    /// No command lists the network back ends or a link's state, so this reads the status that the guest would read.
+    pub async fn read_links(&mut self) -> Result<Links> {
+        let network = self.run_human_command("info network").await?;
+        let netdevs: BTreeMap<_, _> = network.lines().filter_map(parse_vhost_user_line).collect();
+        if netdevs.is_empty() {
+            return Ok(Links::default());
+        }
+        let chardevs = self.monitor.execute_command("query-chardev", json!({})).await?;
+        let is_disconnected =
+            |label| find_chardev_filename(&chardevs, label).is_some_and(|name| name.starts_with("disconnected:"));
+        let disconnected = netdevs.iter().filter(|(_, label)| is_disconnected(label));
+        let mut links: BTreeMap<_, _> = disconnected.map(|(id, _)| (id.to_string(), LinkState::Disconnected)).collect();
+        for (device, address) in list_configuration_regions(&self.run_human_command("info mtree -f -o").await?) {
+            let netdev = self.monitor.execute_command("qom-get", json!({"path": device, "property": "netdev"})).await?;
+            let Some(id) = netdev.as_str().filter(|id| netdevs.contains_key(id) && !links.contains_key(*id)) else {
+                continue;
+            };
+            let dump = self.run_human_command(&format!("xp /1bu {:#x}", address + STATUS_OFFSET)).await?;
+            if let Some(status) = dump.split_once(':').and_then(|(_, value)| value.trim().parse::<u8>().ok()) {
+                links.insert(id.to_owned(), if status & LINK_UP_BIT == 0 { LinkState::Down } else { LinkState::Up });
+            }
+        }
+        Ok(Links(links))
+    }
+
+    /// Does nothing if this QEMU has another id for the netdev.
+    pub async fn raise_link(&mut self, netdev: &str) -> Result<()> {
+        match self.run_command("set_link", json!({"name": netdev, "up": true})).await {
+            Err(QmpError::Refused { class, .. }) if class == "DeviceNotFound" => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// Returns the QOM path and the guest-physical address of each NIC's `virtio_net_config`. `views` is the output of
+/// `info mtree -f -o`. A region that the guest has partly covered with another one is omitted.
+fn list_configuration_regions(views: &str) -> Vec<(String, u64)> {
+    let parse_line = |line: &str| {
+        let (range, owner) = line.trim().split_once(": virtio-pci-device-virtio-net owner:{dev ")?;
+        let (first, last) = range.split_once(' ')?.0.split_once('-')?;
+        let (first, last) = (u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(last, 16).ok()?);
+        let path = match owner.strip_suffix('}')?.split_once('=')? {
+            ("id", id) => format!("/machine/peripheral/{id}"),
+            (_, path) => path.to_owned(),
+        };
+        (last.checked_sub(first)? >= STATUS_OFFSET).then_some((path, first))
+    };
+    let system_view = views.split("FlatView #").find(|view| view.contains(" AS \"memory\","));
+    system_view.unwrap_or_default().lines().filter_map(parse_line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_whole_configuration_regions_of_the_system_memory_are_listed() {
+        let views = "FlatView #0\r
+ AS \"virtio-pci-cfg-mem-as\", root: virtio-pci\r
+  0000000000002000-0000000000002fff (prio 0, i/o): virtio-pci-device-virtio-net owner:{dev id=unmapped}\r
+FlatView #1\r
+ AS \"memory\", root: system\r
+  00000000febf9000-00000000febf9fff (prio 0, i/o): virtio-pci-isr-virtio-net owner:{dev id=nic}\r
+  00000000febfa000-00000000febfafff (prio 0, i/o): virtio-pci-device-virtio-net owner:{dev id=nic}\r
+  00000000febfb100-00000000febfbfff (prio 0, i/o): virtio-pci-device-virtio-net @0000000000000100 owner:{dev id=covered}\r
+  0000380000002000-0000380000002fff (prio 0, i/o): virtio-pci-device-virtio-net owner:{dev path=/machine/peripheral-anon/device[0]}\r
+";
+        let expected =
+            [("/machine/peripheral/nic", 0xfebf_a000), ("/machine/peripheral-anon/device[0]", 0x3800_0000_2000)];
+        assert_eq!(list_configuration_regions(views), expected.map(|(path, address)| (path.to_owned(), address)));
+    }
+}
