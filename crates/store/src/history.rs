@@ -125,12 +125,12 @@ impl Store {
     }
 }
 
-/// Returns what the most advanced of several stopped store nodes holds, and how many directories it takes to be sure that
-/// this includes every committed entry.
+/// Returns what the most advanced of several stopped store nodes holds, and how many voters' directories it takes to be
+/// sure that this includes every committed entry, if `directories` has too few.
 ///
 /// Fails if a log is damaged, unless `is_damage_accepted`.
-pub fn read_stopped_nodes(directories: &[PathBuf], is_damage_accepted: bool) -> anyhow::Result<(Tables, usize)> {
-    let LogChoice { directory_index, required_count } = choose_stopped_node(directories)?;
+pub fn read_stopped_nodes(directories: &[PathBuf], is_damage_accepted: bool) -> anyhow::Result<(Tables, Option<usize>)> {
+    let LogChoice { directory_index, required_count, voter_count } = choose_stopped_node(directories)?;
     let source = &directories[directory_index];
     let read_tables = |directory: &PathBuf| {
         read_stopped_node(directory, is_damage_accepted).with_context(|| format!("cannot use {}", directory.display()))
@@ -146,7 +146,7 @@ pub fn read_stopped_nodes(directories: &[PathBuf], is_damage_accepted: bool) -> 
             source.display()
         );
     }
-    Ok((tables, required_count))
+    Ok((tables, Some(required_count).filter(|&count| voter_count < count)))
 }
 
 /// Returns everything that a stopped store node holds, including entries that it does not know to be committed.

@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE};
 use epochwall_policy::Id;
@@ -129,12 +129,14 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
         }
         (_, directories @ [_, ..]) => {
             let (tables, required_count) = read_stopped_nodes(directories, arguments.accept_damaged_log)?;
-            ensure!(
-                directories.len() >= required_count || arguments.confirm_other_disks_lost,
-                "another voter may hold acknowledged writes after revision {}; repeat --from-data-directory for the \
-                 directories of {required_count} different voters, or give those writes up with --confirm-other-disks-lost",
-                tables.revision
-            );
+            if let Some(required_count) = required_count.filter(|_| !arguments.confirm_other_disks_lost) {
+                bail!(
+                    "another voter may hold acknowledged writes after revision {}; repeat --from-data-directory for the \
+                     directories of {required_count} different voters, or give those writes up with \
+                     --confirm-other-disks-lost. A second copy of a directory, or that of a removed voter, does not count",
+                    tables.revision
+                );
+            }
             tables
         }
         (None, []) => {

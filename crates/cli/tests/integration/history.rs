@@ -259,6 +259,9 @@ fn a_restore_needs_the_directories_of_a_majority_and_takes_the_most_advanced() {
     let [current, lagging] = ["store-1", "store-2"].map(|store| format!("--from-data-directory data/{store}"));
     restore_store(&cluster, "refused", &lagging).expect(1, "directories of 2 different voters");
     restore_store(&cluster, "refused", &format!("{lagging} {lagging}/.")).expect(1, "is named twice");
+    let copy = cluster.snapshot_disk("store-2").unwrap();
+    restore_store(&cluster, "refused", &format!("{lagging} --from-data-directory {}", copy.get_path().display()))
+        .expect(1, "directories of 2 different voters");
     restore_store(&cluster, "first", &format!("{lagging} {current}")).expect(0, "with 2 policies");
     restore_store(&cluster, "second", &format!("{current} {lagging}")).expect(0, "with 2 policies");
     restore_store(&cluster, "refused", &format!("{lagging} --from-data-directory first"))

@@ -4,6 +4,7 @@ mod file;
 mod first_start;
 mod log;
 mod mark;
+mod node_id;
 mod offline;
 mod record;
 mod replay;
@@ -118,6 +119,7 @@ impl Storage {
         }
         let mut mark_file = MarkFile::open(config.runtime_directory.as_deref(), &directory, name)?;
         let DiskContents { snapshot, snapshot_damage, mut replay } = DiskContents::read(&directory)?;
+        node_id::record_node_id(&directory, name);
 
         let snapshot_log_id = snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
         let last_log_id = replay.entries.back().map(|entry| entry.log_id).or(snapshot_log_id);

@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
 use openraft::EntryPayload;
 
+use super::node_id::read_node_id;
 use super::replay::Replay;
 use super::segment::Segment;
 use super::snapshot::{SNAPSHOT_NAME, SnapshotFile, SnapshotStore};
@@ -62,6 +63,8 @@ pub struct LogChoice {
     pub directory_index: usize,
     /// The logs of this many of the voters that it lists include every committed entry.
     pub required_count: usize,
+    /// The number of those voters that the directories belong to.
+    pub voter_count: usize,
 }
 
 /// Compares the intact prefixes of the logs in `directories`, which must be distinct and of one cluster.
@@ -81,10 +84,14 @@ pub fn choose_stopped_node(directories: &[PathBuf]) -> anyhow::Result<LogChoice>
     ensure!(cluster_ids.len() == 1, "the data directories belong to different clusters: {cluster_ids:?}");
     let most_advanced = logs.iter().enumerate().max_by_key(|(_, (last_log_id, _))| *last_log_id);
     let (directory_index, (_, membership)) = most_advanced.expect("cluster_ids is not empty");
-    // A directory does not name its node, so any choice of the absent ones must leave a majority of each joint half.
-    let voter_count = list_voters(membership).map(|(_, peer)| &peer.name).collect::<BTreeSet<_>>().len();
+    let voters = BTreeSet::from_iter(list_voters(membership).map(|(_, peer)| &peer.name));
+    // Any choice of the absent voters must leave a majority of each joint half.
     let absent_limit = membership.get_joint_config().iter().map(|voters| voters.len().saturating_sub(1) / 2).min();
-    Ok(LogChoice { directory_index, required_count: voter_count - absent_limit.unwrap_or(0) })
+    let node_ids = Vec::from_iter(directories.iter().map(|directory| read_node_id(directory)));
+    let named_count = voters.iter().filter(|&&voter| node_ids.contains(&Some(voter.clone()))).count();
+    // A directory of release 0.3 does not name its node.
+    let voter_count = named_count + node_ids.iter().filter(|id| id.is_none()).count();
+    Ok(LogChoice { directory_index, required_count: voters.len() - absent_limit.unwrap_or(0), voter_count })
 }
 
 /// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.
