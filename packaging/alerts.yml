@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The store serves no writes after a recovery or a restore; `epochwall cluster status` says why."
+      - alert: EpochwallRestoreUnreviewed
+        expr: epochwall_leader_awaits_restore_review == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore awaits its operator; `epochwall cluster status` lists the remaining steps."
       - alert: EpochwallRelayWithoutLeader
         expr: epochwall_relay_has_leader{job="epochwall-relay"} == 0
         for: 2m

@@ -163,6 +163,8 @@ class Benchmark:
         wait_until("the backup is restored", lambda: subprocess.run(init, check=False).returncode == 0)
         with subprocess.Popen(store["command"], stderr=subprocess.DEVNULL) as process:
             try:
+                token_file = Path(store["data_directory"]) / "operator.token"
+                self.run_command("token", "approve", "--all-suspended", "--token-file", token_file)
                 wait_until("every gate is open", self.are_gates_open)
                 print(f"restore, until every gate is open: {time.monotonic() - start:.1f} s")
                 yield
@@ -196,7 +198,9 @@ class Benchmark:
                     difference["blocked_reason"] = None
                 plan_file = self.cluster.directory / "plan.json"
                 plan_file.write_text(json.dumps(plan))
-                self.run_command("cluster", "reconcile", "--plan", plan_file)
+                self.run_command(
+                    "cluster", "reconcile", "--plan", plan_file, "--accept-lost-changes", str(plan["history_id"])
+                )
             check_condition(not self.connect().call("GET", "/v1/reconciliation")["differences"], "differences remain")
 
 

@@ -255,6 +255,10 @@ def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path
     )
     for node in stopped_nodes:
         cluster.start_node(node)
+    token_file = Path(cluster.nodes[stores[0]]["data_directory"]) / "operator.token"
+    cluster.namespace.run_command(
+        *(binary, "token", "approve", "--all-suspended", "--dir", cluster.dev.directory, "--token-file", token_file)
+    )
     client = ProbeClient(cluster.dev.probe_addresses)
 
     def is_forwarding() -> bool:

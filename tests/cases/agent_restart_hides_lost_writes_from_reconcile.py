@@ -27,7 +27,7 @@ def check_promise(is_control):
             cluster.start_nodes("host-0")
             require(wait_until(lambda: get_session() not in (None, session), 30) is not None, "no new session")
             cluster.wait_until_ready()
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         output = result.stderr + result.stdout
         print(output)
         policies = cluster.list_vms()["web"].get("operator_policies")

@@ -31,7 +31,7 @@ class ClockCluster(OperatorCluster):
 def restore_and_reconcile(cluster, backup_file):
     cluster.restore_backup(backup_file, "--confirm-stopped")
     cluster.wait_until_ready()
-    result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+    result = cluster.run_reconciliation()
     print(result.stderr, result.stdout, f"exit code {result.returncode}")
     return result.returncode
 

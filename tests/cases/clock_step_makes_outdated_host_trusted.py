@@ -51,7 +51,7 @@ def list_violations():
         time.sleep(3)
         plan = json.loads(cluster.run_client("cluster", "reconcile", "--dry-run", "--json").stdout)
         named_hosts = [item["host"] for item in plan["unreported_hosts"]]
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(result.stderr, result.stdout, f"exit code {result.returncode}")
         violations = [f"the named hosts are {named_hosts}"] * ("host-0" not in named_hosts)
         return violations + ["host-0 forwards for the deleted VM"] * cluster.is_forwarded("host-0", "deleted", 1000)

@@ -32,7 +32,7 @@ def list_violations():
             cluster.call_api("POST", "/v1/reconciliation", {key: plan[key] for key in ("history_id", "differences")})
         cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped")
         cluster.wait_until_ready()
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(result.stderr, result.stdout, f"exit code {result.returncode}")
         is_lost = result.returncode == 0 and cluster.is_forwarded("host-0", "web", 1000)
         return ["exit code 0, and host-0 forwards for the quarantined VM"] * is_lost

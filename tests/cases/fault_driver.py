@@ -107,6 +107,8 @@ def build_probe(tag, vm, direction, vm_port, remote_port):
 
 class Cluster:
     do_stores_list_pool = False
+    # The operator token that a restore has suspended, until `approve_tokens`.
+    source_token = None
 
     def __init__(self, store_count=3, relay_count=3, host_count=2, lease_ms=5000, store_flags=(), directory=None):
         self.binary = os.path.abspath(os.environ["EPOCHWALL_BINARY"])
@@ -157,7 +159,7 @@ class Cluster:
         voters = [part for store in self.stores for part in ("--voter", f"{store}={get_address(store)}:{LINK_PORT}")]
         first = self.stores[0]
         self.is_restoring = "--from-backup" in flags or "--from-data-directory" in flags
-        return self.run_command(
+        result = self.run_command(
             "store",
             "init",
             "--data-directory",
@@ -168,6 +170,22 @@ class Cluster:
             *flags,
             **options,
         )
+        # A restore by an earlier release issues no token.
+        token_file = self.get_data_directory(first) / "operator.token"
+        if self.is_restoring and result.returncode == 0 and token_file.exists():
+            self.source_token = self.source_token or self.token
+            self.token = token_file.read_text().strip()
+        return result
+
+    def approve_tokens(self):
+        """Approves the tokens that a restore has suspended, and returns to the operator token from before it."""
+        if self.source_token:
+            self.run_client("token", "approve", "--all-suspended")
+            self.token, self.source_token = self.source_token, None
+
+    def build_acceptance_flags(self):
+        """With these flags, the exit code of `cluster reconcile` depends only on what it finds."""
+        return ["--accept-lost-changes", self.call_api("GET", "/v1/cluster")["history_id"]]
 
     def restore_backup(self, backup_file, *flags, **options):
         """Follows steps 1 to 4 of "Back up and restore" in docs/operations.md. `wait_until_ready` attests."""
@@ -178,7 +196,7 @@ class Cluster:
         self.start_nodes(*self.stores, *self.relays)
 
     def attest_restore(self):
-        """Runs each `cluster fence-witnesses` command that a restored store asks for, until it serves."""
+        """Runs each `cluster fence-witnesses` command that a restored store asks for until it serves, and approves the tokens."""
         deadline = time.monotonic() + 150
         while vars(self).get("is_restoring"):
             status = self.get_status()
@@ -190,6 +208,7 @@ class Cluster:
             if "waits to hear from" not in suspension and (match := re.search(r"fence-witnesses (\d+)", suspension)):
                 self.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")
             time.sleep(0.2)
+        self.approve_tokens()
 
     def wait_until_ready(self, timeout=40):
         self.attest_restore()

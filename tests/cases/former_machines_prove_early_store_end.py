@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""The activity records on the voters' former machines prove too early an end of the store, so a host that was waited out is trusted.
+"""A restore on the voters' former machines must not trust a host that was waited out.
 
 Trigger: each voter moves to a new machine in turn, with its id, address and data directory. Another --runtime-directory stands for
 that machine. host-0 is then cut off, and a quarantine is enforced. The store is restored on the former machines, which have not rebooted.
 Expected (docs/operations.md, Reconcile): the command names host-0 and exits with 1. --control: the store is restored on the new machines.
---only-host: there is no other host, whose lease would contradict the records.
+--only-host: there is no other host, whose lease would show that the store outlasted that of host-0.
 """
 
 import signal

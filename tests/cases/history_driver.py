@@ -61,6 +61,7 @@ class Cluster(fault_driver.Cluster):
 
         if wait_until(is_ready, timeout) is None:
             raise RuntimeError(f"the cluster was not ready within {timeout} s: {self.get_status()}")
+        self.approve_tokens()
         wait_until(lambda: False, 1.5)
 
     def build_command(self, node):

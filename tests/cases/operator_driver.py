@@ -131,6 +131,10 @@ class OperatorCluster(fault_driver.Cluster):
         command = self.build_client_command(*arguments, stores=stores, token=token)
         return subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout)
 
+    def run_reconciliation(self, *flags):
+        """Runs `cluster reconcile`, confirms its plan, and accepts the lost changes."""
+        return self.run_cli("cluster", "reconcile", *flags, *self.build_acceptance_flags(), input_text="yes\n")
+
     def take_backup(self, name):
         path = self.directory / name
         self.run_client("cluster", "backup", path)

@@ -25,11 +25,12 @@ def check_promise(is_control):
         cluster.restore_backup(backup, "--confirm-stopped")
         cluster.wait_until_ready()
 
+        reconcile_command = "cluster reconcile {} {}".format(*cluster.build_acceptance_flags())
         if is_control:
-            require(run_cli("cluster reconcile").returncode == 0, "the first reconciliation failed")
+            require(run_cli(reconcile_command).returncode == 0, "the first reconciliation failed")
         removal = run_cli("vm update web --remove-nics a")
         require(removal.returncode == 0 or "no such additional NIC" in removal.stderr, "the removal had another error")
-        exit_code = run_cli("cluster reconcile").returncode
+        exit_code = run_cli(reconcile_command).returncode
         nics = [nic["id"] for nic in cluster.list_vms()["web"].get("additional_nics", [])]
         return bool(nics), f"reconcile exited with {exit_code}, and the additional NICs are {nics}"
 

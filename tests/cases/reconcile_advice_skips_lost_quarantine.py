@@ -42,7 +42,8 @@ def list_violations():
             difference["blocked_reason"] = None
             plan_file = cluster.directory / "plan.json"
             plan_file.write_text(json.dumps(plan))
-            cluster.run_client("cluster", "reconcile", "--plan", plan_file, "--ignore-unreported-hosts")
+            flags = ["--ignore-unreported-hosts", *cluster.build_acceptance_flags()]
+            cluster.run_client("cluster", "reconcile", "--plan", plan_file, *flags)
         require(cluster.list_vms()["web"]["host"] == "host-1", "the VM is not on host-1")
         is_forwarded = cluster.is_forwarded("host-1", "web", 1000)
         return [] if is_forwarded == IS_CONTROL else [f"is_forwarded is {is_forwarded} on host-1"]

@@ -62,7 +62,7 @@ def check_reconciliation(is_control):
         )
         cluster.wait_until_ready()
         plan = json.loads(cluster.run_cli("cluster", "reconcile", "--dry-run", "--json").stdout)
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(f"{result.stderr}\n{result.stdout}exit code {result.returncode}")
         actual = describe_vms(cluster)
         blocked_vms = {item["vm"] for item in plan["differences"] if item.get("blocked_reason")}

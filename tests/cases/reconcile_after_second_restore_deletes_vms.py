@@ -34,7 +34,7 @@ def check_reconciliation(is_control):
             cluster.wait_until_ready()
         if describe_vms(cluster) != expected:
             raise RuntimeError(f"the newest backup holds {describe_vms(cluster)}, expected {expected}")
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(f"{result.stderr}\n{result.stdout}exit code {result.returncode}")
         actual = describe_vms(cluster)
         violations = [

@@ -19,7 +19,7 @@ IS_RELOAD = "--reload" in sys.argv
 
 
 def reconcile_vms(cluster):
-    result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+    result = cluster.run_cli("cluster", "reconcile", *cluster.build_acceptance_flags(), input_text="yes\n")
     print(f"{result.stderr}{result.stdout}exit code {result.returncode}")
 
 

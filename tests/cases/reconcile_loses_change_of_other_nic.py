@@ -23,7 +23,7 @@ def check_case(is_control):
         cluster.wait_until_ready()
 
         update_vm("--addresses 10.0.1.9" if is_control else "--nic a --addresses 10.0.1.9")
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(result.stderr, result.stdout)
         nics = {nic["id"]: nic for nic in cluster.list_vms()["web"]["additional_nics"]}
         has_source_check = nics["b"]["source_check"]

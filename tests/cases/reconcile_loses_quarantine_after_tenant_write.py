@@ -30,7 +30,7 @@ def check_quarantine(is_control):
             )
             if status != 200:
                 raise RuntimeError(f"the tenant's write returned {status}: {reply}")
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         output = result.stderr + result.stdout
         print(f"{output}exit code {result.returncode}")
         if cluster.is_forwarded("host-0", "web", 1000) and (result.returncode == 0 or "web" not in output):

@@ -31,7 +31,7 @@ def check_later_write(is_control):
         print(f"the tenant sets policies={expected_policies} after the restore: {status} {reply}")
         if status != 200:
             raise RuntimeError(f"the tenant's write returned {status}: {reply}")
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(f"{result.stderr}\n{result.stdout}exit code {result.returncode}")
         actual_policies = cluster.list_vms()["web"]["policies"]
         violations = [f"policies are {actual_policies}, expected {expected_policies}"] * (

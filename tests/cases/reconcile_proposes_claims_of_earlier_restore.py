@@ -17,7 +17,7 @@ from operator_driver import OperatorCluster
 
 
 def run_reconcile(cluster):
-    result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+    result = cluster.run_reconciliation()
     print(result.stderr, result.stdout, f"exit code {result.returncode}\n")
     return result.returncode
 

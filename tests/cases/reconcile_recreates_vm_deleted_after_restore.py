@@ -36,7 +36,7 @@ def check_deletion(is_control):
         if status not in (200, 404):
             raise RuntimeError(f"the deletion returned {status}: {reply}")
         cluster.call_api("PUT", "/v1/vms/stranger", {"tenant": "other", "policies": [], "addresses": [REMOTE_ADDRESS]})
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(f"the deletion returned {status}\n{result.stderr}\n{result.stdout}exit code {result.returncode}")
         violations = [f"the deleted VM exists again after exit code {result.returncode}"] * (
             "worker" in cluster.list_vms()

@@ -27,7 +27,7 @@ def check_case(is_control):
 
         for _ in range(2):
             update_vm(f"{nic_flag} --addresses 10.0.3.1")
-            result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+            result = cluster.run_reconciliation()
             print(result.stdout[:400], result.stderr)
         host = cluster.list_vms()["web"]["host"]
         return (

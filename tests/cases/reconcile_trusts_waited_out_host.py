@@ -4,17 +4,16 @@
 Trigger: after the backup, host-0 is cut off. One of its VMs is quarantined and another is deleted, and both writes are `enforced`
 once its lease has ended. The store is restored, and host-0 returns.
 Expected (J11; docs/operations.md, Reconcile): the command applies the quarantine and leaves the deleted VM absent, or it names
-the host or the VMs and exits with 1. --control: host-0 is not cut off, and no host is named. --only-host: the cluster has no other host.
---lost-records: the store nodes also lose their activity records, so every host is named.
+the host or the VMs and exits with 1. --control: host-0 is not cut off, and no host is named. --only-host: the cluster has no other host,
+so nothing shows the loss, and the command must exit with 1 until it is accepted.
 --second-restore: nobody reconciles before a backup of the restored store is restored.
 """
 
 import sys
 import time
-from pathlib import Path
 
 from fault_driver import build_rule
-from known_driver import IS_CONTROL, require, run_check
+from known_driver import IS_CONTROL, run_check
 from operator_driver import OperatorCluster
 
 
@@ -35,11 +34,6 @@ def list_violations():
         for vm in deleted_vms:
             print(cluster.call_api("DELETE", f"/v1/vms/{vm}"))
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
-        if "--lost-records" in sys.argv:
-            records = list(Path("/dev/shm").glob("**/activity-*"))
-            require(len(records) == len(cluster.stores), f"the activity records are {records}")
-            for record in records:
-                record.unlink()
         cluster.start_new_history("--from-backup", backup_file, "--confirm-stopped")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
@@ -48,9 +42,10 @@ def list_violations():
         if "--second-restore" in sys.argv:
             cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped")
             cluster.wait_until_ready()
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        flags = [] if "--only-host" in sys.argv else cluster.build_acceptance_flags()
+        result = cluster.run_cli("cluster", "reconcile", *flags, input_text="yes\n")
         print(result.stderr, result.stdout, f"exit code {result.returncode}")
-        if IS_CONTROL and ("UNREPORTED HOST" in result.stderr) != ("--lost-records" in sys.argv):
+        if IS_CONTROL and "UNREPORTED HOST" in result.stderr:
             return ["the named hosts are not the expected ones"]
         forwarded_vms = [vm for vm in ("web", *deleted_vms) if cluster.is_forwarded("host-0", vm, 1000)]
         return [f"exit code 0, and host-0 forwards for VM {vm}" for vm in forwarded_vms if result.returncode == 0]

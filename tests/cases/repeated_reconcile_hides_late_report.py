@@ -24,7 +24,7 @@ def fetch_differences(cluster):
 
 
 def run_reconcile(cluster):
-    result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+    result = cluster.run_reconciliation()
     print(result.stderr, result.stdout, f"exit code {result.returncode}\n")
     return result.returncode
 

@@ -20,7 +20,7 @@ def check_reconciliation(is_control):
         for _ in range(1 if is_control else 2):
             cluster.restore_backup(backup)
             cluster.wait_until_ready()
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        result = cluster.run_reconciliation()
         print(f"{result.stderr}\n{result.stdout}exit code {result.returncode}")
         violations = ["the VM that was created after the backup has no traffic"] * (
             not cluster.is_forwarded("host-0", "later", 1000)

@@ -43,7 +43,7 @@ def list_violations():
         if "vm update" in reason:
             return []
         (cluster.directory / "plan").write_text(json.dumps(plan))
-        result = cluster.run_cli("cluster", "reconcile", "--plan", cluster.directory / "plan")
+        result = cluster.run_reconciliation("--plan", cluster.directory / "plan")
         print(result.stdout, result.stderr)
         vm = cluster.list_vms()["web"]
         is_applied = (vm["host"], vm["operator_policies"]) == ("host-1", ["quarantine"])

@@ -53,7 +53,7 @@ def restore_store(cluster, is_control):
         cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
         cluster.start_nodes("host-1")
         cluster.wait_until_ready()
-    require(cluster.run_cli("cluster", "reconcile", input_text="yes\n").returncode == 0, "the reconciliation failed")
+    require(cluster.run_reconciliation().returncode == 0, "the reconciliation failed")
     return "host-1"
 
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::history_ends::has_wall_clock_stepped;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{
     GrantState, HistoryInventory, InventoryVm, LeaseAges, SOURCE_LIMIT, VmSpec, VmView,
@@ -20,6 +19,9 @@ use super::{Agent, RuleIndex};
 
 /// The current history, whose sessions can also end, and those before it.
 const HISTORY_LIMIT: usize = SOURCE_LIMIT + 1;
+
+/// The lease clock drifts from true time by less than an interval divided by this.
+const DRIFT_DIVISOR: u32 = 5000;
 
 /// The agent's view at the end of a session.
 #[derive(Clone, Serialize, Deserialize)]
@@ -121,10 +123,10 @@ impl FinalView {
             end: time.saturating_sub(deadline),
             midpoint: (time + self.lease_duration / 2).saturating_sub(deadline),
             spans_reboot: self.lease_deadline.is_none(),
-            query_duration: Duration::ZERO,
         };
         let unix_ages = compute_ages(unix_time, self.unix_deadline?);
-        let has_stepped = |ages: &LeaseAges| has_wall_clock_stepped(ages.midpoint, unix_ages.midpoint);
+        // The wall clock can step and the lease clock drifts, so the former is the better one unless it has stepped.
+        let has_stepped = |ages: &LeaseAges| ages.midpoint.abs_diff(unix_ages.midpoint) > ages.midpoint / DRIFT_DIVISOR;
         Some(self.lease_deadline.map(|deadline| compute_ages(now, deadline)).filter(has_stepped).unwrap_or(unix_ages))
     }
 
@@ -141,7 +143,7 @@ impl FinalView {
         };
         HistoryInventory {
             position: self.position,
-            is_exact: true,
+            encoded_true: Default::default(),
             vms: self.vms.iter().filter_map(describe_vm).collect(),
             versions: self.versions.clone(),
             fleet_version: self.fleet_version,

@@ -50,13 +50,10 @@ impl AgentNode {
                 let sample = status.and_then(|status| self.sample_traffic(&mut core, &vm, status.is_open));
                 Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
             }
-            HostQuery::Inventory { history, backup_revision } => {
-                let view = core.agent.list_final_views(0..history).pop();
-                Box::new(move || {
-                    encode(&view.map(|view| {
-                        view.build_inventory(read_lease_clock(), read_unix_time()).into_released(backup_revision)
-                    }))
-                })
+            HostQuery::Retired(never) => match never {},
+            HostQuery::RevokedSerials(summary) => {
+                let endpoint = self.endpoint.clone();
+                Box::new(move || encode(&Some(summary.select_differing(endpoint.list_revoked_serials()))))
             }
             HostQuery::Inventories { first, history } => {
                 let views = core.agent.list_final_views(first..history);

@@ -68,6 +68,12 @@ impl Caller {
                 Err(ApiError::new(StatusCode::UNAUTHORIZED, "token-expired", format!("token {} has expired", token.id)))
             }
             Some(token) => Ok(Self { digest, token: token.clone() }),
+            None if tables.suspended_tokens.contains_key(&digest) => Err(ApiError::new(
+                StatusCode::UNAUTHORIZED,
+                "token-suspended",
+                "the token is suspended, because the store was restored and may have lost its revocation; an operator \
+                 can run `epochwall token approve` with the token that `store init` issued",
+            )),
             None => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the token is unknown or revoked")),
         }
     }

@@ -277,6 +277,23 @@ impl Client {
         self.write(Method::DELETE, &format_path("tokens", id)?, NO_BODY, &WriteOptions::default()).await
     }
 
+    pub async fn list_all_suspended_tokens(&self) -> Result<Vec<Token>> {
+        self.read_all_pages("/v1/suspended-tokens", NO_QUERY).await
+    }
+
+    pub async fn approve_token(&self, id: impl Display) -> Result<Change> {
+        let path = format_path("tokens", id)? + "/approve";
+        self.write(Method::POST, &path, NO_BODY, &WriteOptions::default()).await
+    }
+
+    pub async fn approve_suspended_tokens(&self) -> Result<Change> {
+        self.write(Method::POST, "/v1/suspended-tokens/approve", NO_BODY, &WriteOptions::default()).await
+    }
+
+    pub async fn revoke_suspended_tokens(&self) -> Result<Change> {
+        self.write(Method::DELETE, "/v1/suspended-tokens", NO_BODY, &WriteOptions::default()).await
+    }
+
     pub async fn list_certificates(&self, filter: &CertificateFilter, page: &PageQuery) -> Result<Page<Certificate>> {
         self.read_page("/v1/certificates", filter, page).await
     }

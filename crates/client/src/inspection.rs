@@ -4,8 +4,8 @@ use epochwall_policy::Id;
 use http::Method;
 
 use crate::types::{
-    AuditPage, AuditQuery, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, VmPorts,
-    VmTraffic,
+    AuditPage, AuditQuery, Change, LostChangeAcceptance, Reconciliation, ReconciliationPlan, ReconciliationQuery,
+    ReconciliationResult, VmPorts, VmTraffic,
 };
 use crate::{Client, ClientError, WriteOptions};
 
@@ -28,5 +28,14 @@ impl Client {
 
     pub async fn apply_reconciliation(&self, request: &Reconciliation) -> Result<ReconciliationResult, ClientError> {
         self.write(Method::POST, "/v1/reconciliation", Some(request), &WriteOptions::default()).await
+    }
+
+    pub async fn accept_lost_changes(&self, history_id: u64) -> Result<Change, ClientError> {
+        let body = LostChangeAcceptance { history_id };
+        self.write(Method::POST, "/v1/reconciliation/accept", Some(&body), &WriteOptions::default()).await
+    }
+
+    pub async fn release_sessions(&self) -> Result<Change, ClientError> {
+        self.write(Method::POST, "/v1/cluster/release-sessions", None::<&()>, &WriteOptions::default()).await
     }
 }

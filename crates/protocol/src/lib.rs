@@ -9,7 +9,6 @@
 
 pub mod content;
 pub mod feature_level;
-pub mod history_ends;
 pub mod lineage;
 pub mod messages;
 pub mod timing;

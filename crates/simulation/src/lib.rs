@@ -9,6 +9,7 @@ pub mod oracle;
 pub mod random_run;
 pub mod recovery_model;
 pub mod restore_model;
+pub mod review_model;
 pub mod rollback_model;
 pub mod stride_model;
 pub mod workload;

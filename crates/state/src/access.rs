@@ -2,13 +2,18 @@
 
 use std::ops::RangeBounds;
 
+use az::Az;
 use epochwall_policy::Id;
 use epochwall_protocol::HostIndex;
+use epochwall_protocol::feature_level::LEVEL_4;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Quota, State, Tables, Token, TokenRole};
 use crate::command::{Outcome, Refusal};
+
+/// They are spread over the host table, so that no rack holds them all.
+const NOTIFIED_HOST_LIMIT: HostIndex = 64;
 
 /// The certificate that a node uses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +83,7 @@ impl Token {
 }
 
 impl State {
-    /// Returns the key in [`Tables::tokens`] of each token id, in constant time.
+    /// Returns the key in [`Tables::tokens`] or [`Tables::suspended_tokens`] of each token id, in constant time.
     pub fn get_token_digests(&self) -> OrdMap<Id, [u8; 32]> {
         self.token_digests.clone()
     }
@@ -93,8 +98,20 @@ impl State {
     }
 
     pub fn is_last_operator_token(&self, id: &Id) -> bool {
-        self.token_digests.get(id).is_some_and(|digest| self.tokens[digest].is_permanent_operator())
+        self.token_digests
+            .get(id)
+            .is_some_and(|digest| self.tokens.get(digest).is_some_and(Token::is_permanent_operator))
             && !self.tokens.values().any(|token| token.is_permanent_operator() && token.id != *id)
+    }
+
+    /// Returns the hosts that get a token's revocation, in order. Otherwise a rollback of the voters' disks would go unnoticed.
+    pub fn list_notified_hosts(&self) -> Vec<HostIndex> {
+        let host_count = if self.feature_level >= LEVEL_4 { self.hosts.len().az::<HostIndex>() } else { 0 };
+        let group_size = host_count.div_ceil(NOTIFIED_HOST_LIMIT).max(1);
+        let find_host = |first: HostIndex| {
+            (first..host_count.min(first + group_size)).find(|&host| self.get_session_id(host).is_some())
+        };
+        (0..host_count).step_by(group_size as usize).filter_map(find_host).collect()
     }
 
     pub(super) fn revoke_token(&mut self, id: Id) -> Result<Outcome, Refusal> {
@@ -104,6 +121,8 @@ impl State {
         }
         self.token_digests.remove(&id);
         self.tables.tokens.remove(&digest);
+        self.tables.suspended_tokens.remove(&digest);
+        self.effects.notified_hosts = self.list_notified_hosts();
         self.accept()
     }
 

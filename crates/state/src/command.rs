@@ -410,6 +410,16 @@ pub enum Command {
     FinishReconciliation,
     /// Raises the level of each of these sessions that is still live.
     RecordHostLevels(Vec<(HostIndex, SessionId, FeatureLevel)>),
+    /// Ends the token's suspension, if it has one.
+    ApproveToken {
+        id: Id,
+    },
+    ApproveSuspendedTokens,
+    RevokeSuspendedTokens,
+    /// The operator accepts that the last restore may have lost changes which no host knows.
+    AcceptLostChanges,
+    /// Ends `store init --hold-sessions`.
+    ReleaseSessions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -84,6 +84,8 @@ impl State {
         }
         let mut tables = self.clone().start_history(history);
         (tables.restore, tables.restore_sources) = (self.restore.clone(), self.restore_sources.clone());
+        (tables.tokens, tables.suspended_tokens) = (self.tokens.clone(), self.suspended_tokens.clone());
+        tables.restore_review = self.restore_review;
         (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
         if is_attested || self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
             tables.leases.attest_unlisted_set();

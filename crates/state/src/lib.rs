@@ -33,6 +33,7 @@ pub mod released;
 mod request_clock;
 mod requests;
 mod restore;
+mod restore_review;
 mod rule_writes;
 mod sessions;
 mod skipped_revisions;
@@ -114,6 +115,9 @@ pub struct Tables {
     released_witness_sets: Vec<(Revision, Vec<Member>)>,
     /// Keyed by the SHA-256 digest of the token's secret.
     pub tokens: OrdMap<[u8; 32], Token>,
+    /// The tokens of a restore's source that no operator has reviewed, with the same keys.
+    #[serde(skip)]
+    pub suspended_tokens: OrdMap<[u8; 32], Token>,
     pub revoked_serials: OrdSet<String>,
     /// The certificate that each node last reported, keyed by `ROLE/ID`.
     pub certificates: OrdMap<String, NodeCertificate>,
@@ -121,6 +125,8 @@ pub struct Tables {
     pub audit: AuditLog,
     pub restore: Option<Restore>,
     required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
+    #[serde(skip)]
+    restore_review: Option<restore_review::RestoreReview>,
     /// What `restore` and the restores before it started from, oldest first. Empty after a restore by release 0.2.
     #[serde(skip)]
     pub restore_sources: Vector<RestoreSource>,
@@ -186,12 +192,14 @@ impl Tables {
             unacknowledged: OrdMap::new(),
             released_witness_sets: Vec::new(),
             tokens: OrdMap::new(),
+            suspended_tokens: OrdMap::new(),
             revoked_serials: OrdSet::new(),
             certificates: OrdMap::new(),
             quotas: OrdMap::new(),
             audit: AuditLog::default(),
             restore: None,
             required_level: Extension::NONE,
+            restore_review: None,
             restore_sources: Vector::new(),
             answers: Default::default(),
             placement_outcomes: Default::default(),
@@ -257,6 +265,8 @@ pub struct Effects {
     pub has_new_witnesses: bool,
     /// The entry is sent to every live session, and awaits none.
     pub is_notice: bool,
+    /// These hosts get the entry although it changes nothing for them, so that they can prove its loss.
+    pub notified_hosts: Vec<HostIndex>,
     pub has_new_secret: bool,
     pub has_new_era: bool,
     pub preparation: Option<Preparation>,
@@ -283,7 +293,7 @@ impl Effects {
 pub struct State {
     tables: Tables,
     indexes: indexes::Indexes,
-    /// The key in [`Tables::tokens`] of each token id.
+    /// The key in [`Tables::tokens`] or [`Tables::suspended_tokens`] of each token id.
     token_digests: OrdMap<Id, [u8; 32]>,
     /// Accumulates while an entry is applied.
     effects: Effects,
@@ -299,7 +309,8 @@ impl std::ops::Deref for State {
 
 impl From<Tables> for State {
     fn from(tables: Tables) -> Self {
-        let token_digests = tables.tokens.iter().map(|(&digest, token)| (token.id.clone(), digest)).collect();
+        let tokens = tables.tokens.iter().chain(&tables.suspended_tokens);
+        let token_digests = tokens.map(|(&digest, token)| (token.id.clone(), digest)).collect();
         Self { indexes: indexes::Indexes::build(&tables), token_digests, tables, effects: Effects::default() }
     }
 }
@@ -439,6 +450,11 @@ impl State {
             Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
             Command::RevokeToken { id } => return self.revoke_token(id),
+            Command::ApproveToken { id } => return self.approve_token(id),
+            Command::ApproveSuspendedTokens => return self.approve_suspended_tokens(),
+            Command::RevokeSuspendedTokens => return self.revoke_suspended_tokens(),
+            Command::AcceptLostChanges => return self.accept_lost_changes(),
+            Command::ReleaseSessions => return self.release_sessions(),
             Command::RecordCertificate { node, certificate } => return self.record_certificate(node, certificate),
             Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),

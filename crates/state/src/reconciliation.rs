@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::history_ends::HistoryEnds;
-use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges, VmSpec};
+use epochwall_protocol::messages::{HistoryInventory, InventoryVm, VmSpec};
 use epochwall_protocol::{HistoryId, HostIndex, Revision};
 use smallvec::SmallVec;
 
@@ -72,8 +71,6 @@ pub struct Comparison<'a> {
     pub tables: &'a Tables,
     pub restore: &'a Restore,
     pub inventories: &'a BTreeMap<HostIndex, Vec<HistoryInventory>>,
-    /// Its ages count back from the same time as those of `inventories`.
-    pub history_ends: &'a HistoryEnds,
 }
 
 /// One host's inventory of one history, related to the log that was restored.
@@ -112,7 +109,7 @@ impl<'a> Comparison<'a> {
         let mut differences = BTreeMap::new();
         for (index, (&history, reports)) in histories.iter().enumerate() {
             let is_repeated = index + 1 < histories.len() || reports[0].source.is_none();
-            let expired_hosts = self.list_expired_hosts(history, reports);
+            let expired_hosts = list_expired_hosts(reports);
             let later_claims = self.index_lost_claims(histories.iter().skip(index + 1));
             for mut difference in self.compare_history(history, reports, &later_claims) {
                 if is_repeated {
@@ -133,8 +130,8 @@ impl<'a> Comparison<'a> {
     /// Lists the hosts that had no lease when an unchecked history ended. Changes were acknowledged without waiting for them.
     pub fn list_outdated_hosts(&self) -> BTreeSet<HostIndex> {
         let (mut outdated_hosts, mut earlier_hosts) = (BTreeSet::new(), BTreeSet::new());
-        for (history, reports) in self.group_reports().split_off(&self.find_first_unchecked_history()) {
-            outdated_hosts.extend(self.list_expired_hosts(history, &reports));
+        for reports in self.group_reports().split_off(&self.find_first_unchecked_history()).into_values() {
+            outdated_hosts.extend(list_expired_hosts(&reports));
             let hosts = BTreeSet::from_iter(reports.iter().map(|report| report.host));
             // These had no session in this history.
             outdated_hosts.extend(earlier_hosts.difference(&hosts));
@@ -143,41 +140,10 @@ impl<'a> Comparison<'a> {
         outdated_hosts
     }
 
-    /// Lists the hosts that have answered, and are not proven to have had a lease at the end of each unchecked history.
-    pub fn list_unproven_hosts(&self) -> BTreeSet<HostIndex> {
-        let sources = &self.tables.restore_sources;
-        // Hosts report no history before the first source.
-        let reportable_histories = sources.front().map_or(Revision::MAX, |source| source.history)..self.tables.history;
-        let mut histories = BTreeSet::from_iter(self.group_reports().into_keys());
-        histories.extend(sources.iter().filter(|source| !source.is_unverified_restore()).map(|source| source.history));
-        histories.extend(self.history_ends.keys().filter(|history| reportable_histories.contains(history)));
-        let histories = histories.split_off(&self.find_first_unchecked_history());
-        let has_kept_lease = |inventories: &[HistoryInventory], history: HistoryId| {
-            let inventory = inventories.iter().find(|inventory| inventory.position.history == history);
-            let ages = inventory.and_then(|inventory| inventory.lease_ages).filter(|ages| !ages.spans_reboot);
-            let end = self.history_ends.get(&history).filter(|end| end.is_proven);
-            ages.zip(end).is_some_and(|(ages, end)| ages.end.saturating_add(ages.query_duration) <= end.age)
-        };
-        let is_proven = |inventories| histories.iter().all(|&history| has_kept_lease(inventories, history));
-        self.inventories.iter().filter(|(_, inventories)| !is_proven(inventories)).map(|(&host, _)| host).collect()
-    }
-
     /// The last source stays unchecked, so that a repeated reconciliation names the same hosts.
     fn find_first_unchecked_history(&self) -> HistoryId {
         let last_source = self.find_last_served_source().map_or(0, |source| source.history);
         last_source.min(self.tables.answers.reconciled_history.unwrap_or(0))
-    }
-
-    /// Lists the hosts of `reports` whose lease ended before `history` did.
-    fn list_expired_hosts(&self, history: HistoryId, reports: &[HostReport]) -> BTreeSet<HostIndex> {
-        let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
-        let end = self.history_ends.get(&history);
-        // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
-        // That holds against a proven end too, whose records may be on machines that the voters had left.
-        let is_evidence = |ages: &LeaseAges| !ages.spans_reboot || end.is_none_or(|end| !end.is_proven);
-        let midpoints = leases().map(|(_, ages)| ages).filter(is_evidence).map(|ages| ages.midpoint);
-        let history_age = midpoints.chain(end.and_then(|end| end.quorum_age)).min();
-        leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
     }
 
     /// Lists the hosts that have answered without an inventory of the last source in which a session can have opened.
@@ -261,7 +227,7 @@ impl<'a> Comparison<'a> {
                     source,
                     has_lost_entries: source.is_none_or(|source| !source.contains_position(position)),
                     shared_revision: source.map_or(position.history, |source| source.find_shared_revision(position)),
-                    is_ordered: inventory.is_exact && source.is_none_or(|source| source.precedes_position(position)),
+                    is_ordered: source.is_none_or(|source| source.precedes_position(position)),
                 };
                 histories.entry(position.history).or_default().push(report);
             }
@@ -504,6 +470,14 @@ fn merge_nics(
         Some((id.clone(), nic))
     };
     current.iter().chain(lost.iter().filter(|(id, _)| find_nic(current, id).is_none())).filter_map(merge_nic).collect()
+}
+
+/// Lists the hosts of `reports` whose lease is known to have ended before their history did.
+fn list_expired_hosts(reports: &[HostReport]) -> BTreeSet<HostIndex> {
+    let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
+    // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
+    let history_age = leases().map(|(_, ages)| ages.midpoint).min();
+    leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
 }
 
 fn is_lost_claim(report: &HostReport, claim: &InventoryVm) -> bool {

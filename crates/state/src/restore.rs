@@ -49,11 +49,6 @@ impl RestoreSource {
         self.lineage.find_era_end(position.era).unwrap_or(self.revision)
     }
 
-    /// Returns the last revision of the last era in which the log has acknowledged anything.
-    pub fn find_served_revision(&self) -> Revision {
-        self.lineage.find_era_end(self.lineage.get_serving_era()).unwrap_or(self.revision)
-    }
-
     /// Returns whether the log ends before its own restore was verified, and so before any session opened.
     pub fn is_unverified_restore(&self) -> bool {
         self.lineage.continuity == Continuity::Restored
@@ -69,6 +64,7 @@ impl Tables {
     /// Call this before the tables get their new history. Like a new cluster, that starts at this release's level.
     pub(super) fn record_restore(&mut self) {
         self.feature_level = FEATURE_LEVEL;
+        self.begin_restore_review();
         self.inherited_skipped_revisions.append(std::mem::take(&mut self.skipped_revisions));
         self.restore = Some(Restore { backup_revision: self.revision, deleted_vms: OrdSet::new() });
         let source =

@@ -38,6 +38,9 @@ impl Tables {
 impl State {
     pub(super) fn open_session(&mut self, id: Id, request: SessionRequest) -> Result<Outcome, Refusal> {
         self.check_agent_level(&id, *request.feature_level)?;
+        if self.are_sessions_held() {
+            return Err(Refusal::Void);
+        }
         let known_host = self.find_host(id.as_str());
         if let Some(host) = known_host
             && let Some(live) = &self.get_host(host).session

@@ -68,6 +68,8 @@ pub(crate) enum Record {
     ReconciledVm(Id, VmAnswers),
     ReconciledHistory(epochwall_protocol::HistoryId),
     InheritedSkippedRevisions(std::ops::Range<Revision>),
+    SuspendedToken([u8; 32], super::Token),
+    RestoreReview(super::restore_review::RestoreReview),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -120,6 +122,8 @@ impl Tables {
             .chain(self.answers.reconciled_vms.iter().map(|(id, vm)| Record::ReconciledVm(id.clone(), vm.clone())))
             .chain(self.answers.reconciled_history.map(Record::ReconciledHistory))
             .chain(self.inherited_skipped_revisions.iter().cloned().map(Record::InheritedSkippedRevisions))
+            .chain(self.suspended_tokens.iter().map(|(&digest, token)| Record::SuspendedToken(digest, token.clone())))
+            .chain(self.restore_review.map(Record::RestoreReview))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -206,6 +210,8 @@ impl Tables {
                 Record::ReconciledVm(id, answers) => _ = self.answers.reconciled_vms.insert(id, answers),
                 Record::ReconciledHistory(history) => self.answers.reconciled_history = Some(history),
                 Record::InheritedSkippedRevisions(range) => self.inherited_skipped_revisions.push_back(range),
+                Record::SuspendedToken(digest, token) => _ = self.suspended_tokens.insert(digest, token),
+                Record::RestoreReview(review) => self.restore_review = Some(review),
                 Record::Header(_) | Record::End => {}
             }
         }

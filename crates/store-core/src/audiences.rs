@@ -31,6 +31,9 @@ pub fn derive_effects(
         let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
         return vec![(Some(EffectKind::Witnesses(state.leases.get_witness_view())), hosts)];
     }
+    if !changed.notified_hosts.is_empty() {
+        return vec![(Some(EffectKind::Rules(RuleChanges::default())), changed.notified_hosts.clone())];
+    }
     if let Some(preparation) = &changed.preparation {
         let keys = preparation.bodies.iter().map(|(id, revision)| build_body_key(state, id, *revision));
         let hosts = preparation.hosts.iter().copied().filter(is_addressed).collect();

@@ -42,6 +42,8 @@ pub struct RestoreOptions<'a> {
     pub is_stop_confirmed: bool,
     /// The old store nodes whose machines do not answer, and which the operator has verified to be stopped.
     pub unreachable_nodes: &'a [Id],
+    /// No session opens until an operator releases them.
+    pub holds_sessions: bool,
 }
 
 /// Starts a new history from `tables`. Its first leader waits out the leases of the old one.
@@ -62,6 +64,9 @@ pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Resul
     tables.leases.set_max_lease(max_lease);
     if let Some(lease) = options.lease {
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+    }
+    if options.holds_sessions {
+        tables.hold_sessions();
     }
     if options.is_stop_confirmed {
         tables.leases.attest_unlisted_set();
@@ -129,7 +134,10 @@ impl Store {
 /// sure that this includes every committed entry, if `directories` has too few.
 ///
 /// Fails if a log is damaged, unless `is_damage_accepted`.
-pub fn read_stopped_nodes(directories: &[PathBuf], is_damage_accepted: bool) -> anyhow::Result<(Tables, Option<usize>)> {
+pub fn read_stopped_nodes(
+    directories: &[PathBuf],
+    is_damage_accepted: bool,
+) -> anyhow::Result<(Tables, Option<usize>)> {
     let LogChoice { directory_index, required_count, voter_count } = choose_stopped_node(directories)?;
     let source = &directories[directory_index];
     let read_tables = |directory: &PathBuf| {
@@ -207,7 +215,14 @@ mod tests {
         tables.leases.apply(1, &LeaseCommand::InstallSet { id: 0, kind: SetKind::Store, members });
         let restore = |unreachable_nodes| {
             let (lease, max_lease) = (None, None);
-            let options = RestoreOptions { lease, max_lease, voters: &[], is_stop_confirmed: true, unreachable_nodes };
+            let options = RestoreOptions {
+                lease,
+                max_lease,
+                voters: &[],
+                is_stop_confirmed: true,
+                unreachable_nodes,
+                holds_sessions: false,
+            };
             restore_tables(tables.clone(), &options).map(drop).map_err(|error| error.to_string())
         };
         assert!(restore(&[]).unwrap_err().contains("no answer from store-0"));

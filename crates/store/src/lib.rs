@@ -2,13 +2,13 @@
 
 #![forbid(unsafe_code)]
 
-mod activity_records;
 mod api_certificates;
 mod chunk_pacer;
 mod feature_level;
 mod history;
 mod links;
 mod logged_access;
+mod lost_revocations;
 mod machine;
 mod monitoring;
 mod renewals;
@@ -65,7 +65,6 @@ struct Shared {
     write_limits: requests::WriteLimits,
     write_holds: write_holds::WriteHolds,
     renewals: renewals::Renewals,
-    activity_records: activity_records::ActivityRecords,
     endpoint: Endpoint,
 }
 
@@ -75,7 +74,7 @@ impl Store {
         [
             epochwall_consensus::SERVICES,
             services::WITNESS_FEEDS,
-            &[services::STORE, services::AGENT, services::RENEWAL, services::ACTIVITY],
+            &[services::STORE, services::AGENT, services::RENEWAL, services::LOST_RENEWAL, services::REVOCATIONS],
         ]
         .concat()
     }
@@ -85,8 +84,6 @@ impl Store {
         config.store_addresses.iter().for_each(|address| relay.add_store(address));
         // The store nodes of several clusters may share the default runtime directory, and their ids.
         let record_name = format!("witnesses-{}.json", config.listen_address);
-        let activity_path =
-            config.consensus.get_runtime_directory().join(format!("activity-{}", config.listen_address));
         let witness_config = WitnessConfig {
             listen_address: config.listen_address,
             advertised_address: config.location.address.clone(),
@@ -113,13 +110,12 @@ impl Store {
             write_limits: requests::WriteLimits::default(),
             write_holds: write_holds::WriteHolds::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
-            activity_records: activity_records::ActivityRecords::open(activity_path),
             endpoint: endpoint.clone(),
         }));
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().report_voters());
-        tokio::spawn(store.clone().record_activity());
+        tokio::spawn(store.clone().commit_lost_revocations());
         tokio::spawn(store.clone().withdraw_uncommitted_revocations(endpoint.clone()));
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)
@@ -132,8 +128,10 @@ impl Store {
             name if services::WITNESS_FEEDS.iter().any(|service| service.name == name) => {
                 drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
             }
-            name if name == services::RENEWAL.name => drop(tokio::spawn(self.clone().serve_renewals(link))),
-            name if name == services::ACTIVITY.name => drop(tokio::spawn(self.clone().serve_activity_reports(link))),
+            name if [services::RENEWAL.name, services::LOST_RENEWAL.name].contains(&name) => {
+                drop(tokio::spawn(self.clone().serve_renewals(link)))
+            }
+            name if name == services::REVOCATIONS.name => drop(tokio::spawn(self.clone().receive_revocations(link))),
             _ => self.0.consensus.accept_link(link),
         }
     }

@@ -42,7 +42,8 @@ impl LoggedAccess {
             }
             Command::RevokeToken { id } => {
                 let created_tokens = self.created_tokens.iter().map(|(digest, (_, token))| (digest, token));
-                let revoked = snapshot.tokens.iter().chain(created_tokens).filter(|(_, token)| token.id == id);
+                let tokens = snapshot.tokens.iter().chain(&snapshot.suspended_tokens);
+                let revoked = tokens.chain(created_tokens).filter(|(_, token)| token.id == id);
                 self.revoked_digests.extend(revoked.map(|(digest, _)| *digest));
             }
             _ => {}

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use epochwall_state::NodeCertificate;
 use epochwall_state::command::Command;
-use epochwall_transport::renewal::{MESSAGE_TIMEOUT, RenewalReply, RenewalRequest, redirect_renewal};
-use epochwall_transport::{Endpoint, Identity, Link, Role};
+use epochwall_transport::renewal::{MESSAGE_TIMEOUT, RenewalReply, RenewalRequest, read_unix_time, redirect_renewal};
+use epochwall_transport::{Endpoint, Identity, Link, Role, services};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -53,7 +53,10 @@ impl Store {
         for _ in 0..MAX_REQUESTS_PER_LINK {
             let answer = async {
                 let request = link.receiver.receive().await?;
-                let reply = self.answer_renewal(&node, &link.peer, &request).await;
+                let reply = match link.service == services::LOST_RENEWAL.name {
+                    true => self.replace_lost_renewal(&node, &link.peer, &request).await,
+                    false => self.answer_renewal(&node, &link.peer, &request).await,
+                };
                 link.sender.send(&reply.unwrap_or_else(|error| RenewalReply::Refused(format!("{error:#}"))));
                 link.sender.wait_until_drained().await
             };
@@ -62,6 +65,42 @@ impl Store {
         drop(link);
         sleep(NODE_COOLDOWN).await;
         self.0.renewals.active_nodes.lock().remove(&node);
+    }
+
+    /// Fails if the certificate of `peer` is revoked.
+    async fn read_certificate_record(&self, node: &str, peer: &Identity) -> Result<Option<NodeCertificate>> {
+        // A deposed leader, or one that may have lost entries, could miss a revocation.
+        self.0.consensus.wait_for_read_barrier().await?;
+        self.read_leader(|leader, state, _| {
+            ensure!(leader.get_suspension().is_none(), "the store is suspended");
+            ensure!(!state.revoked_serials.contains(&peer.serial), "certificate {} is revoked", peer.serial);
+            Ok(state.certificates.get(node).cloned())
+        })?
+    }
+
+    /// A renewal is no secret, so the holder of the key gains nothing here that it could not get with the recorded one.
+    async fn replace_lost_renewal(
+        &self,
+        node: &str,
+        peer: &Identity,
+        request: &RenewalRequest,
+    ) -> Result<RenewalReply> {
+        let (status, renewal) = {
+            let _guard = self.0.renewals.queue.lock().await;
+            sleep(REQUEST_INTERVAL).await;
+            self.0.renewals.endpoint.examine_lost_renewal(peer, request)?
+        };
+        let is_valid = |recorded: &NodeCertificate| {
+            recorded.serial == peer.serial
+                && u128::from(recorded.issued_unix_time_ms) <= status.issuance.as_millis()
+                && u128::from(recorded.expires_unix_time_ms) > read_unix_time().as_millis()
+        };
+        ensure!(
+            self.read_certificate_record(node, peer).await?.as_ref().is_some_and(is_valid),
+            "certificate {} of {peer} has no valid renewal, or was replaced; run `epochwall certificate rotate`",
+            peer.serial
+        );
+        Ok(renewal.transpose()?.map_or(RenewalReply::Recorded, RenewalReply::Renewed))
     }
 
     async fn answer_renewal(&self, node: &str, peer: &Identity, request: &RenewalRequest) -> Result<RenewalReply> {
@@ -78,13 +117,7 @@ impl Store {
             authority_expires_unix_time_ms: convert_time(status.authority_expiry),
             serial: status.serial,
         };
-        // A deposed leader, or one that may have lost entries, could miss a revocation.
-        self.0.consensus.wait_for_read_barrier().await?;
-        let recorded = self.read_leader(|leader, state, _| {
-            ensure!(leader.get_suspension().is_none(), "the store is suspended");
-            ensure!(!state.revoked_serials.contains(&peer.serial), "certificate {} is revoked", peer.serial);
-            Ok(state.certificates.get(node).cloned())
-        })??;
+        let recorded = self.read_certificate_record(node, peer).await?;
         if let Some(recorded) = recorded.as_ref().filter(|recorded| recorded.supersedes(&certificate)) {
             // A host is fenced by its recorded serial, so that follows its reports. The latest issuance stays, and bars the renewal.
             certificate.issued_unix_time_ms = recorded.issued_unix_time_ms;

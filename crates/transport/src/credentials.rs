@@ -17,8 +17,10 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
 use crate::certificates::RenewalIssuer;
+use crate::handshake::list_protocol_names;
 use crate::renewal::CertificateStatus;
 use crate::revocation::LinkRegistry;
+use crate::services::LOST_RENEWAL;
 use crate::verifier::ChainVerifier;
 use crate::{Identity, TransportConfig, TransportError};
 
@@ -41,6 +43,8 @@ pub(crate) struct Credentials {
     pub(crate) identity: Identity,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: ServerConfig,
+    /// Accepts expired clients, and only for [`LOST_RENEWAL`].
+    pub(crate) lost_renewal_config: Arc<ServerConfig>,
     pub(crate) certified_key: Arc<CertifiedKey>,
     /// Lacks the original certificate of a renewed chain, which means nothing to an HTTPS client.
     https_key: Arc<CertifiedKey>,
@@ -49,8 +53,15 @@ pub(crate) struct Credentials {
     pub(crate) issuer: Option<RenewalIssuer>,
 }
 
+/// Whether a node's own certificate may have expired.
+#[derive(Clone, Copy)]
+pub(crate) enum OwnExpiry {
+    Refused,
+    Accepted,
+}
+
 impl Credentials {
-    fn load(config: &TransportConfig) -> Result<Self, TransportError> {
+    fn load(config: &TransportConfig, own_expiry: OwnExpiry) -> Result<Self, TransportError> {
         let reject_authorities = |reason: String| TransportError::for_file(&config.ca_file, reason);
         let reject_certificate = |reason: String| TransportError::for_file(&config.certificate_file, reason);
         let mut roots = RootCertStore::empty();
@@ -68,7 +79,12 @@ impl Credentials {
             .filter(|chain| chain.len() == 3 && chain[2] == original[0] && verifier.verify_chain(chain).is_ok());
         let is_renewed = renewed.is_some();
         let chain = renewed.unwrap_or(original);
-        verifier.verify_chain(&chain).map_err(|error| {
+        let lenient_verifier = Arc::new(verifier.accept_expired_clients());
+        let own_verifier = match own_expiry {
+            OwnExpiry::Refused => &verifier,
+            OwnExpiry::Accepted => &lenient_verifier,
+        };
+        own_verifier.verify_chain(&chain).map_err(|error| {
             let (ca_file, renewal_file) = (config.ca_file.display(), config.get_renewal_file());
             let renewal_file = renewal_file.display();
             reject_certificate(format!(
@@ -96,11 +112,24 @@ impl Credentials {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(resolver.clone());
         client_config.resumption = Resumption::disabled();
-        let mut server_config = create_server_builder(verifier.clone()).with_cert_resolver(resolver);
-        server_config.session_storage = Arc::new(NoServerSessionStorage {});
-        server_config.send_tls13_tickets = 0;
-        let client_config = Arc::new(client_config);
-        Ok(Self { identity, client_config, server_config, certified_key, https_key, verifier, status, issuer })
+        let [server_config, mut lost_renewal_config] = [verifier.clone(), lenient_verifier].map(|verifier| {
+            let mut server_config = create_server_builder(verifier).with_cert_resolver(resolver.clone());
+            server_config.session_storage = Arc::new(NoServerSessionStorage {});
+            server_config.send_tls13_tickets = 0;
+            server_config
+        });
+        lost_renewal_config.alpn_protocols = list_protocol_names(&[LOST_RENEWAL]);
+        Ok(Self {
+            identity,
+            client_config: Arc::new(client_config),
+            server_config,
+            lost_renewal_config: Arc::new(lost_renewal_config),
+            certified_key,
+            https_key,
+            verifier,
+            status,
+            issuer,
+        })
     }
 }
 
@@ -148,9 +177,13 @@ struct StoreState {
 }
 
 impl CredentialStore {
-    pub(crate) fn load(config: &TransportConfig, registry: LinkRegistry) -> Result<Self, TransportError> {
+    pub(crate) fn load(
+        config: &TransportConfig,
+        registry: LinkRegistry,
+        own_expiry: OwnExpiry,
+    ) -> Result<Self, TransportError> {
         let loaded_stamps = read_file_stamps(config);
-        let credentials = Arc::new(Credentials::load(config)?);
+        let credentials = Arc::new(Credentials::load(config, own_expiry)?);
         let state = Mutex::new(StoreState { credentials, loaded_stamps, rejected_stamps: None });
         Ok(Self { config: config.clone(), state, registry })
     }
@@ -187,7 +220,7 @@ impl CredentialStore {
     }
 
     fn load_replacement(&self, current: &Identity) -> Result<Credentials, TransportError> {
-        let credentials = Credentials::load(&self.config)?;
+        let credentials = Credentials::load(&self.config, OwnExpiry::Refused)?;
         let replacement = &credentials.identity;
         if (replacement.role, &replacement.id) != (current.role, &current.id) {
             let reason = format!("names {replacement}, but this node is {current}");

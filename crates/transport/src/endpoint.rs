@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
-use crate::credentials::CredentialStore;
+use crate::credentials::{CredentialStore, OwnExpiry};
 use crate::handshake::run_client_handshake;
 use crate::local_routes::LocalRoutes;
 use crate::revocation::LinkRegistry;
@@ -88,9 +88,13 @@ impl Endpoint {
     /// Loads and verifies the credentials. Files replaced later take effect for new connections, and a new serial number
     /// closes the earlier ones.
     pub fn new(config: &TransportConfig) -> Result<Self, TransportError> {
+        Self::load(config, OwnExpiry::Refused)
+    }
+
+    pub(crate) fn load(config: &TransportConfig, own_expiry: OwnExpiry) -> Result<Self, TransportError> {
         let registry = LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?;
         Ok(Self {
-            credentials: Arc::new(CredentialStore::load(config, registry.clone())?),
+            credentials: Arc::new(CredentialStore::load(config, registry.clone(), own_expiry)?),
             registry,
             service_runtimes: Arc::default(),
             local_routes: LocalRoutes::default(),
@@ -154,6 +158,11 @@ impl Endpoint {
     /// An entry that [`normalize_serial`](crate::normalize_serial) rejects matches no certificate.
     pub fn set_revoked_serials(&self, serials: HashSet<String>) {
         self.registry.set_revoked_serials(serials);
+    }
+
+    /// Returns every serial number that this node has known as revoked, in any history.
+    pub fn list_revoked_serials(&self) -> Vec<String> {
+        self.registry.list_revoked_serials()
     }
 
     /// Replaces the serial numbers that are refused because their revocation may be committed. They are not saved.

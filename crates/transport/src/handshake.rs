@@ -8,15 +8,19 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
-use rustls::server::UnbufferedServerConnection;
+use rustls::server::{Acceptor, UnbufferedServerConnection};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
 use crate::connection::{Connection, read_stream};
 use crate::framing::Inbox;
+use crate::services::LOST_RENEWAL;
 use crate::session::{Session, Side};
 use crate::{Endpoint, ExpectedPeer, Identity, Link, Receiver, Sender, Service, TransportError};
+
+/// Exceeds the ClientHello of a node.
+const CLIENT_HELLO_PEEK_BYTES: usize = 2048;
 
 const VERDICT_ACCEPTED: u8 = 0;
 const VERDICT_ROLE_REFUSED: u8 = 1;
@@ -25,7 +29,7 @@ const VERDICT_REVOKED: u8 = 2;
 pub(crate) const EXTENSIONS_SUFFIX: &[u8] = b"+extensions";
 
 /// Returns the ALPN names of `services`, in order of preference.
-fn list_protocol_names(services: &[Service]) -> Vec<Vec<u8>> {
+pub(crate) fn list_protocol_names(services: &[Service]) -> Vec<Vec<u8>> {
     let names = services.iter().map(|service| service.name.as_bytes());
     names.flat_map(|name| [[name, EXTENSIONS_SUFFIX].concat(), name.to_vec()]).collect()
 }
@@ -71,10 +75,16 @@ pub(crate) async fn run_server_handshake(
     compute_permits: &Semaphore,
 ) -> Result<Link, TransportError> {
     let credentials = endpoint.credentials.get_current();
-    let mut config = credentials.server_config.clone();
-    config.alpn_protocols = list_protocol_names(services);
+    let has_lost_renewal_service = services.iter().any(|service| service.name == LOST_RENEWAL.name);
+    let config = if has_lost_renewal_service && requests_lost_renewal(&stream).await? {
+        Arc::clone(&credentials.lost_renewal_config)
+    } else {
+        let mut config = credentials.server_config.clone();
+        config.alpn_protocols = list_protocol_names(services);
+        Arc::new(config)
+    };
     let mut handshake =
-        Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?), &credentials.identity);
+        Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(config)?), &credentials.identity);
     let mut is_first_step = true;
     while handshake.session.is_handshaking() {
         // Peeking rules out spurious readiness, so the permit is not held while a stalled client is awaited.
@@ -105,6 +115,15 @@ pub(crate) async fn run_server_handshake(
     handshake.write_output(authorization).await?;
     let inbox = Inbox::new(service.max_client_message_bytes);
     handshake.into_link(endpoint, peer, service.name, inbox, service.max_server_message_bytes)
+}
+
+/// Only selects a configuration, which then offers no other service. A ClientHello that arrives in parts gets the usual one.
+async fn requests_lost_renewal(stream: &TcpStream) -> std::io::Result<bool> {
+    let (mut bytes, mut acceptor) = (vec![0; CLIENT_HELLO_PEEK_BYTES], Acceptor::default());
+    let length = stream.peek(&mut bytes).await?;
+    acceptor.read_tls(&mut &bytes[..length])?;
+    let Ok(Some(accepted)) = acceptor.accept() else { return Ok(false) };
+    Ok(accepted.client_hello().alpn().is_some_and(|names| names.eq(list_protocol_names(&[LOST_RENEWAL]))))
 }
 
 struct Handshake {

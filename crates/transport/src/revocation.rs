@@ -76,6 +76,10 @@ impl LinkRegistry {
         Ok(Registration { registry: self.clone(), key })
     }
 
+    pub(crate) fn list_revoked_serials(&self) -> Vec<String> {
+        self.0.lock().revoked_serials.iter().cloned().collect()
+    }
+
     pub(crate) fn set_revoked_serials(&self, serials: HashSet<String>) {
         let serials: HashSet<String> = serials.into_iter().filter_map(|serial| normalize_serial(&serial)).collect();
         let mut state = self.0.lock();

@@ -56,12 +56,12 @@ pub const HOST_QUERY: Service = Service {
     max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 
-/// From a store node to another: when that was last active in each history.
-pub const ACTIVITY: Service = Service {
-    name: "epochwall/activity/1",
-    client_roles: &[Role::Store],
-    max_client_message_bytes: 64,
-    max_server_message_bytes: 64 << 10,
+/// From a server to the leader: the serial numbers that it knows as revoked, which a restored log may lack.
+pub const REVOCATIONS: Service = Service {
+    name: "epochwall/revocations/1",
+    client_roles: &[Role::Store, Role::Relay, Role::Witness],
+    max_client_message_bytes: 64 << 20,
+    max_server_message_bytes: 64,
 };
 
 /// From any node to the leader: its certificate, and a renewal when one is due. Relays and followers redirect.
@@ -71,3 +71,6 @@ pub const RENEWAL: Service = Service {
     max_client_message_bytes: 16 << 10,
     max_server_message_bytes: 64 << 10,
 };
+
+/// Like [`RENEWAL`], for a node that has lost its renewal. Only this service accepts an expired certificate.
+pub const LOST_RENEWAL: Service = Service { name: "epochwall/lost-renewal/1", ..RENEWAL };

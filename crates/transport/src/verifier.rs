@@ -1,7 +1,6 @@
 //! Verification of a peer's certificate chain.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
@@ -10,24 +9,32 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
+use x509_parser::prelude::X509Certificate;
 
 use crate::Identity;
 use crate::certificates::is_renewal_issuer;
 use crate::credentials::PROVIDER;
 use crate::identity::parse_certificate;
+use crate::renewal::Validity;
 
 /// Verifies a chain's signatures, validity and key usage but no host name. The handshake checks the role and id instead.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct ChainVerifier {
     pub(crate) roots: Arc<RootCertStore>,
     client_verifier: Arc<dyn ClientCertVerifier>,
+    /// A client's chain is verified as of its expiry, if that has passed.
+    accepts_expired_clients: bool,
 }
 
 impl ChainVerifier {
     pub(crate) fn new(roots: RootCertStore) -> Result<Self, VerifierBuilderError> {
         let roots = Arc::new(roots);
         let builder = WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&PROVIDER));
-        Ok(Self { client_verifier: builder.build()?, roots })
+        Ok(Self { client_verifier: builder.build()?, roots, accepts_expired_clients: false })
+    }
+
+    pub(crate) fn accept_expired_clients(&self) -> Self {
+        Self { accepts_expired_clients: true, ..self.clone() }
     }
 
     pub(crate) fn verify_chain(&self, chain: &[CertificateDer<'_>]) -> Result<(), Error> {
@@ -45,9 +52,12 @@ impl ChainVerifier {
         if identities[0] != identities[1] || leaf.public_key().raw != original.public_key().raw {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
-        let expiry = Duration::from_secs(original.validity().not_after.timestamp().try_into().unwrap_or(0));
-        self.client_verifier.verify_client_cert(original_der, &[], UnixTime::since_unix_epoch(expiry)).map(drop)
+        self.client_verifier.verify_client_cert(original_der, &[], read_expiry(&original)).map(drop)
     }
+}
+
+fn read_expiry(certificate: &X509Certificate<'_>) -> UnixTime {
+    UnixTime::since_unix_epoch(Validity::read(certificate).not_after)
 }
 
 /// Returns the original certificate of a renewed chain, given all but the chain's first certificate.
@@ -112,6 +122,8 @@ impl ClientCertVerifier for ChainVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        let expiry = self.accepts_expired_clients.then(|| parse_certificate(end_entity).ok()).flatten();
+        let now = expiry.map_or(now, |certificate| now.min(read_expiry(&certificate)));
         let verified = self.client_verifier.verify_client_cert(end_entity, intermediates, now)?;
         self.check_renewal(end_entity, intermediates).map(|()| verified)
     }

@@ -12,8 +12,9 @@ use epochwall_client::types::{
 use epochwall_policy::Id;
 use epochwall_protocol::compute_digest;
 use epochwall_state::command::Command;
-use epochwall_state::{QuotaEdit, State, TokenRole};
+use epochwall_state::{QuotaEdit, State, Tables, TokenRole};
 use epochwall_transport::normalize_serial;
+use tokio::time::{Instant, sleep};
 
 use crate::access::{check_tenant_id, generate_token, has_expired};
 use crate::call::{Call, CallExtension, encode_json};
@@ -22,12 +23,15 @@ use crate::parameters::{Paging, PathId};
 
 /// 100 years.
 const MAX_TOKEN_VALIDITY_SECONDS: u64 = 3_153_600_000;
+/// A revocation must succeed although no host is reachable.
+const HOST_NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
+const HOST_NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Describes the token that the request carries.
 #[utoipa::path(get, path = "/v1/identity", tag = "access", responses((status = 200, description = "The token.", body = Token)))]
 pub async fn get_identity(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
-    Ok(encode_json(&describe_token(&call.caller.token)))
+    Ok(encode_json(&describe_token(&call.caller.token, false)))
 }
 
 /// Creates a token. Only this response contains its secret.
@@ -70,11 +74,20 @@ pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
 #[utoipa::path(get, path = "/v1/tokens", tag = "access", params(PageQuery),
     responses((status = 200, description = "One page.", body = Page<Token>)))]
 pub async fn list_tokens(Extension(call): CallExtension) -> Result<Response> {
+    list_token_page(&call, false).await
+}
+
+pub(super) async fn list_token_page(call: &Call, is_suspension_required: bool) -> Result<Response> {
     call.caller.require_operator()?;
     let paging = Paging::parse(call.get_query())?;
-    let (tokens, digests) = call.read_state(|state| Ok((state.tokens.clone(), state.get_token_digests()))).await?;
+    let (tables, digests) = call.read_state(|state| Ok((Tables::clone(state), state.get_token_digests()))).await?;
     call.run_blocking(move || {
-        let rows = digests.range::<_, str>(paging.get_range()).map(|(_, digest)| describe_token(&tokens[digest]));
+        let rows = digests.range::<_, str>(paging.get_range()).filter_map(|(_, digest)| {
+            match tables.suspended_tokens.get(digest) {
+                Some(token) => Some(describe_token(token, true)),
+                None => (!is_suspension_required).then(|| describe_token(&tables.tokens[digest], false)),
+            }
+        });
         Ok(encode_json(&paging.collect_page(rows, |token| token.id.to_string())))
     })
     .await
@@ -85,7 +98,14 @@ pub async fn list_tokens(Extension(call): CallExtension) -> Result<Response> {
     responses((status = 200, description = "The token is revoked.", body = Change)))]
 pub async fn revoke_token(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator()?;
-    commit_setting(&call, Command::RevokeToken { id }).await
+    let revision = call.commit(Command::RevokeToken { id }).await?.revision;
+    // A host that has the revision proves its loss, if the voters' disks are rolled back.
+    let deadline = call.deadline.min(Instant::now() + HOST_NOTICE_TIMEOUT);
+    let is_awaited = || call.api.store.read_leader(|leader, state, _| leader.awaits_notified_host(state, revision));
+    while matches!(is_awaited(), Ok(true)) && Instant::now() < deadline {
+        sleep(HOST_NOTICE_POLL_INTERVAL).await;
+    }
+    Ok(encode_json(&Change::new(revision, ChangeState::Enforced)))
 }
 
 /// Revokes a node certificate. Each node closes that certificate's connections when it learns of this.
@@ -199,7 +219,7 @@ pub async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
     Ok(encode_json(&Change::new(call.commit(command).await?.revision, ChangeState::Enforced)))
 }
 
-fn describe_token(token: &epochwall_state::Token) -> Token {
+fn describe_token(token: &epochwall_state::Token, is_suspended: bool) -> Token {
     let (role, tenant) = match &token.role {
         TokenRole::Operator => (Role::Operator, None),
         TokenRole::Orchestrator => (Role::Orchestrator, None),
@@ -212,6 +232,7 @@ fn describe_token(token: &epochwall_state::Token) -> Token {
         created_unix_time_ms: token.created_unix_time_ms,
         expires_unix_time_ms: token.expires_unix_time_ms,
         is_expired: has_expired(token),
+        is_suspended,
     }
 }
 

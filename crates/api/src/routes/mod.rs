@@ -16,6 +16,7 @@ mod migrations;
 mod policies;
 mod ports;
 mod reconciliation;
+mod restore_review;
 mod suspension;
 mod traffic;
 mod vms;
@@ -71,11 +72,16 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::transfer_leadership))
         .routes(routes!(cluster::download_backup))
         .routes(routes!(reconciliation::plan_reconciliation, reconciliation::apply::apply_reconciliation))
+        .routes(routes!(restore_review::accept_lost_changes))
+        .routes(routes!(restore_review::release_sessions))
         .routes(routes!(leases::set_lease))
         .routes(routes!(leases::fence_witness_set))
         .routes(routes!(access::get_identity))
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))
+        .routes(routes!(restore_review::approve_token))
+        .routes(routes!(restore_review::list_suspended_tokens, restore_review::revoke_suspended_tokens))
+        .routes(routes!(restore_review::approve_suspended_tokens))
         .routes(routes!(access::list_revoked_certificates, access::revoke_certificate))
         .routes(routes!(certificates::list_certificates))
         .routes(routes!(access::list_quotas))

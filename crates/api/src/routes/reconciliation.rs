@@ -2,29 +2,29 @@
 
 pub mod apply;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{
-    DifferenceKind, Nic, ReconciliationPlan, ReconciliationQuery, UnreportedHost, VmDifference, VmSpec,
+    DifferenceKind, HostRevision, LostRevocation, Nic, ReconciliationPlan, ReconciliationQuery, UnreportedHost,
+    VmDifference, VmSpec,
 };
-use epochwall_protocol::HostIndex;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::history_ends::{ActivityReport, HistoryEnds, compute_history_ends};
-use epochwall_protocol::messages::{HistoryInventory, HostQuery};
+use epochwall_protocol::messages::{HistoryInventory, HostQuery, SerialSummary};
+use epochwall_protocol::{HistoryId, HostIndex};
 use epochwall_state::command::Refusal;
 use epochwall_state::reconciliation::{self, Comparison, Difference};
-use epochwall_state::{Host, Restore, RestoreSource, Tables};
+use epochwall_state::{Host, Restore, Tables};
+use epochwall_transport::normalize_serial;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
-use crate::host_queries::{HostQueries, QUERY_TIMEOUT};
+use crate::host_queries::HostQueries;
 use crate::parameters::parse_query;
 
 /// Each silent host holds one of these until its timeout.
@@ -37,134 +37,168 @@ pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Respo
     call.caller.require_operator()?;
     // Its one parameter no longer changes the plan.
     let _: ReconciliationQuery = parse_query(call.get_query())?;
-    let (inventories, mut unreported_hosts, collected_at) = collect_inventories(&call).await?;
-    let history_ends = collect_history_ends(&call, collected_at).await;
+    let reports = collect_reports(&call).await?;
     // Asking the hosts may have taken seconds.
     let tables = call.read_tables().await?;
-    call.run_blocking(move || {
-        let restore = require_restore(&tables)?;
-        let comparison =
-            Comparison { tables: &tables, restore, inventories: &inventories, history_ends: &history_ends };
-        unreported_hosts.extend(list_incomplete_hosts(&comparison));
-        unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
-        let differences = comparison.list_differences().into_iter();
-        let mut plan = ReconciliationPlan {
-            history_id: tables.history,
-            backup_revision: restore.backup_revision,
-            differences: differences.map(|difference| describe_difference(&tables, difference)).collect(),
-            outdated_policies: Vec::new(),
-            outdated_address_sets: Vec::new(),
-            are_fleet_policies_outdated: comparison.are_fleet_policies_outdated(),
-            unreported_hosts,
-        };
-        for dependency in comparison.list_outdated_dependencies() {
-            match dependency {
-                DependencyId::Policy(id) => plan.outdated_policies.push(id.clone()),
-                DependencyId::Set(id) => plan.outdated_address_sets.push(id.clone()),
-                DependencyId::Group { .. } => {}
-            }
+    call.run_blocking(move || Ok(encode_json(&build_plan(&tables, reports)?))).await
+}
+
+/// What the hosts have answered.
+#[derive(Default)]
+struct Reports {
+    inventories: BTreeMap<HostIndex, Vec<HistoryInventory>>,
+    silent_hosts: Vec<UnreportedHost>,
+    /// The number of hosts that know each serial as revoked, for at least those serials that the store lacks.
+    revocation_counts: BTreeMap<String, usize>,
+}
+
+fn build_plan(tables: &Tables, reports: Reports) -> Result<ReconciliationPlan> {
+    let Reports { inventories, silent_hosts, revocation_counts } = reports;
+    let describe_host = |(index, host): (HostIndex, &Arc<Host>)| HostRevision {
+        host: host.id.clone(),
+        last_revision: inventories.get(&index).and_then(|inventories| Some(inventories.last()?.position.revision)),
+    };
+    let mut plan = ReconciliationPlan {
+        history_id: tables.history,
+        backup_revision: require_source_revision(tables)?,
+        differences: Vec::new(),
+        outdated_policies: Vec::new(),
+        outdated_address_sets: Vec::new(),
+        are_fleet_policies_outdated: false,
+        unreported_hosts: silent_hosts,
+        hosts: (0..).zip(&tables.hosts).filter(|(_, host)| !host.is_removed).map(describe_host).collect(),
+        lost_revocations: list_lost_revocations(tables, revocation_counts),
+        are_lost_changes_accepted: tables.find_unaccepted_restore().is_none(),
+    };
+    let host_reasons = match &tables.restore {
+        Some(restore) => add_comparison(&mut plan, &Comparison { tables, restore, inventories: &inventories }),
+        None => {
+            let reason = "too many VMs have been deleted since the restore to compare what it held";
+            inventories.keys().map(|&host| (host, reason)).collect()
         }
-        Ok(encode_json(&plan))
-    })
-    .await
+    };
+    plan.unreported_hosts.extend(
+        (host_reasons.into_iter())
+            .map(|(host, reason)| UnreportedHost { host: tables.get_host(host).id.clone(), reason: reason.to_owned() }),
+    );
+    plan.unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
+    plan.hosts.sort_by(|left, right| left.host.cmp(&right.host));
+    Ok(plan)
+}
+
+/// Returns the hosts that have answered and are known to lack changes, each with the reason.
+fn add_comparison(plan: &mut ReconciliationPlan, comparison: &Comparison) -> BTreeMap<HostIndex, &'static str> {
+    let differences = comparison.list_differences().into_iter();
+    plan.differences = differences.map(|difference| describe_difference(comparison.tables, difference)).collect();
+    plan.are_fleet_policies_outdated = comparison.are_fleet_policies_outdated();
+    for dependency in comparison.list_outdated_dependencies() {
+        match dependency {
+            DependencyId::Policy(id) => plan.outdated_policies.push(id.clone()),
+            DependencyId::Set(id) => plan.outdated_address_sets.push(id.clone()),
+            DependencyId::Group { .. } => {}
+        }
+    }
+    let outdated =
+        "it had no lease when the lost history ended, so it may have missed changes of its VMs and their rules";
+    let missing = "its agent has started since the backup's history ended, or has not yet heard of the restore";
+    let outdated_hosts = comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated));
+    outdated_hosts.chain(comparison.list_hosts_without_inventory().into_iter().map(|host| (host, missing))).collect()
+}
+
+fn list_lost_revocations(tables: &Tables, mut host_counts: BTreeMap<String, usize>) -> Vec<LostRevocation> {
+    host_counts.retain(|serial, _| !tables.revoked_serials.contains(serial));
+    let nodes: HashMap<_, _> = tables.certificates.iter().map(|(node, record)| (&record.serial, node)).collect();
+    let describe_revocation = |(serial, host_count): (String, usize)| LostRevocation {
+        node: nodes.get(&serial).map(|&node| node.clone()),
+        serial,
+        host_count,
+    };
+    host_counts.into_iter().map(describe_revocation).collect()
 }
 
 pub fn require_restore(tables: &Tables) -> Result<&Restore> {
     Ok(tables.restore.as_ref().ok_or(Refusal::NotRestored)?)
 }
 
-/// The ages count back from `origin`, which is in the past.
-async fn collect_history_ends(call: &Call, origin: Instant) -> HistoryEnds {
-    let reports = call.api.store.collect_activity_reports().await.into_iter().map(|(node, report, received_at)| {
-        let shift_age = |age: Duration| age.saturating_sub(received_at - origin);
-        (node, ActivityReport { age: shift_age(report.age), quorum_age: report.quorum_age.map(shift_age), ..report })
-    });
-    compute_history_ends(&Vec::from_iter(reports))
+/// Unlike [`require_restore`], this succeeds for as long as the lost changes await their acceptance.
+fn require_source_revision(tables: &Tables) -> Result<u64> {
+    tables.find_unaccepted_restore().map_or_else(|| Ok(require_restore(tables)?.backup_revision), Ok)
 }
 
-/// Also returns the time from which the lease ages count back.
-async fn collect_inventories(
-    call: &Call,
-) -> Result<(BTreeMap<HostIndex, Vec<HistoryInventory>>, Vec<UnreportedHost>, Instant)> {
-    let tables = Arc::new(call.read_tables().await?);
-    require_restore(&tables)?;
+/// Refuses a request that was made for another restore.
+pub fn require_history(tables: &Tables, history_id: HistoryId) -> Result<()> {
+    if tables.history == history_id {
+        return Ok(());
+    }
+    let detail = format!("history_id is {history_id}, but the store has history {}; make a new plan", tables.history);
+    Err(ApiError::new(StatusCode::CONFLICT, "history-replaced", detail))
+}
+
+async fn collect_reports(call: &Call) -> Result<Reports> {
+    let tables = call.read_tables().await?;
+    require_source_revision(&tables)?;
+    // After a restore by release 0.2, no source is recorded.
+    let first = tables.restore_sources.front().map_or(0, |source| source.history);
+    let inventory_query = HostQuery::Inventories { first, history: tables.history };
+    let queries =
+        Arc::new((inventory_query, HostQuery::RevokedSerials(SerialSummary::new(&tables.revoked_serials).into())));
     let hosts: Vec<_> = (0..).zip(tables.hosts.iter().cloned()).filter(|(_, host)| !host.is_removed).collect();
     let mut answers = stream::iter(hosts)
         .map(|(index, host): (HostIndex, _)| {
-            let (api, tables) = (call.api.clone(), tables.clone());
+            let (api, queries) = (call.api.clone(), queries.clone());
             // Tasks spread the handshakes over the threads.
-            tokio::spawn(async move {
-                let sent_at = Instant::now();
-                let answer = query_inventories(&api.host_queries, &tables, &host).await;
-                (index, answer, (sent_at, Instant::now()))
-            })
+            tokio::spawn(async move { (index, query_host(&api.host_queries, &host, &queries).await) })
         })
         .buffer_unordered(CONCURRENT_QUERY_LIMIT);
-    let (mut answered_hosts, mut unreported_hosts) = (Vec::new(), Vec::new());
+    let (mut answered_hosts, mut reports) = (Vec::new(), Reports::default());
     let describe_timeout = |_| ApiError::timeout("not every host was asked in time; raise timeout_ms");
     while let Some(answer) = timeout_at(call.deadline, answers.next()).await.map_err(describe_timeout)? {
-        let (index, answer, query_times) =
-            answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?;
-        match answer {
-            Ok(host_inventories) => answered_hosts.push((index, host_inventories, query_times)),
-            Err(error) => {
+        match answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))? {
+            (index, Ok(mut answer)) => {
+                for serial in std::mem::take(&mut answer.revoked_serials) {
+                    *reports.revocation_counts.entry(serial).or_default() += 1;
+                }
+                answered_hosts.push((index, answer));
+            }
+            (index, Err(error)) => {
                 let host = tables.get_host(index);
                 let reason = format!("it does not answer at {}: {error:#}", host.handoff_address);
-                unreported_hosts.push(UnreportedHost { host: host.id.clone(), reason });
+                reports.silent_hosts.push(UnreportedHost { host: host.id.clone(), reason });
             }
         }
     }
-    let (now, mut inventories) = (Instant::now(), BTreeMap::new());
-    for (index, mut host_inventories, (sent_at, received_at)) in answered_hosts {
-        // All ages count back from `now`. The bounds are chosen so that a slow answer makes no host look outdated,
-        // and `query_duration` keeps it from proving a lease.
-        for ages in host_inventories.iter_mut().filter_map(|inventory| inventory.lease_ages.as_mut()) {
+    let now = Instant::now();
+    for (index, HostAnswer { mut inventories, sent_at, received_at, .. }) in answered_hosts {
+        // All ages count back from `now`. The bounds are chosen so that a slow answer makes no host look outdated.
+        for ages in inventories.iter_mut().filter_map(|inventory| inventory.lease_ages.as_mut()) {
             ages.end = ages.end.saturating_add(now - received_at);
             ages.midpoint = ages.midpoint.saturating_add(now - sent_at);
-            ages.query_duration = received_at - sent_at;
         }
-        inventories.insert(index, host_inventories);
+        reports.inventories.insert(index, inventories);
     }
-    Ok((inventories, unreported_hosts, now))
+    Ok(reports)
 }
 
-/// Lists the hosts that have answered, but cannot show that nothing else is lost.
-fn list_incomplete_hosts(comparison: &Comparison) -> impl Iterator<Item = UnreportedHost> {
-    let outdated =
-        "it had no lease when the lost history ended, so it may have missed changes of its VMs and their rules";
-    let missing = "its agent has started since the backup's history ended, or has not yet heard of the restore";
-    let unproven =
-        "it may have missed changes: it or a store node has no reliable record of when the lost history ended";
-    let mut reasons = BTreeMap::from_iter(comparison.list_unproven_hosts().into_iter().map(|host| (host, unproven)));
-    reasons.extend(comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated)));
-    reasons.extend(comparison.list_hosts_without_inventory().into_iter().map(|host| (host, missing)));
-    reasons.into_iter().map(|(host, reason)| UnreportedHost {
-        host: comparison.tables.get_host(host).id.clone(),
-        reason: reason.to_owned(),
-    })
+struct HostAnswer {
+    inventories: Vec<HistoryInventory>,
+    /// The host computed the lease ages of `inventories` between these two times.
+    sent_at: Instant,
+    received_at: Instant,
+    revoked_serials: BTreeSet<String>,
 }
 
-async fn query_inventories(
-    queries: &HostQueries,
-    tables: &Tables,
+async fn query_host(
+    host_queries: &HostQueries,
     host: &Host,
-) -> anyhow::Result<Vec<HistoryInventory>> {
-    let (history, started_at) = (tables.history, Instant::now());
-    if let Some(first) = tables.restore_sources.front() {
-        match queries.query_host(host, &HostQuery::Inventories { first: first.history, history }).await {
-            // An agent of release 0.2 closes the link.
-            Err(_) if started_at.elapsed() < QUERY_TIMEOUT => {}
-            result => return Ok(result?.unwrap_or_default()),
-        }
-    }
-    let source = tables.restore_sources.last();
-    let backup_revision = tables.restore.as_ref().map_or(0, |restore| restore.backup_revision);
-    let source_history = source.map_or(backup_revision, |source| source.history);
-    let backup_revision = source.map_or(backup_revision, RestoreSource::find_served_revision);
-    let inventory = queries.query_host(host, &HostQuery::Inventory { history, backup_revision }).await?;
-    Ok(Vec::from_iter(
-        inventory.map(|inventory| HistoryInventory::from_released(inventory, source_history, backup_revision)),
-    ))
+    (inventory_query, serial_query): &(HostQuery, HostQuery),
+) -> anyhow::Result<HostAnswer> {
+    let sent_at = Instant::now();
+    let inventories = host_queries.query_host(host, inventory_query).await?.unwrap_or_default();
+    let received_at = Instant::now();
+    // An agent of release 0.3 closes the link. Every other host has been told the same revocations.
+    let serials: Vec<String> = host_queries.query_host(host, serial_query).await.ok().flatten().unwrap_or_default();
+    let revoked_serials = serials.iter().filter_map(|serial| normalize_serial(serial)).collect();
+    Ok(HostAnswer { inventories, sent_at, received_at, revoked_serials })
 }
 
 fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obstacle }: Difference) -> VmDifference {

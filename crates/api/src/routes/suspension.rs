@@ -18,6 +18,8 @@ use crate::error::{ApiError, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The operations with which an operator diagnoses and ends a suspension.
 const EXEMPT_PATH_PREFIXES: [&str; 2] = ["/v1/cluster", "/v1/hosts"];
+/// An operator reviews a restored store's tokens and certificates while that store waits.
+const REVIEW_PATH_PREFIXES: [&str; 3] = ["/v1/tokens", "/v1/suspended-tokens", "/v1/revoked-certificates"];
 /// A backup of an incomplete log could replace the only copy of the lost writes.
 const BACKUP_PATH: &str = "/v1/cluster/backup";
 
@@ -35,10 +37,11 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
         let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;
         // A restored log lacks no entry of its own history. Its source may be older than the file that a backup replaces.
-        let is_safe_read = is_restored && !is_backup && request.method() == Method::GET;
+        let is_review = REVIEW_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+        let is_safe = is_restored && (is_review || !is_backup && request.method() == Method::GET);
         loop {
             eras = call.api.store.get_eras();
-            let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) else { break };
+            let Some(suspension) = get_suspension()?.filter(|_| !is_safe) else { break };
             let (code, summary) = match suspension {
                 Suspension::Stopped(_) | Suspension::StoppedRestore { .. } => {
                     ("history-stopped", "the store has stopped, and needs its operator")

@@ -22,7 +22,7 @@ use super::actions::FaultPlan;
 use super::catalog::Action;
 use super::nodes::{get_cluster_status, list_ids};
 use super::{Injector, MIN_SNAPSHOT_AGE, retry_until_recovered};
-use crate::history::{Record, Restore};
+use crate::history::{Promise, Record, Restore};
 
 pub struct Backup {
     path: PathBuf,
@@ -51,7 +51,7 @@ impl<'a> Injector<'a> {
         *rollback_count += 1;
         let store = &plan.nodes[0];
         self.stop_control_plane()?;
-        self.start_history(store, &["--from-backup".as_ref(), backup.path.as_ref()], backup.revision)?;
+        self.start_history(store, &["--from-backup".as_ref(), backup.path.as_ref()], backup.revision).await?;
         drop(rollback_count);
         self.backup = Some(backup);
         sleep(duration).await;
@@ -100,7 +100,8 @@ impl<'a> Injector<'a> {
                 &minority[0],
                 &["--from-data-directory".as_ref(), source.get_path().as_ref(), "--confirm-other-disks-lost".as_ref()],
                 source_revision,
-            )?;
+            )
+            .await?;
         }
         Ok(())
     }
@@ -151,8 +152,26 @@ impl<'a> Injector<'a> {
         self.apply_to_nodes(&ids.concat(), LocalCluster::kill_node)
     }
 
+    /// Checks that the restored store refuses the load's token, and approves that with the restore's own.
+    async fn approve_load_token(&self) -> Result<()> {
+        let load = self.load;
+        let is_refused = async || match load.injector_client.get_identity().await {
+            Ok(_) => Ok(false),
+            Err(error) if error.get_problem().is_some_and(|problem| problem.get_code() == "token-suspended") => {
+                Ok(true)
+            }
+            Err(error) => bail!(error),
+        };
+        if !retry_until_recovered(load, is_refused).await? {
+            let message = "a restored store serves a token of its source before any review".to_owned();
+            load.recorder.report_violation(Promise::Durability, message);
+        }
+        let client = load.injector_client.with_token(&self.cluster.read_restored_token()?)?;
+        retry_until_recovered(load, async || Ok(client.approve_suspended_tokens().await?)).await.map(drop)
+    }
+
     /// Runs `store init` with `source` for `store`, and starts the nodes that [`Self::stop_control_plane`] stopped.
-    fn start_history(&mut self, store: &Id, source: &[&OsStr], source_revision: u64) -> Result<()> {
+    async fn start_history(&mut self, store: &Id, source: &[&OsStr], source_revision: u64) -> Result<()> {
         let arguments = [source, &["--confirm-stopped".as_ref()]].concat();
         let revision = block_in_place(|| self.cluster.restore_store(store.as_str(), &arguments))?;
         let sent = self.load.recorder.read_clock();
@@ -163,6 +182,7 @@ impl<'a> Injector<'a> {
         self.apply_to_nodes(&list_ids(manifest, Role::Store), |cluster, id| {
             cluster.restart_node(id, if id == store.as_str() { RestartDisk::Current } else { RestartDisk::Empty })
         })?;
-        self.restart_nodes(&[Role::Relay, Role::Witness].map(|role| list_ids(manifest, role)).concat())
+        self.restart_nodes(&[Role::Relay, Role::Witness].map(|role| list_ids(manifest, role)).concat())?;
+        self.approve_load_token().await
     }
 }

@@ -34,9 +34,29 @@ pub enum TokenCommand {
         expires_in: Option<Duration>,
     },
     /// List tokens, without their secrets
-    List,
+    List {
+        /// Only those that a restore has suspended
+        #[arg(long)]
+        suspended: bool,
+    },
     /// Revoke a token
-    Revoke { id: Id },
+    #[command(group = ArgGroup::new("tokens").required(true))]
+    Revoke {
+        #[arg(group = "tokens")]
+        id: Option<Id>,
+        /// Revoke every token that a restore has suspended
+        #[arg(long, group = "tokens")]
+        all_suspended: bool,
+    },
+    /// Let a token work again that a restore has suspended
+    #[command(group = ArgGroup::new("tokens").required(true))]
+    Approve {
+        #[arg(group = "tokens")]
+        id: Option<Id>,
+        /// Approve every suspended token. First revoke those that were revoked after the backup
+        #[arg(long, group = "tokens")]
+        all_suspended: bool,
+    },
     /// Show the token that this command sends
     Whoami,
 }
@@ -55,8 +75,23 @@ impl TokenCommand {
                     NewToken { id, role, tenant, expires_in_seconds: expires_in.map(|validity| validity.as_secs()) };
                 context.print(&client.create_token(&token).await?, |token| token.secret.clone())
             }
-            Self::List => context.print(&client.list_all_tokens().await?, |tokens| format_tokens(tokens)),
-            Self::Revoke { id } => context.print(&client.revoke_token(&id).await?, |_| format!("token {id}: revoked")),
+            Self::List { suspended } => {
+                let tokens =
+                    if suspended { client.list_all_suspended_tokens().await } else { client.list_all_tokens().await };
+                context.print(&tokens?, |tokens| format_tokens(tokens))
+            }
+            Self::Revoke { id: Some(id), .. } => {
+                context.print(&client.revoke_token(&id).await?, |_| format!("token {id}: revoked"))
+            }
+            Self::Revoke { id: None, .. } => {
+                context.print(&client.revoke_suspended_tokens().await?, |_| "suspended tokens: revoked".to_owned())
+            }
+            Self::Approve { id: Some(id), .. } => {
+                context.print(&client.approve_token(&id).await?, |_| format!("token {id}: approved"))
+            }
+            Self::Approve { id: None, .. } => {
+                context.print(&client.approve_suspended_tokens().await?, |_| "suspended tokens: approved".to_owned())
+            }
             Self::Whoami => {
                 context.print(&client.get_identity().await?, |token| format_tokens(std::slice::from_ref(token)))
             }
@@ -68,7 +103,8 @@ fn format_tokens(tokens: &[Token]) -> String {
     let rows = tokens.iter().map(|token| {
         let role = format_optional(ROLES.iter().find(|(_, role)| *role == token.role).map(|(name, _)| name));
         let expiry = format_optional(token.expires_unix_time_ms.map(format_time))
-            + if token.is_expired { " (expired)" } else { "" };
+            + if token.is_expired { " (expired)" } else { "" }
+            + if token.is_suspended { " (suspended)" } else { "" };
         [
             token.id.to_string(),
             role,

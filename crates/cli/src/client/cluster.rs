@@ -33,6 +33,8 @@ pub enum ClusterCommand {
     Backup { file: PathBuf },
     /// After a restore, list the VMs that were created, moved, changed or deleted since the backup, and apply that
     Reconcile(super::reconcile::ReconcileArgs),
+    /// Let the hosts open their gates after `store init --hold-sessions`
+    ReleaseSessions,
     /// Make a running store node a voter
     AddVoter { node: Id },
     /// Remove a store node from the cluster
@@ -83,6 +85,9 @@ impl ClusterCommand {
                 context.print(&json!({ "file": file.to_string_lossy(), "size_bytes": size_bytes }), |_| summary)
             }
             Self::Reconcile(arguments) => arguments.run(context).await,
+            Self::ReleaseSessions => {
+                context.print(&client.release_sessions().await?, |_| "sessions: released".to_owned())
+            }
             Self::AddVoter { node } => context.print(&client.add_voter(&node).await?, format_voters),
             Self::RemoveVoter { node } => context.print(&client.remove_voter(&node).await?, format_voters),
             Self::TransferLeadership { node } => {

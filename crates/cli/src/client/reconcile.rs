@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use epochwall_client::types::{
-    DifferenceKind, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, VmDifference,
+    Cluster, DifferenceKind, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult,
+    VmDifference,
 };
 
 use super::Context;
@@ -26,6 +27,10 @@ pub struct ReconcileArgs {
     /// Assert that you have checked the VMs of each host that does not report, so that it is no reason to exit with 1
     #[arg(long)]
     ignore_unreported_hosts: bool,
+    /// Accept that the restore which began this history may have lost changes that no host knows. Until then the command
+    /// exits with 1. It applies no further difference
+    #[arg(long, value_name = "HISTORY_ID", conflicts_with = "dry_run")]
+    accept_lost_changes: Option<u64>,
 }
 
 impl ReconcileArgs {
@@ -34,29 +39,63 @@ impl ReconcileArgs {
             let read_plan = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
             read_plan().with_context(|| format!("cannot read {}", path.display()))?
         } else {
-            let plan = context.client.plan_reconciliation(&ReconciliationQuery::default()).await?;
-            if self.dry_run {
-                return context.print(&plan, format_plan);
-            }
-            confirm_plan(&plan)?;
-            plan
+            context.client.plan_reconciliation(&ReconciliationQuery::default()).await?
         };
+        if self.dry_run {
+            return context.print(&plan, format_plan);
+        }
+        let history_id = plan.history_id;
+        if let Some(accepted_id) = self.accept_lost_changes {
+            ensure!(
+                accepted_id == history_id,
+                "--accept-lost-changes is {accepted_id}, but the plan is for history {history_id}; nothing changed"
+            );
+        }
+        match self.plan {
+            Some(_) => writeln!(std::io::stderr(), "{}", format_hosts(&plan))?,
+            None => confirm_plan(&plan)?,
+        }
         let mut remainders = list_remainders(&plan, self.ignore_unreported_hosts);
+        for revocation in &plan.lost_revocations {
+            if let Err(error) = context.client.revoke_certificate(&revocation.serial).await {
+                remainders.push(format!("certificate {} is not revoked: {error}", revocation.serial));
+            }
+        }
         let (differences, blocked): (Vec<_>, Vec<_>) =
             plan.differences.into_iter().partition(|difference| difference.blocked_reason.is_none());
         let mut total = ReconciliationResult::default();
         for differences in differences.chunks(DIFFERENCES_PER_REQUEST) {
-            let request = Reconciliation {
-                history_id: plan.history_id,
-                differences: differences.to_vec(),
-                are_hosts_checked: false,
-            };
+            let request = Reconciliation { history_id, differences: differences.to_vec(), are_hosts_checked: false };
             let result = context.client.apply_reconciliation(&request).await?;
             total.enforced_count += result.enforced_count;
             total.failures.extend(result.failures);
         }
-        if plan.unreported_hosts.is_empty() || self.ignore_unreported_hosts {
-            finish_reconciliation(context, plan.history_id, !plan.unreported_hosts.is_empty()).await?;
+        if self.accept_lost_changes.is_some() {
+            context.client.accept_lost_changes(history_id).await?;
+        }
+        // A saved plan may be outdated, or edited.
+        let cluster = context.client.get_cluster().await?;
+        ensure!(
+            cluster.history_id == history_id,
+            "the plan is for history {history_id}, but the store has history {}; make a new plan",
+            cluster.history_id
+        );
+        if cluster.are_sessions_held {
+            remainders.push(
+                "hosts that joined after the backup are unknown while the sessions are held, so repeat this command \
+                 after `epochwall cluster release-sessions`"
+                    .to_owned(),
+            );
+        }
+        match cluster.unaccepted_loss_after_revision {
+            Some(revision) => remainders.push(format!(
+                "changes after revision {revision} may be lost although no host knows them, so repeat them from your own \
+                 records, and then pass --accept-lost-changes {history_id}"
+            )),
+            None if plan.unreported_hosts.is_empty() || self.ignore_unreported_hosts => {
+                finish_reconciliation(context, history_id, !plan.unreported_hosts.is_empty()).await?;
+            }
+            None => {}
         }
         context.print(&total, |total| {
             let failures = total.failures.iter().map(|failure| format!("{}: {}", failure.vm, failure.detail));
@@ -77,12 +116,9 @@ impl ReconcileArgs {
 async fn finish_reconciliation(context: &Context, history_id: u64, has_unreported_hosts: bool) -> Result<()> {
     let request = Reconciliation { history_id, differences: Vec::new(), are_hosts_checked: true };
     let Err(error) = context.client.apply_reconciliation(&request).await else { return Ok(()) };
-    // A store of release 0.2 keeps no such record.
-    let is_unsupported =
-        error.get_problem().is_some_and(|problem| problem.detail.contains("unknown field `are_hosts_checked`"));
     // A read-only token suffices if the operator has nothing to state.
     let is_optional = error.get_status() == Some(403) && !has_unreported_hosts;
-    if is_unsupported || is_optional { Ok(()) } else { Err(error.into()) }
+    if is_optional { Ok(()) } else { Err(error.into()) }
 }
 
 /// Describes what `plan` names but cannot apply, apart from blocked VMs.
@@ -103,12 +139,11 @@ fn list_remainders(plan: &ReconciliationPlan, ignores_unreported_hosts: bool) ->
 fn confirm_plan(plan: &ReconciliationPlan) -> Result<()> {
     writeln!(std::io::stderr(), "{}", format_plan(plan))?;
     let count = plan.differences.iter().filter(|difference| difference.blocked_reason.is_none()).count();
-    if count > 0 {
-        write!(
-            std::io::stderr(),
-            "These are the hosts' claims. Apply those of {}? [yes/no] ",
-            format_quantity(count, "VM")
-        )?;
+    let subjects = [(count, "VM"), (plan.lost_revocations.len(), "certificate")];
+    let subjects = subjects.into_iter().filter(|&(count, _)| count > 0);
+    let subjects = Vec::from_iter(subjects.map(|(count, noun)| format_quantity(count, noun)));
+    if !subjects.is_empty() {
+        write!(std::io::stderr(), "These are the hosts' claims. Apply those of {}? [yes/no] ", subjects.join(" and "))?;
         let mut answer = String::new();
         std::io::stdin().read_line(&mut answer)?;
         ensure!(
@@ -119,8 +154,40 @@ fn confirm_plan(plan: &ReconciliationPlan) -> Result<()> {
     Ok(())
 }
 
+/// Describes what a restore still needs from its operator, if anything.
+pub fn format_open_steps(cluster: &Cluster) -> Option<String> {
+    let steps = [
+        (cluster.suspended_token_count > 0).then(|| {
+            let count = format_quantity(cluster.suspended_token_count, "token");
+            format!("The restore has suspended {count}; see `epochwall token list --suspended`.")
+        }),
+        cluster.unaccepted_loss_after_revision.map(|revision| {
+            format!(
+                "The restore has lost the changes after revision {revision}. Repeat them, and run `epochwall cluster \
+                 reconcile --accept-lost-changes {}`.",
+                cluster.history_id
+            )
+        }),
+        (cluster.are_sessions_held)
+            .then(|| "No traffic passes until you run `epochwall cluster release-sessions`.".to_owned()),
+    ];
+    Some(Vec::from_iter(steps.into_iter().flatten()).join("\n")).filter(|text| !text.is_empty())
+}
+
+fn format_hosts(plan: &ReconciliationPlan) -> String {
+    let rows = plan.hosts.iter().map(|host| [host.host.to_string(), format_optional(host.last_revision)]);
+    format!("{}\nThe backup ends at revision {}.", format_table(["HOST", "LAST REVISION"], rows), plan.backup_revision)
+}
+
 fn format_plan(plan: &ReconciliationPlan) -> String {
-    let mut sections = Vec::new();
+    let mut sections = vec![format_hosts(plan)];
+    if !plan.lost_revocations.is_empty() {
+        let rows = plan.lost_revocations.iter().map(|revocation| {
+            let host_count = format!("{} of {}", revocation.host_count, plan.hosts.len());
+            [revocation.serial.clone(), format_optional(revocation.node.as_ref()), host_count]
+        });
+        sections.push(format_table(["CERTIFICATE TO REVOKE", "NODE", "CLAIMING HOSTS"], rows));
+    }
     if !plan.differences.is_empty() {
         sections.push(format_table(["VM", "CHANGE", "FROM", "TO", "DETAILS"], plan.differences.iter().map(format_row)));
     }

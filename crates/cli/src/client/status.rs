@@ -147,6 +147,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
     let sections = [
         Some(summary),
         cluster.suspension.as_ref().map(|suspension| format!("Suspended: {suspension}")),
+        super::reconcile::format_open_steps(cluster),
         Some(format_table(["STORE", "ROLE", "API"], members)),
         format_section(&relays, ["RELAY", "HOSTS", "STATE", "ADDRESS"], |relay| {
             let state = if relay.is_healthy { "healthy" } else { "unhealthy" };

@@ -49,7 +49,8 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let endpoint = arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory))?;
+        let endpoint =
+            arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory), &arguments.relays).await?;
         let (agent, has_taken_over) = arguments.start_agent(endpoint.clone()).await?;
         let (renewed, seeds) = (agent.clone(), arguments.relays.clone());
         let reported = agent.clone();

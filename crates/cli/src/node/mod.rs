@@ -106,15 +106,22 @@ struct Node {
 }
 
 impl CommonArgs {
-    async fn start_node(&self, role: Role, services: &[Service]) -> Result<Node> {
-        self.start_listening(self.create_endpoint(role, None)?, services).await
+    async fn start_node(&self, role: Role, services: &[Service], stores: &[String]) -> Result<Node> {
+        self.start_listening(self.create_endpoint(role, None, stores).await?, services).await
     }
 
-    fn create_endpoint(&self, role: Role, default_renewal_directory: Option<&Path>) -> Result<Endpoint> {
+    /// `seeds` are the addresses of relays or store nodes, through which a lost renewal is replaced.
+    async fn create_endpoint(
+        &self,
+        role: Role,
+        default_renewal_directory: Option<&Path>,
+        seeds: &[String],
+    ) -> Result<Endpoint> {
         self.start_logging();
         let renewal_directory =
             self.transport.renewal_directory.as_deref().or(default_renewal_directory).map(PathBuf::from);
-        let endpoint = Endpoint::new(&TransportConfig { renewal_directory, ..self.transport.clone() })?;
+        let config = TransportConfig { renewal_directory, ..self.transport.clone() };
+        let endpoint = epochwall_transport::renewal::create_endpoint(&config, seeds).await?;
         let (identity, certificate) = (endpoint.get_identity(), self.transport.certificate_file.display());
         ensure!(identity.role == role, "{certificate} is the certificate of {identity}; expected the role {role}");
         Ok(endpoint)

@@ -27,8 +27,9 @@ pub fn run_relay(RelayArgs { max_hosts, server, common }: RelayArgs) -> Result<(
     let runtime = server.create_runtime()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let Node { endpoint, mut listener, location } =
-            common.start_node(Role::Relay, &[services::AGENT, services::RENEWAL]).await?;
+        let Node { endpoint, mut listener, location } = common
+            .start_node(Role::Relay, &[services::AGENT, services::RENEWAL, services::LOST_RENEWAL], &server.stores)
+            .await?;
         let relay = RelayNode::start(endpoint.clone(), location, max_hosts)?;
         server.stores.iter().for_each(|address| relay.add_store(address));
         let stores = server.stores.clone();

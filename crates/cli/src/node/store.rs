@@ -112,7 +112,8 @@ fn parse_api_url(text: &str) -> Result<String> {
 async fn run_store(arguments: StoreArgs) -> Result<()> {
     let StoreArgs { api_listen, api_advertise, witnesses, max_hosts, server, consensus, common } = arguments;
     let stop_signal = watch_stop_signals()?;
-    let Node { endpoint, mut listener, location } = common.start_node(Role::Store, &Store::list_services()).await?;
+    let Node { endpoint, mut listener, location } =
+        common.start_node(Role::Store, &Store::list_services(), &server.stores).await?;
     let api_listener = tokio::net::TcpListener::bind(api_listen).await;
     let api_listener = api_listener.with_context(|| format!("cannot listen on {api_listen}"))?;
     let api_url = match api_advertise {
@@ -243,6 +244,11 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
                 "leader_is_suspended",
                 "1 while the store serves no policies or VMs, after a recovery or a restore",
                 leader.get_suspension().is_some().into(),
+            ),
+            (
+                "leader_awaits_restore_review",
+                "1 while a restore has suspended tokens, held sessions or lost changes that are not accepted",
+                state.awaits_restore_review().into(),
             ),
             (
                 "leader_waiting_changes",

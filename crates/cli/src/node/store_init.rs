@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,11 +14,17 @@ use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE};
 use epochwall_policy::Id;
 use epochwall_state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_nodes, restore_tables};
+use epochwall_transport::certificates::{WriteMode, write_file};
 
 use super::parse_address;
 
 #[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 const LEASE_RANGE_MS: std::ops::RangeInclusive<u64> = 500..=MAX_LEASE.as_millis() as u64;
+
+/// In the data directory, the token of a restore without `--token-file`.
+const DEFAULT_TOKEN_FILE_NAME: &str = "operator.token";
+/// In the data directory, the path of a restore's `--token-file`, where `dev up` finds the token.
+const TOKEN_PATH_FILE_NAME: &str = "operator-token-path";
 
 /// Create a cluster, or restore one. Run this once, for one voter; the others start with empty data directories
 #[derive(Args)]
@@ -31,7 +38,8 @@ pub struct InitArgs {
     /// A voter and its advertised address. Repeat it for each voter, this one included
     #[arg(long = "voter", required = true, value_name = "ID=HOST:PORT", value_parser = parse_voter)]
     voters: Vec<(Id, String)>,
-    /// New file that receives an operator token. A restore keeps the existing tokens
+    /// New file that receives an operator token. A restore suspends every other token [default in a restore:
+    /// operator.token in the data directory]
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
     token_file: Option<PathBuf>,
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
@@ -61,6 +69,9 @@ pub struct InitArgs {
     /// Attest that this old store node is stopped, although its machine does not answer. Repeat it for each such node
     #[arg(long, requires = "source", value_name = "ID")]
     confirm_unreachable: Vec<Id>,
+    /// Keep every gate closed until `cluster release-sessions`, so that you can first repeat the lost changes
+    #[arg(long, requires = "source")]
+    hold_sessions: bool,
 }
 
 fn parse_voter(text: &str) -> Result<(Id, String)> {
@@ -73,16 +84,28 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
     let voter_ids: BTreeSet<_> = voters.iter().map(|(id, _)| id).collect();
     ensure!(voter_ids.len() == voters.len(), "--voter names an id more than once");
     ensure!(voter_ids.contains(id), "--id {id} is not among the voters");
-    let mut tables = load_tables(&arguments)?;
-    if let Some(path) = &arguments.token_file {
-        tables = add_operator_token(tables, path)?;
-    }
-    let existing_files = list_files(data_directory);
-    let result = epochwall_consensus::create_cluster(data_directory, tables.history, id, voters, |writer| {
+    let (tables, secret) = add_operator_token(load_tables(&arguments)?)?;
+    let is_restore = tables.restore.is_some();
+    let token_file = arguments.token_file.clone().unwrap_or_else(|| data_directory.join(DEFAULT_TOKEN_FILE_NAME));
+    let (existing_files, mut new_files) = (list_files(data_directory), Vec::new());
+    // The directory exists by then, and holds no store's data.
+    let write_files = |writer: &mut dyn Write| {
+        let mut write_new_file = |path: PathBuf, contents: &[u8]| {
+            write_file(&path, contents, 0o600, WriteMode::CreateDurably).map(|()| new_files.push(path))
+        };
+        write_new_file(token_file.clone(), format!("{secret}\n").as_bytes())
+            .context("cannot create the token file")
+            .map_err(std::io::Error::other)?;
+        if is_restore && arguments.token_file.is_some() {
+            let path = token_file.canonicalize()?;
+            write_new_file(data_directory.join(TOKEN_PATH_FILE_NAME), path.as_os_str().as_bytes())
+                .map_err(std::io::Error::other)?;
+        }
         tables.write_snapshot(writer)
-    });
-    if let (Err(_), Some(path)) = (&result, &arguments.token_file) {
-        let _ = std::fs::remove_file(path);
+    };
+    let result = epochwall_consensus::create_cluster(data_directory, tables.history, id, voters, write_files);
+    if result.is_err() {
+        new_files.iter().for_each(|path| _ = std::fs::remove_file(path));
     }
     let ownership_result = assign_new_files_to_owner(data_directory, &existing_files);
     result.with_context(|| format!("cannot create a cluster in {}", data_directory.display()))?;
@@ -93,6 +116,16 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
         "Created history {history} with {policy_count} policies and {vm_count} VMs. Start all {} voters.",
         voters.len()
     );
+    if is_restore {
+        println!(
+            "The new operator token is in {}; move it to a safe place. Every other token is suspended until you approve \
+             it: see `epochwall token list --suspended`. Then run `epochwall cluster reconcile`.",
+            token_file.display()
+        );
+    }
+    if arguments.hold_sessions {
+        println!("No traffic passes until you run `epochwall cluster release-sessions`.");
+    }
     if let Some(set) = tables.leases.find_unlisted_set().filter(|_| !arguments.confirm_stopped) {
         println!(
             "The store stays suspended until you attest that every old store node and witness has been stopped: \
@@ -159,19 +192,16 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
             voters: &arguments.voters,
             is_stop_confirmed: arguments.confirm_stopped,
             unreachable_nodes: &arguments.confirm_unreachable,
+            holds_sessions: arguments.hold_sessions,
         },
     )
 }
 
-fn add_operator_token(tables: Tables, path: &Path) -> Result<Tables> {
-    let id = if tables.tokens.is_empty() { "operator".to_owned() } else { format!("operator-{}", tables.history) };
+/// Also returns the token's secret.
+fn add_operator_token(tables: Tables) -> Result<(Tables, String)> {
+    let id = if tables.restore.is_some() { format!("operator-{}", tables.history) } else { "operator".to_owned() };
     let (secret, command) = epochwall_api::generate_token(id.parse()?, TokenRole::Operator, false, None);
     let mut state = State::from(tables);
     state.apply(0, Some(command.into())).0?;
-    let write_token = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{secret}").and_then(|()| file.sync_all())
-    };
-    write_token().with_context(|| format!("cannot create the token file {}", path.display()))?;
-    Ok(Tables::clone(&state))
+    Ok((Tables::clone(&state), secret))
 }

@@ -27,7 +27,7 @@ pub struct WitnessArgs {
 pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let endpoint = common.create_endpoint(Role::Witness, None)?;
+        let endpoint = common.create_endpoint(Role::Witness, None, &stores).await?;
         ensure!(common.listen.port() != 0, "--listen has port 0; a witness needs the same port after each restart");
         let location = common.announce_location(&endpoint, common.listen)?;
         let config = WitnessConfig {

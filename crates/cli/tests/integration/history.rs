@@ -9,7 +9,7 @@ use epochwall_lease::MAX_RAISED_LEASE;
 use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
-use crate::client::fixture::{RUNTIME, Run, TestCluster, User, create_rule, wait_until};
+use crate::client::fixture::{RUNTIME, Run, TestCluster, User, approve_tokens, create_rule, wait_until};
 
 const LEASE_MS: u64 = 2000;
 pub const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
@@ -134,6 +134,7 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
     restore_store(&cluster, "data/store-0", "--from-data-directory stopped --confirm-stopped")
         .expect(0, "Created history");
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    approve_tokens(&cluster);
     wait_for_suspension(&cluster, "does not list: host-1;");
     cluster.restart_node("host-1", RestartDisk::Current).unwrap();
     wait_for_restore(&cluster);
@@ -180,6 +181,26 @@ fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
     power_off(&cluster, &["store-0"]);
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
     wait_for_suspension(&cluster, "relay-0 holds revision");
+}
+
+#[test]
+fn a_host_proves_the_loss_of_a_token_revocation() {
+    let cluster = start_cluster(1, 0);
+    let leaver = cluster.create_user(json!({"id": "leaver", "role": "operator"}));
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    let revision =
+        cluster.get_operator().send("DELETE /v1/tokens/leaver", Value::Null).expect(200)["revision"].as_u64();
+    let path = cluster.get_directory().join("data/host-0/position");
+    wait_until("the host has recorded the revocation", || {
+        let bytes = fs::read(&path).unwrap_or_default();
+        bytes.get(16..24).map(|field| u64::from_le_bytes(field.try_into().unwrap())) >= revision
+    });
+    power_off(&cluster, &["store-0"]);
+    cluster.kill_node("relay-0").unwrap();
+    cluster.restart_node("relay-0", RestartDisk::Current).unwrap();
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "which its log lacks");
+    leaver.send("PUT /v1/policies/acme.web", json!({"rules": []})).expect_problem(503, "which its log lacks");
 }
 
 #[test]
@@ -311,12 +332,13 @@ pub fn restore_backup(cluster: &TestCluster, directory: &str, flags: &str) {
     restore_store(cluster, directory, &format!("--from-backup backup {flags}")).expect(0, "Created history");
 }
 
-/// Starts `store-0` with `directory` as its data directory.
+/// Starts `store-0` with the restored `directory` as its data directory, and approves the tokens.
 pub fn start_store_from(cluster: &TestCluster, directory: &str) {
     let data_directory = cluster.get_directory().join("data/store-0");
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(cluster.get_directory().join(directory), data_directory).unwrap();
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    approve_tokens(cluster);
 }
 
 /// Waits until `acme-vm` is open at an epoch above `previous_epoch`, and returns that epoch.

@@ -52,6 +52,9 @@ pub struct Token {
     /// An expired token keeps its id until it is revoked.
     #[serde(default)]
     pub is_expired: bool,
+    /// The token stems from the source of a restore, and is refused until an operator approves it.
+    #[serde(default)]
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

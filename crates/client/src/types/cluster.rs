@@ -84,6 +84,15 @@ pub struct Cluster {
     /// Why the store serves no policies or VMs, after a recovery or a restore. Null in normal operation.
     #[serde(default)]
     pub suspension: Option<String>,
+    /// The last revision of a restore's source, until an operator accepts the loss of the later changes.
+    #[serde(default)]
+    pub unaccepted_loss_after_revision: Option<u64>,
+    /// No host gets a session, and so no traffic passes, until an operator releases the sessions.
+    #[serde(default)]
+    pub are_sessions_held: bool,
+    /// The number of tokens from a restore's source that no operator has reviewed.
+    #[serde(default)]
+    pub suspended_token_count: usize,
     /// No dedicated witness set is installed until more hosts have received its announcement. These are the first that have not.
     #[serde(default)]
     pub hosts_blocking_witness_set: Vec<Id>,

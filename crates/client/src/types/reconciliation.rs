@@ -30,6 +30,40 @@ pub struct ReconciliationPlan {
     /// The list of fleet policies changed after the backup, and has not been written since.
     pub are_fleet_policies_outdated: bool,
     pub unreported_hosts: Vec<UnreportedHost>,
+    /// Every host, in id order. Changes after a host's revision may have been acknowledged without it.
+    #[serde(default)]
+    pub hosts: Vec<HostRevision>,
+    /// The certificates that hosts know as revoked and the store does not, in serial order.
+    #[serde(default)]
+    pub lost_revocations: Vec<LostRevocation>,
+    /// An operator has accepted that the restore may have lost changes which no host knows.
+    #[serde(default)]
+    pub are_lost_changes_accepted: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HostRevision {
+    pub host: Id,
+    /// The last revision that the host received before the restore. Null if it does not report one.
+    pub last_revision: Option<u64>,
+}
+
+/// A claim of hosts. `POST /v1/revoked-certificates` confirms it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LostRevocation {
+    pub serial: String,
+    /// The node that last reported this certificate, as `ROLE/ID`.
+    pub node: Option<String>,
+    /// The number of hosts that claim it.
+    pub host_count: usize,
+}
+
+/// States that the changes after the source of a restore are repeated or given up.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LostChangeAcceptance {
+    /// That of the restored store.
+    pub history_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -77,6 +111,7 @@ pub struct Reconciliation {
     #[schema(max_items = 10000)]
     pub differences: Vec<VmDifference>,
     /// States that the plan's unreported hosts have been checked, so that a later restore does not name them again.
+    /// Refused until the lost changes are accepted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub are_hosts_checked: bool,
 }

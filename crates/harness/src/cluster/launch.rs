@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use super::manifest::{MANIFEST_FILE, PORTS_PER_NODE};
 use super::process::{Processes, StopMode, stop_processes};
 use super::readiness::wait_for_processes;
+use super::restored_token::find_restored_token;
 use super::{ClusterConfig, Manifest, Node};
 
 pub(super) const CERTIFICATE_DIRECTORY: &str = "certificates";
@@ -29,7 +30,8 @@ const NODES_PER_SUBNET: usize = 250;
 const MAX_LOCAL_NODE_COUNT: usize = 256 * NODES_PER_SUBNET;
 const MAX_SEED_COUNT: usize = 4;
 
-/// Starts a cluster that outlives this process. In a directory that already has one, starts the nodes that are down.
+/// Starts a cluster that outlives this process. In a directory that already has one, starts the nodes that are down,
+/// and adopts the operator token of a restore.
 pub fn start_cluster(binary: &Path, directory: &Path, config: &ClusterConfig) -> Result<Manifest> {
     let directory = create_directory(directory)?;
     let mut manifest = if directory.join(MANIFEST_FILE).exists() {
@@ -38,6 +40,11 @@ pub fn start_cluster(binary: &Path, directory: &Path, config: &ClusterConfig) ->
         create_cluster(binary, &directory, config)?
     };
     reclaim_runtime_directory(&manifest, &directory)?;
+    if let Some(token) = find_restored_token(&manifest)? {
+        manifest.token = token.secret;
+        manifest.write(&directory)?;
+        fs::remove_file(token.source_path)?;
+    }
     let mut processes = Processes::default();
     let result = (processes.spawn_missing(&mut manifest.nodes))
         .and_then(|()| manifest.write(&directory))

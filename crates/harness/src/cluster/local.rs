@@ -17,6 +17,7 @@ use super::launch::{create_cluster, create_directory, create_init_command, ensur
 use super::process::{Processes, StopMode, read_log_tail, stop_processes};
 use super::proxy::{Partition, Proxies};
 use super::readiness::wait_for_processes;
+use super::restored_token::find_restored_token;
 use super::{ClusterConfig, Manifest, Node, Role};
 use crate::workload::PartitionDirection;
 
@@ -244,6 +245,11 @@ impl LocalCluster {
         let output = result?;
         let history = output.strip_prefix("Created history ").and_then(|rest| rest.split(' ').next()?.parse().ok());
         history.with_context(|| format!("`store init` printed no history id: {output:?}"))
+    }
+
+    /// Returns the operator token of the last restore. The manifest's is suspended until this one approves it.
+    pub fn read_restored_token(&self) -> Result<String> {
+        Ok(find_restored_token(&self.manifest)?.context("no store's directory holds a restore's token")?.secret)
     }
 
     fn get_proxies(&self) -> Result<&Proxies> {

@@ -9,6 +9,7 @@ mod manifest;
 mod process;
 mod proxy;
 mod readiness;
+mod restored_token;
 mod usage;
 
 pub use agents::DuplicateAgent;

@@ -1,7 +1,7 @@
 //! Comparing restored tables with inventories that are stale or contradict each other, and applying the result.
 
 mod doubtful_differences;
-mod history_ends;
+mod restore_review;
 
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm};
@@ -32,14 +32,12 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
     };
     let build_inventory = |&(revision, claims): &(Revision, &[Claim])| {
         let (position, vms) = (Position { revision, ..position }, claims.iter().map(build_vm).collect());
-        vec![HistoryInventory { position, is_exact: true, vms, ..HistoryInventory::default() }]
+        vec![HistoryInventory { position, vms, ..HistoryInventory::default() }]
     };
     let inventories = (0..).zip(hosts.iter().map(build_inventory)).collect();
     let restore = tables.restore.as_ref().unwrap();
     assert_eq!(restore.backup_revision, BACKUP);
-    let differences =
-        Comparison { tables: &tables, restore, inventories: &inventories, history_ends: &Default::default() }
-            .list_differences();
+    let differences = Comparison { tables: &tables, restore, inventories: &inventories }.list_differences();
     differences.into_iter().map(|difference| (difference.kind, difference.host, difference.obstacle)).collect()
 }
 

@@ -18,17 +18,52 @@ pub const SOURCE_LIMIT: usize = 3;
 pub enum HostQuery {
     /// The API's `VmTraffic`, if the host's newest grant on `vm` has `epoch`. A later VM with that id may be another tenant's.
     Traffic { vm: Id, epoch: Epoch },
-    /// The host's last [`Inventory`] before `history`. It is the only such query that release 0.2 knows.
-    Inventory { history: HistoryId, backup_revision: Revision },
+    /// Keeps the index of a query of release 0.2, which no longer decodes.
+    Retired(Never),
     /// A `bool`: whether the table of `vm` at `epoch` has a connection whose first packet had `header` and direction
     /// `origin`. `is_revoked` says whether the committed rules deny that packet.
     Connection { vm: Id, epoch: Epoch, origin: Direction, header: PacketHeader, is_revoked: bool },
-    /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`. Release 0.2 closes the link instead.
+    /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`.
     Inventories { first: HistoryId, history: HistoryId },
-    /// Like `Traffic`, if the host also knows that the VM is `tenant`'s. Release 0.2 closes the link instead.
+    /// Like `Traffic`, if the host also knows that the VM is `tenant`'s.
     TenantTraffic { vm: Id, epoch: Epoch, tenant: Id },
     /// The API's `Vec<NicPort>`, under the condition of `Traffic`. Release 0.3 closes the link instead.
     Ports { vm: Id, epoch: Epoch, additional_nics: Vec<Id> },
+    /// A `Vec<String>`: the result of [`SerialSummary::select_differing`] for the serials that the host knows as revoked.
+    RevokedSerials(Box<SerialSummary>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Never {}
+
+/// A digest of each bucket of a set of serial numbers, so that 100,000 hosts need not send their whole lists.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SerialSummary([u64; 32]);
+
+impl SerialSummary {
+    pub fn new<'a>(serials: impl IntoIterator<Item = &'a String>) -> Self {
+        let mut summary = Self::default();
+        for serial in serials {
+            let (bucket, digest) = summary.locate_serial(serial);
+            summary.0[bucket] ^= digest;
+        }
+        summary
+    }
+
+    /// Returns those of the distinct `serials` whose bucket differs, which include each one that the summarized set lacks.
+    pub fn select_differing(&self, mut serials: Vec<String>) -> Vec<String> {
+        let other = Self::new(&serials);
+        serials.retain(|serial| {
+            let (bucket, _) = self.locate_serial(serial);
+            self.0[bucket] != other.0[bucket]
+        });
+        serials
+    }
+
+    fn locate_serial(&self, serial: &str) -> (usize, u64) {
+        let [bucket, rest @ ..] = crate::compute_digest(serial.as_bytes());
+        (usize::from(bucket) % self.0.len(), u64::from_le_bytes(*rest.first_chunk().expect("31 bytes")))
+    }
 }
 
 /// What a host held when its last session of a history ended. It is the host's claim, and proves nothing.
@@ -36,13 +71,22 @@ pub enum HostQuery {
 pub struct HistoryInventory {
     /// The host's last effect.
     pub position: Position,
-    /// False if this was made from an [`Inventory`], which names no history, era or version.
-    pub is_exact: bool,
+    /// A store node of release 0.3 blocks every claim of an inventory that lacks this.
+    pub encoded_true: EncodedTrue,
     pub vms: Vec<InventoryVm>,
     pub versions: Vec<(DependencyId, Revision)>,
     pub fleet_version: Revision,
-    /// `None` if the inventory is not exact.
     pub lease_ages: Option<LeaseAges>,
+}
+
+/// Fills a field of release 0.3's encoding that is always true.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EncodedTrue(bool);
+
+impl Default for EncodedTrue {
+    fn default() -> Self {
+        Self(true)
+    }
 }
 
 /// How long ago a session's last lease ended, and how long ago it was half over. The hosts' clocks need not agree.
@@ -52,22 +96,6 @@ pub struct LeaseAges {
     pub midpoint: Duration,
     /// The host has rebooted since, so only its wall clock gives the ages, and that may have stepped.
     pub spans_reboot: bool,
-    /// The receiver sets it. The lease may have ended this much earlier than `end` says.
-    #[serde(skip)]
-    pub query_duration: Duration,
-}
-
-/// The form of a [`HistoryInventory`] in release 0.2.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Inventory {
-    /// The host's last effect.
-    pub revision: Revision,
-    /// Each with its id, `epoch` and `is_running`, and its `spec` if that was written after the backup.
-    pub vms: Vec<(Id, Epoch, bool, Option<Box<VmSpec>>)>,
-    /// The dependencies whose version was later than the backup.
-    pub changed_dependencies: Vec<DependencyId>,
-    /// The version of the list of fleet policies.
-    pub fleet_version: Revision,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,34 +106,6 @@ pub struct InventoryVm {
     /// False for a migration's target before the cutover, and for its source after the release.
     pub is_running: bool,
     pub spec_version: Revision,
-    /// `None` only if the inventory is not exact.
+    /// No agent omits it.
     pub spec: Option<Box<VmSpec>>,
-}
-
-impl HistoryInventory {
-    pub fn into_released(self, backup_revision: Revision) -> Inventory {
-        let convert_vm =
-            |vm: InventoryVm| (vm.id, vm.epoch, vm.is_running, vm.spec.filter(|_| vm.spec_version > backup_revision));
-        let changed_versions = self.versions.into_iter().filter(|(_, version)| *version > backup_revision);
-        Inventory {
-            revision: self.position.revision,
-            vms: self.vms.into_iter().map(convert_vm).collect(),
-            changed_dependencies: changed_versions.map(|(id, _)| id).collect(),
-            fleet_version: self.fleet_version,
-        }
-    }
-
-    /// Takes `inventory` for one of `history` that may have any entry which the store lacks.
-    pub fn from_released(inventory: Inventory, history: HistoryId, backup_revision: Revision) -> Self {
-        let convert_vm =
-            |(id, epoch, is_running, spec)| InventoryVm { id, epoch, is_running, spec_version: Revision::MAX, spec };
-        Self {
-            position: Position { history, revision: Revision::MAX, ..Position::default() },
-            is_exact: false,
-            vms: inventory.vms.into_iter().map(convert_vm).collect(),
-            versions: inventory.changed_dependencies.into_iter().map(|id| (id, Revision::MAX)).collect(),
-            fleet_version: if inventory.fleet_version > backup_revision { Revision::MAX } else { 0 },
-            lease_ages: None,
-        }
-    }
 }

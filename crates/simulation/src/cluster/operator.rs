@@ -61,6 +61,14 @@ impl Cluster {
         self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
     }
 
+    /// Like [`Self::restore_with_attestation`], with `--hold-sessions`.
+    pub fn restore_with_held_sessions(&mut self, backup: Backup) {
+        self.restore_with_attestation(backup);
+        let mut tables = Tables::clone(self.get_state());
+        tables.hold_sessions();
+        self.replace_log(&tables, 0, Exit::Crash);
+    }
+
     /// Restores with `--confirm-stopped`, although the witnesses keep running.
     pub fn restore_with_false_attestation(&mut self, backup: Backup) {
         let lease = backup.0.leases.get_lease();

@@ -24,6 +24,8 @@ mod recoveries;
 mod recovery_model;
 mod releases;
 mod restore_model;
+mod restore_review;
+mod review_model;
 mod revoked_hosts;
 mod rollback_model;
 mod rollbacks;

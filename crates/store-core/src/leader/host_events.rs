@@ -102,6 +102,9 @@ impl Leader {
                 false => self.fencing.record_open_request(host, now),
             };
         }
+        if state.are_sessions_held() {
+            return;
+        }
         if self.get_suspension().is_none() && self.open_timers.claim_proposal(request.nonce, now) {
             match state.check_agent_level(&id, *request.feature_level) {
                 Ok(()) => self.propose(Command::OpenSession { host: id, request }),

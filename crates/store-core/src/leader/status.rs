@@ -176,6 +176,12 @@ impl Leader {
         self.fencing.fencer.list_witnesses(&state.leases, now)
     }
 
+    /// Returns whether a token's revocation at `revision` is sent to hosts, and none of them has received it yet.
+    pub fn awaits_notified_host(&self, state: &State, revision: Revision) -> bool {
+        let hosts = state.list_notified_hosts();
+        !hosts.is_empty() && hosts.into_iter().all(|host| self.deliveries.get_received(host) < revision)
+    }
+
     pub fn get_delivery_statistics(&self) -> DeliveryStatistics {
         DeliveryStatistics {
             retransmission_count: self.deliveries.retransmission_count,

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{CertificateStatus, MESSAGE_TIMEOUT, RenewalReply, read_unix_time};
 use crate::certificates::{CERTIFICATE_FILE_MODE, WriteMode, write_file};
-use crate::{Backoff, Endpoint, Link, Role, services};
+use crate::{Backoff, Endpoint, Link, Role, Service, services};
 
 /// Agents spread each contact over this time, so that 30,000 that start or become due together send 50 per second.
 const MAX_SPREAD: Duration = Duration::from_secs(600);
@@ -88,7 +88,7 @@ pub async fn run_agent_renewals(
                 .await;
                 continue;
             }
-            match contact_leader(&endpoint, is_due, &mut leader_address, list_addresses()).await {
+            match contact_leader(&endpoint, services::RENEWAL, is_due, &mut leader_address, list_addresses()).await {
                 Ok(()) => {
                     is_reported = is_due;
                     report_time = now + report_interval.mul_f64(rand::random_range(0.5..1.0));
@@ -101,6 +101,11 @@ pub async fn run_agent_renewals(
                     )
                 }
                 Err(error) => tracing::debug!("cannot report the certificate: {error:#}"),
+            }
+            if let Some(address) = leader_address.as_ref().filter(|_| !is_agent)
+                && let Err(error) = report_revocations(&endpoint, address).await
+            {
+                tracing::debug!("cannot report the revoked certificates: {error:#}");
             }
             attempt_time = Instant::now()
                 + backoff
@@ -121,8 +126,9 @@ fn compute_spread(status: &CertificateStatus, unix_time: Duration) -> Duration {
 }
 
 /// Tries `leader_address`, which it updates, and then `addresses` in random order, following redirects.
-async fn contact_leader(
+pub(super) async fn contact_leader(
     endpoint: &Endpoint,
+    service: Service,
     is_due: bool,
     leader_address: &mut Option<String>,
     mut addresses: Vec<String>,
@@ -136,7 +142,7 @@ async fn contact_leader(
             continue;
         }
         let send_first_request = async {
-            let mut link = endpoint.connect(&address, services::RENEWAL, services::ANY_RELAY).await?;
+            let mut link = endpoint.connect(&address, service, services::ANY_RELAY).await?;
             anyhow::Ok((send_request(endpoint, &mut link, is_due).await?, link))
         };
         match send_first_request.await {
@@ -154,6 +160,17 @@ async fn contact_leader(
     Err(last_error)
 }
 
+/// A restore loses the revocations after its source. Servers report at least once within the time for which it opens no session.
+async fn report_revocations(endpoint: &Endpoint, leader_address: &str) -> Result<()> {
+    let serials = endpoint.list_revoked_serials();
+    if !serials.is_empty() {
+        let link = endpoint.connect(leader_address, services::REVOCATIONS, services::ANY_RELAY).await?;
+        link.sender.send(&serials);
+        timeout(MESSAGE_TIMEOUT, link.sender.wait_until_drained()).await.context("the report timed out")??;
+    }
+    Ok(())
+}
+
 async fn send_request(endpoint: &Endpoint, link: &mut Link, is_due: bool) -> Result<RenewalReply> {
     link.sender.send(&endpoint.create_renewal_request(is_due));
     Ok(timeout(MESSAGE_TIMEOUT, link.receiver.receive()).await.context("the request timed out")??)
@@ -164,6 +181,9 @@ async fn handle_reply(endpoint: &Endpoint, mut link: Link, mut reply: RenewalRep
     if let RenewalReply::Renewed(chain) = reply {
         let installing = endpoint.clone();
         tokio::task::spawn_blocking(move || installing.install_renewal(&chain)).await??;
+        if link.service == services::LOST_RENEWAL.name {
+            return Ok(());
+        }
         reply = send_request(endpoint, &mut link, false).await?;
     }
     match reply {

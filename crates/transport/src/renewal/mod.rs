@@ -5,6 +5,7 @@
 //! and sends a [`RenewalRequest`] for each [`RenewalReply`].
 
 mod client;
+mod lost_renewal;
 mod status;
 
 use std::time::Duration;
@@ -14,10 +15,12 @@ use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{run_agent_renewals, run_renewals};
+pub use self::lost_renewal::create_endpoint;
 pub(crate) use self::status::Validity;
 pub use self::status::{CertificateStatus, read_unix_time};
+use crate::credentials::Credentials;
 use crate::identity::parse_certificate;
-use crate::verifier::find_original;
+use crate::verifier::{ChainVerifier, find_original};
 use crate::{Endpoint, Identity, Link};
 
 /// How long either side waits for the other's next message.
@@ -79,8 +82,27 @@ impl Endpoint {
         request: &RenewalRequest,
     ) -> Result<(CertificateStatus, Option<Result<Chain>>)> {
         let credentials = self.credentials.get_current();
+        Self::examine_chain(&credentials, &credentials.verifier, peer, request)
+    }
+
+    /// Like [`Self::examine_renewal`], and accepts an expired certificate. The caller must know of a valid renewal of it.
+    pub fn examine_lost_renewal(
+        &self,
+        peer: &Identity,
+        request: &RenewalRequest,
+    ) -> Result<(CertificateStatus, Option<Result<Chain>>)> {
+        let credentials = self.credentials.get_current();
+        Self::examine_chain(&credentials, &credentials.verifier.accept_expired_clients(), peer, request)
+    }
+
+    fn examine_chain(
+        credentials: &Credentials,
+        verifier: &ChainVerifier,
+        peer: &Identity,
+        request: &RenewalRequest,
+    ) -> Result<(CertificateStatus, Option<Result<Chain>>)> {
         let chain = Vec::from_iter(request.chain.iter().map(|der| CertificateDer::from(&der[..])));
-        credentials.verifier.verify_chain(&chain)?;
+        verifier.verify_chain(&chain)?;
         let identity = Identity::from_der(&chain[0])?;
         ensure!(identity == *peer, "{peer} cannot renew the certificate {} of {identity}", identity.serial);
         let status = CertificateStatus::read(&chain, &[])?;

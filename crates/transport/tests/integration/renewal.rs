@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::renewal::{Chain, RenewalRequest};
+use epochwall_transport::services::LOST_RENEWAL;
 use epochwall_transport::{Endpoint, Role, TransportConfig, TransportError};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType,
 };
 
-use crate::fixture::{Fixture, SERVICE, connect_to_store};
+use crate::fixture::{ANY_STORE, Fixture, SERVICE, connect_to_store};
 
 const EXPIRY_RESOLUTION: Duration = Duration::from_millis(1100);
 
@@ -116,4 +117,28 @@ fn issuer_cannot_change_a_key_an_identity_or_a_serial() {
     assert!(!is_accepted(sign_certificate(&key, Role::Agent, serial + 1), original));
     let own = sign_certificate(&other_key, Role::Store, serial);
     assert!(!is_accepted(own.clone(), Some(&own.1)));
+}
+
+#[tokio::test]
+async fn expired_certificate_reaches_only_the_service_for_lost_renewals() {
+    let fixture = Fixture::new();
+    let (store, mut listener) = fixture.start_store(&[SERVICE, LOST_RENEWAL]).await;
+    let agent = Endpoint::new(&issue_short_lived_files(&fixture)).unwrap();
+    let other_fixture = Fixture::new();
+    let foreign_config = issue_short_lived_files(&other_fixture);
+    let authorities = [&fixture, &other_fixture].map(|it| fs::read(it.directory.path().join("ca.pem")).unwrap());
+    fs::write(&foreign_config.ca_file, authorities.concat()).unwrap();
+    let foreign_agent = Endpoint::new(&foreign_config).unwrap();
+    tokio::time::sleep(Duration::from_secs(3) + EXPIRY_RESOLUTION).await;
+
+    let address = listener.get_local_address().to_string();
+    for services in [&[SERVICE][..], &[SERVICE, LOST_RENEWAL], &[LOST_RENEWAL, SERVICE]] {
+        assert!(agent.connect_to_any_service(&address, services, ANY_STORE).await.is_err(), "{services:?}");
+    }
+    assert!(foreign_agent.connect(&address, LOST_RENEWAL, ANY_STORE).await.is_err());
+    let _link = agent.connect(&address, LOST_RENEWAL, ANY_STORE).await.unwrap();
+    assert_eq!(listener.accept().await.service, LOST_RENEWAL.name);
+    store.set_revoked_serials([agent.get_identity().serial].into());
+    let result = agent.connect(&address, LOST_RENEWAL, ANY_STORE).await;
+    assert!(matches!(result, Err(TransportError::CertificateRevoked)));
 }

@@ -11,7 +11,7 @@ use epochwall_state::command::{Command, Idempotency, LostWrite, Outcome, Request
 use epochwall_state::{AuditNote, AuditScope};
 use futures_util::{StreamExt, stream};
 
-use super::require_restore;
+use super::{require_history, require_restore};
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::routes::vms::{add_defaults, convert_stored_patch};
@@ -27,11 +27,22 @@ pub async fn apply_reconciliation(Extension(call): CallExtension) -> Result<Resp
     call.caller.require_operator()?;
     let Reconciliation { history_id, differences, are_hosts_checked } = call.parse_body().await?;
     differences.iter().try_for_each(check_difference)?;
-    let history = call.read_state(|state| require_restore(state).map(|_| state.history)).await?;
-    if history != history_id {
-        let detail = format!("history_id is {history_id}, but the store has history {history}; make a new plan");
-        return Err(ApiError::new(StatusCode::CONFLICT, "history-replaced", detail));
-    }
+    call.read_state(|state| {
+        require_history(state, history_id)?;
+        if !differences.is_empty() {
+            require_restore(state)?;
+        }
+        // A client of release 0.3 sends this before it reports a complete reconciliation.
+        if are_hosts_checked && state.find_unaccepted_restore().is_some() {
+            let detail = format!(
+                "the restore may have lost changes that no host knows; repeat them, and then run `epochwall cluster \
+                 reconcile --accept-lost-changes {history_id}`"
+            );
+            return Err(ApiError::new(StatusCode::CONFLICT, "lost-changes-unaccepted", detail));
+        }
+        Ok(())
+    })
+    .await?;
     let attempt = call.begin_attempt().await?;
     // A restore by release 0.2 has no sources.
     if are_hosts_checked && call.read_local_state(|state| Ok(!state.restore_sources.is_empty()))? {
@@ -42,10 +53,13 @@ pub async fn apply_reconciliation(Extension(call): CallExtension) -> Result<Resp
         stream::iter(0..differences.len()).map(commit_difference).buffered(CONCURRENT_WRITE_LIMIT).collect().await;
     // The waits overlap, because every write is committed by now.
     let mut result = ReconciliationResult::default();
+    // No gate opens while the sessions are held.
+    let are_sessions_held = call.api.store.read_state(|state| state.are_sessions_held()) == Some(true);
     for (VmDifference { vm, .. }, outcome) in differences.into_iter().zip(outcomes) {
         let wait_for_enforcement = async {
             let outcome = outcome?;
-            let completion = outcome.epoch.map_or(Completion::Acknowledged, |_| Completion::Open(vm.clone()));
+            let epoch = outcome.epoch.filter(|_| !are_sessions_held);
+            let completion = epoch.map_or(Completion::Acknowledged, |_| Completion::Open(vm.clone()));
             call.await_completion(outcome, completion).await
         };
         match wait_for_enforcement.await {

@@ -60,6 +60,27 @@ fn every_role_restarts_after_its_first_certificate_has_expired_and_a_revoked_nod
 }
 
 #[test]
+fn lost_renewal_is_replaced_only_while_the_recorded_one_is_valid() {
+    let cluster = start_cluster(1, 1);
+    cluster.kill_node("host-1").unwrap();
+    let last_expiry = read_unix_time().as_secs() + u64::from(VALIDITY_SECONDS);
+    cluster.create_vm("acme", "host-0");
+    wait_until("the first certificates have expired", || read_unix_time().as_secs() > last_expiry + 1);
+    let get_session = || cluster.get_operator().get("/v1/hosts/host-0")["session"].as_u64();
+    let old_session = get_session();
+    ["relay-0", "host-0"].iter().for_each(|node| cluster.kill_node(node).unwrap());
+    fs::remove_file(cluster.get_directory().join("certificates/relay-0.pem.renewed")).unwrap();
+    for node in ["relay-0", "host-0", "host-1"] {
+        cluster.restart_node(node, RestartDisk::Empty).unwrap();
+    }
+    cluster.allow_exit("host-1").unwrap();
+    wait_until("host-0 has a new session", || get_session() > old_session);
+    wait_until("the gate is open", || cluster.is_forwarded("host-0", "acme-vm", 80));
+    let log_file = &cluster.get_manifest().find_node("host-1").unwrap().log_file;
+    wait_until("host-1 is refused", || fs::read_to_string(log_file).unwrap().contains("has no valid renewal, or was"));
+}
+
+#[test]
 fn failed_renewal_shows_until_the_store_has_an_issuer() {
     let cluster = start_cluster(1, 0);
     let (operator, directory) = (cluster.get_operator(), cluster.get_directory().join("certificates"));

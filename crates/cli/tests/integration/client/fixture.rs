@@ -55,6 +55,11 @@ impl TestCluster {
         User { cluster: self, token: manifest.token.clone(), url: manifest.api[0].clone(), headers: Vec::new() }
     }
 
+    /// Returns the operator whose token the last restore issued.
+    pub fn get_restored_operator(&self) -> User<'_> {
+        User { token: self.read_restored_token().unwrap(), ..self.get_operator() }
+    }
+
     /// Creates a tenant whose token has the tenant's name.
     pub fn create_tenant(&self, tenant: &str) -> User<'_> {
         self.create_user(json!({"id": tenant, "role": "tenant", "tenant": tenant}))
@@ -89,6 +94,12 @@ impl TestCluster {
             prober.send_packet(host, vm, Direction::Ingress, &header).await.unwrap().is_forwarded()
         })
     }
+}
+
+/// Waits until a restored store has a leader, and approves every token of its source.
+pub fn approve_tokens(cluster: &LocalCluster) {
+    let client = cluster.create_client().unwrap().with_token(&cluster.read_restored_token().unwrap()).unwrap();
+    wait_until("the tokens are approved", || RUNTIME.block_on(client.approve_suspended_tokens()).is_ok());
 }
 
 /// Returns the rule `port-<port>`, which allows inbound TCP.

@@ -26,6 +26,7 @@ mod reconciliation;
 mod released_data;
 mod repeats;
 mod requests;
+mod restore_review;
 mod restrictions;
 mod revocations;
 mod roles;

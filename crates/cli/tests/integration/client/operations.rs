@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::json;
 
-use super::fixture::{TestCluster, create_rule, list_fields, wait_until, write_script};
+use super::fixture::{TestCluster, approve_tokens, create_rule, list_fields, wait_until, write_script};
 
 #[test]
 fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
@@ -83,6 +83,7 @@ fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
     let owners = [".", "lock", "snapshot"].map(|name| node.data_directory.join(name).metadata().unwrap().uid());
     assert_eq!(owners, [owners[0]; 3]);
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    approve_tokens(&cluster);
     cluster.wait_until_ready().unwrap();
 
     wait_until("the restored placement is open", || cluster.is_forwarded("host-0", "acme-vm", 80));

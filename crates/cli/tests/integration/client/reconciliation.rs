@@ -6,27 +6,12 @@ use std::fs;
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::{Value, json};
 
-use super::fixture::{TestCluster, User, assert_contains, create_rule, list_fields, wait_until};
+use super::fixture::{TestCluster, User, approve_tokens, assert_contains, create_rule, list_fields, wait_until};
 
-/// A host is named unless its lease outlasts the store by the margin of the activity record and the duration of its query.
-const PROVABLE_LEASE_MS: u64 = 5000;
+/// A late renewal must not make a host's lease end half a lease before another's.
+const LEASE_MS: u64 = 5000;
 
-/// Waits until the store has recorded its activity in the history that it now serves.
-fn wait_for_activity_record(cluster: &TestCluster) {
-    let directory = cluster.get_manifest().runtime_directory.as_ref().unwrap().join("store-0");
-    let read_record = || {
-        let mut entries = fs::read_dir(&directory).unwrap().flatten();
-        let entry = entries.find(|entry| entry.file_name().to_string_lossy().starts_with("activity-"))?;
-        fs::read(entry.path()).ok()
-    };
-    // The first new record may have been begun before this call.
-    for _ in 0..2 {
-        let old_record = read_record();
-        wait_until("the activity record is replaced", || read_record().is_some_and(|new| Some(new) != old_record));
-    }
-}
-
-/// Starts the store from the file `backup`.
+/// Starts the store from the file `backup`, and approves its tokens.
 fn replace_store(cluster: &TestCluster) {
     cluster.kill_node("store-0").unwrap();
     let backup = cluster.get_directory().join("backup");
@@ -34,6 +19,12 @@ fn replace_store(cluster: &TestCluster) {
         .restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str(), OsStr::new("--confirm-stopped")])
         .unwrap();
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    approve_tokens(cluster);
+}
+
+/// Returns the flag that accepts the lost changes of the current history.
+pub(super) fn build_acceptance_flag(operator: &User) -> String {
+    format!("--accept-lost-changes {}", operator.get("/v1/cluster")["history_id"])
 }
 
 /// Restores the file `backup`, and waits until `live_host_count` hosts have new sessions.
@@ -63,8 +54,7 @@ fn load_vms(operator: &User, vms: &[(&str, &str)], policy: &str) {
 
 #[test]
 fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(PROVABLE_LEASE_MS));
-    wait_for_activity_record(&cluster);
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(LEASE_MS));
     let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
     load_vms(
         &operator,
@@ -135,15 +125,14 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     let policy = json!({"rules": [create_rule(80), create_rule(443)]});
     fs::write(cluster.get_directory().join("web.json"), policy.to_string()).unwrap();
     tenant.run("policy apply acme.web web.json").expect(0, "");
-    operator.run("cluster reconcile").expect(0, "reconciled 0 VMs");
+    operator.run(&format!("cluster reconcile {}", build_acceptance_flag(&operator))).expect(0, "reconciled 0 VMs");
     assert_eq!(list_open_gates("host-1"), ["orphan", "staged"]);
     assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
 }
 
 #[test]
 fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(PROVABLE_LEASE_MS));
-    wait_for_activity_record(&cluster);
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(LEASE_MS));
     let operator = cluster.get_operator();
     load_vms(&operator, &[("a", "host-0"), ("b", "host-0"), ("c", "host-0"), ("d", "host-2")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
@@ -180,14 +169,13 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
     assert_eq!(operator.send("POST /v1/reconciliation", request).expect(200)["failures"], failures);
 
     operator.run("vm delete c").expect(0, "");
-    operator.run("cluster reconcile").expect(1, "some hosts did not report");
+    operator.run(&format!("cluster reconcile {}", build_acceptance_flag(&operator))).expect(1, "hosts did not report");
     operator.run("cluster reconcile --ignore-unreported-hosts").expect(0, "reconciled 0 VMs");
 }
 
 #[test]
 fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
-    wait_for_activity_record(&cluster);
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(LEASE_MS));
     let operator = cluster.get_operator();
     load_vms(&operator, &[("a", "host-0"), ("b", "host-0")], "acme.web");
     operator.send("PUT /v1/policies/guard", json!({"rules": []})).expect(200);
@@ -199,7 +187,6 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
     restore_backup(&cluster, 1);
     // A live session may not have its first lease yet, and its host would be named.
     wait_until("the gate is open", || cluster.is_forwarded("host-0", "a", 80));
-    wait_for_activity_record(&cluster);
     restore_backup(&cluster, 1);
     operator.send("PATCH /v1/vms/b", json!({"operator_policies": []})).expect(200);
     operator.send("DELETE /v1/vms/d", Value::Null).expect(404);
@@ -209,15 +196,15 @@ fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
     let mut plan = operator.get("/v1/reconciliation");
     plan["differences"].as_array_mut().unwrap().iter_mut().for_each(|item| item["blocked_reason"] = Value::Null);
     fs::write(cluster.get_directory().join("plan.json"), plan.to_string()).unwrap();
-    operator.run("cluster reconcile --plan plan.json").expect(0, "reconciled 2 VMs");
+    let command = format!("cluster reconcile --plan plan.json {}", build_acceptance_flag(&operator));
+    operator.run(&command).expect(0, "reconciled 2 VMs");
     assert!(cluster.is_forwarded("host-0", "c", 80));
     assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
 }
 
 #[test]
 fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_end_of_a_history() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
-    wait_for_activity_record(&cluster);
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(LEASE_MS));
     let operator = cluster.get_operator();
     load_vms(&operator, &[("web", "host-0")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
@@ -245,39 +232,42 @@ fn restarted_agent_reports_what_it_held_before_the_restore_unless_it_missed_the_
 }
 
 #[test]
-fn only_host_is_named_if_the_store_outlasted_its_lease_until_the_operator_has_checked_it() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(PROVABLE_LEASE_MS));
-    wait_for_activity_record(&cluster);
+fn every_restore_fails_until_its_lost_changes_are_accepted() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(LEASE_MS));
     let operator = cluster.get_operator();
     load_vms(&operator, &[("web", "host-0")], "acme.web");
     operator.run("cluster backup backup").expect(0, "wrote");
-    cluster.pause_node("host-0").unwrap();
-    operator.run("vm update web --serves-dhcp true").expect(0, "");
-    replace_store(&cluster);
-    cluster.resume_node("host-0").unwrap();
-    let wait_for_gate = || {
-        crate::history::wait_for_restore(&cluster);
-        wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
-        wait_for_activity_record(&cluster);
-    };
-    wait_for_gate();
-    // The resumed agent may have read the change from its socket, which would leave a blocked difference.
-    operator.run("vm update web --serves-dhcp true").expect(0, "");
-    assert_contains(&operator.run("cluster reconcile").expect(1, "some hosts did not report").stderr, "had no lease");
-    let history_id = &operator.get("/v1/reconciliation")["history_id"];
-    operator.send("POST /v1/reconciliation", json!({"history_id": history_id, "differences": []})).expect(200);
+    // No host learns of this write.
+    operator.send("PUT /v1/policies/acme.unattached", json!({"rules": []})).expect(200);
+    restore_backup(&cluster, 1);
+    let (plan, flag) = (operator.get("/v1/reconciliation"), build_acceptance_flag(&operator));
+    assert_eq!([&plan["differences"], &plan["unreported_hosts"]], [&json!([]); 2]);
+    let run = operator.run("cluster reconcile --ignore-unreported-hosts");
+    let last_revision = plan["hosts"][0]["last_revision"].as_u64().unwrap();
+    assert_contains(&run.expect(1, &flag).stderr, &format!("host-0  {last_revision}"));
+    operator.run("cluster status").expect(0, &flag);
+    assert_eq!(operator.get("/v1/cluster")["unaccepted_loss_after_revision"], plan["backup_revision"]);
+
+    // The client of release 0.3 sends this before it exits with 0.
+    let request = json!({"history_id": plan["history_id"], "differences": [], "are_hosts_checked": true});
+    operator.send("POST /v1/reconciliation", request).expect_problem(409, &flag);
+    operator.run("cluster reconcile --accept-lost-changes 7").expect(1, "is for history");
+    operator.send("POST /v1/reconciliation/accept", json!({"history_id": 7})).expect_problem(409, "history_id is 7");
     let reader = cluster.create_user(json!({"id": "reader", "role": "read_only"}));
-    reader.run("cluster reconcile --ignore-unreported-hosts").expect(5, "token reader is read-only");
-    operator.run("cluster backup backup").expect(0, "wrote");
-    replace_store(&cluster);
-    wait_for_gate();
-    operator.run("cluster reconcile").expect(1, "some hosts did not report");
-    operator.run("cluster reconcile --ignore-unreported-hosts").expect(0, "reconciled 0 VMs");
-    operator.run("cluster backup backup").expect(0, "wrote");
-    replace_store(&cluster);
-    wait_for_gate();
+    reader.run(&format!("cluster reconcile {flag}")).expect(5, "token reader is read-only");
+    fs::write(cluster.get_directory().join("plan.json"), plan.to_string()).unwrap();
+    operator.run("cluster reconcile --plan plan.json").expect(1, &flag);
+
+    operator.run(&format!("cluster reconcile {flag}")).expect(0, "reconciled 0 VMs");
     reader.run("cluster reconcile").expect(0, "reconciled 0 VMs");
-    operator.run("cluster reconcile").expect(0, "reconciled 0 VMs");
+    assert_eq!(operator.get("/v1/cluster")["unaccepted_loss_after_revision"], Value::Null);
+    operator.run("audit list").expect(0, "POST /v1/reconciliation/accept");
+
+    operator.run("cluster backup backup").expect(0, "wrote");
+    restore_backup(&cluster, 1);
+    operator.run("cluster reconcile").expect(1, "--accept-lost-changes");
+    operator.run(&format!("cluster reconcile {flag}")).expect(1, "is for history");
+    operator.run(&format!("cluster reconcile --plan plan.json {flag}")).expect(4, "make a new plan");
 }
 
 #[test]

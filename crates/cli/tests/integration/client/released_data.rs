@@ -7,7 +7,7 @@ use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use epochwall_state::Tables;
 use serde_json::Value;
 
-use super::fixture::{TestCluster, wait_until};
+use super::fixture::{TestCluster, approve_tokens, wait_until};
 
 fn get_data_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/6bbaf7d").join(name)
@@ -126,8 +126,11 @@ fn backup_is_restored() {
     // A restore issues new epochs and versions, and ends every session, which the open migration's source loses.
     let renewed_fields = ["epoch", "latest_epoch", "version", "last_cutover", "state", "host"];
     let expected = read_expected();
+    approve_tokens(&cluster);
     let mut operator = cluster.get_operator();
     operator.token = expected["operator_token"].as_str().unwrap().to_owned();
+    let restored_id = cluster.get_restored_operator().get("/v1/identity")["id"].as_str().unwrap().to_owned();
+    operator.run(&format!("token revoke {restored_id}")).expect(0, "revoked");
     crate::history::attest_suspension(&operator, "waits for hosts");
     check_responses(&cluster, &expected, &renewed_fields);
     let command = format!("vm get moved --json --token {}", expected["tenant_token"].as_str().unwrap());

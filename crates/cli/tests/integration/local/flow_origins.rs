@@ -4,6 +4,7 @@ use epochwall_harness::cluster::RestartDisk;
 use epochwall_policy::{Direction, PacketHeader};
 
 use super::fixture::{Fixture, create_inbound_header};
+use crate::client::fixture::approve_tokens;
 use crate::client::fixture::wait_until;
 
 /// The egress rule for port 53 allows this reply too.
@@ -104,6 +105,7 @@ fn table_counts_as_lost_after_a_restore_of_the_store() {
     let arguments = ["--from-backup".as_ref(), backup.as_os_str(), "--confirm-stopped".as_ref()];
     fixture.cluster.restore_store("store-0", &arguments).unwrap();
     fixture.cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    approve_tokens(&fixture.cluster);
     // A restored store waits out the longest lease, which is all of one `wait_until`.
     std::thread::sleep(epochwall_lease::MAX_RAISED_LEASE);
     wait_until("the gate is open at a new epoch", || get_epoch() > old_epoch);

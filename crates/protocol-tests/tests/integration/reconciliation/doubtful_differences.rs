@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::history_ends::HistoryEnds;
 use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges};
 use epochwall_protocol::{HistoryId, HostIndex, Term};
@@ -32,7 +31,7 @@ impl Fleet {
                 state.policies.iter().map(|(id, policy)| (DependencyId::Policy(id.clone()), policy.get_version()));
             self.0.entry(host).or_default().push(HistoryInventory {
                 position: state.get_position(),
-                is_exact: true,
+                encoded_true: Default::default(),
                 vms: vms.collect(),
                 versions: versions.collect(),
                 fleet_version: state.fleet.version,
@@ -43,9 +42,8 @@ impl Fleet {
     }
 
     pub fn compare<'a>(&'a self, fixture: &'a Fixture) -> Comparison<'a> {
-        static NO_HISTORY_ENDS: HistoryEnds = HistoryEnds::new();
         let restore = fixture.state.restore.as_ref().unwrap();
-        Comparison { tables: &fixture.state, restore, inventories: &self.0, history_ends: &NO_HISTORY_ENDS }
+        Comparison { tables: &fixture.state, restore, inventories: &self.0 }
     }
 
     fn list_differences(&self, fixture: &Fixture) -> Vec<(DifferenceKind, Option<Obstacle>)> {
@@ -306,17 +304,6 @@ fn patch_hides_no_lost_rule() {
 }
 
 #[test]
-fn inventory_of_release_0_2_is_listed_but_blocked() {
-    let (mut fleet, fixture) = lose_commands(list_lost_commands());
-    for inventory in fleet.0.values_mut().flatten() {
-        *inventory = HistoryInventory::from_released(inventory.clone().into_released(8), 1, 8);
-    }
-    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
-    assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
-    assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
-}
-
-#[test]
 fn reconciled_claim_hides_no_newer_claim_of_a_late_host() {
     let early_commands = || [put_vm("new", &["acme.web"]), place_vm("new", 1, 0)];
     let (mut fleet, mut fixture) = lose_commands(early_commands());
@@ -351,13 +338,27 @@ fn host_whose_lease_ended_before_the_history_is_outdated() {
     for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
         for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
             let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-            inventory.lease_ages =
-                Some(LeaseAges { end, midpoint, spans_reboot: false, query_duration: Duration::ZERO });
+            inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
         }
         let expected_obstacle = expected_hosts.first().map(|_| Obstacle::OutdatedHost);
         assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
         assert_eq!(fleet.list_differences(&fixture), [(Created, expected_obstacle)]);
     }
+}
+
+#[test]
+fn later_restore_names_a_host_until_a_reconciliation_is_finished() {
+    let (mut fleet, mut first) = lose_commands([]);
+    for (inventory, end_age) in fleet.0.values_mut().flatten().zip([910, 900, 900]) {
+        let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
+        inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+    }
+    let fleet = fleet.record_history(&first.state);
+    let list_hosts =
+        |source: &State| Vec::from_iter(fleet.compare(&restore_state(source, 2 * HISTORY)).list_outdated_hosts());
+    assert_eq!(list_hosts(&first.state), [0]);
+    first.accept(Command::FinishReconciliation);
+    assert_eq!(list_hosts(&first.state), [0; 0]);
 }
 
 #[test]
@@ -442,8 +443,7 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
             for (&index, inventories) in &mut fleet.0 {
                 let end_age = if is_expired && index > 0 { 910 } else { 900 };
                 let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-                inventories.last_mut().unwrap().lease_ages =
-                    Some(LeaseAges { end, midpoint, spans_reboot: false, query_duration: Duration::ZERO });
+                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
             }
             fixture = restore_state(&backup, restore_count * HISTORY);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);

@@ -1,0 +1,91 @@
+//! The tokens, the acceptance and the held sessions of a restored state.
+
+use epochwall_protocol::messages::SerialSummary;
+use epochwall_state::command::{Command, Refusal};
+use epochwall_state::{State, Tables, Token, TokenRole};
+
+use super::doubtful_differences::restore_state;
+use super::{BACKUP, HISTORY};
+use crate::fixture::*;
+
+fn create_token(id: &str, number: u8) -> Command {
+    let (id, role) = (parse_id(id), TokenRole::Operator);
+    let token = Token { id, role, created_unix_time_ms: 0, expires_unix_time_ms: None, is_read_only: false };
+    Command::CreateToken { digest: [number; 32], token }
+}
+
+fn list_working_tokens(state: &State) -> Vec<&str> {
+    state.tokens.values().map(|token| token.id.as_str()).collect()
+}
+
+#[test]
+fn restore_suspends_every_token_until_it_is_approved() {
+    let mut source = Fixture::new();
+    ["a", "b", "c"].into_iter().zip(1..).for_each(|(id, number)| _ = source.accept(create_token(id, number)));
+    let mut fixture = restore_state(&source.state, HISTORY);
+    assert_eq!(list_working_tokens(&fixture.state), [""; 0]);
+    assert_eq!(fixture.refuse(create_token("a", 9)), Refusal::TokenExists(parse_id("a")));
+    fixture.accept(create_token("new", 9));
+    // A suspended token cannot replace the only one that works.
+    let revoke_token = |id| Command::RevokeToken { id: parse_id(id) };
+    assert_eq!(fixture.refuse(revoke_token("new")), Refusal::LastOperatorToken(parse_id("new")));
+    fixture.accept(revoke_token("a"));
+    fixture.accept(Command::ApproveToken { id: parse_id("b") });
+    assert_eq!(list_working_tokens(&fixture.state), ["b", "new"]);
+
+    let mut second = restore_state(&fixture.state, 2 * HISTORY);
+    second.accept(Command::ApproveSuspendedTokens);
+    assert_eq!(list_working_tokens(&second.state), ["b", "c", "new"]);
+    fixture.accept(Command::RevokeSuspendedTokens);
+    assert_eq!(fixture.refuse(Command::ApproveToken { id: parse_id("c") }), Refusal::TokenNotFound(parse_id("c")));
+    assert_eq!(list_working_tokens(&fixture.state), ["b", "new"]);
+}
+
+#[test]
+fn restarted_history_keeps_its_review() {
+    let mut source = Fixture::new();
+    source.accept(create_token("old", 1));
+    let mut tables = source.state.clone().start_history(HISTORY);
+    tables.hold_sessions();
+    let mut fixture = Fixture { state: tables.into(), first_epoch: HISTORY };
+    fixture.accept(create_token("new", 2));
+    fixture.accept(Command::RestartHistory { history: 1000 * HISTORY });
+    assert_eq!((list_working_tokens(&fixture.state), fixture.state.suspended_tokens.len()), (vec!["new"], 1));
+    assert_eq!(fixture.state.find_unaccepted_restore(), Some(source.state.revision));
+    assert!(fixture.state.are_sessions_held());
+}
+
+#[test]
+fn pending_acceptance_outlasts_any_number_of_deletions() {
+    assert_eq!(Fixture::new().refuse(Command::AcceptLostChanges), Refusal::NotRestored);
+    let mut fixture = restore_state(&Fixture::new().state, HISTORY);
+    fixture.accept(Command::FinishReconciliation);
+    for number in 0..=100_000 {
+        let _ = fixture.state.apply(TERM, Some(delete_vm(&format!("absent-{number}")).into()));
+    }
+    assert!(fixture.state.restore.is_none());
+    assert_eq!(fixture.state.find_unaccepted_restore(), Some(BACKUP));
+    fixture.accept(Command::AcceptLostChanges);
+    assert_eq!(fixture.state.find_unaccepted_restore(), None);
+    assert!(restore_state(&fixture.state, 1000 * HISTORY).state.find_unaccepted_restore().is_some());
+}
+
+#[test]
+fn no_session_opens_while_they_are_held() {
+    let mut tables = Fixture::new().state.start_history(HISTORY);
+    tables.hold_sessions();
+    let state = Tables::read_snapshot(&mut &encode_snapshot(&tables)[..]).unwrap().into();
+    let mut fixture = Fixture { state, first_epoch: HISTORY };
+    fixture.accept(Command::AcceptLostChanges);
+    assert_eq!(fixture.refuse(open_session(0, 9, &[])), Refusal::Void);
+    fixture.accept(Command::ReleaseSessions);
+    fixture.accept(open_session(0, 9, &[]));
+}
+
+#[test]
+fn host_returns_each_serial_that_the_store_lacks_and_few_others() {
+    let serials = Vec::from_iter((1..=3200).map(|number| format!("{number:x}")));
+    assert_eq!(SerialSummary::new(&serials).select_differing(serials.clone()), [""; 0]);
+    let differing = SerialSummary::new(&serials[1..]).select_differing(serials.clone());
+    assert!(differing.contains(&serials[0]) && differing.len() < 200, "{} serials", differing.len());
+}

@@ -1,0 +1,86 @@
+//! What a restore needs from its operator. No survivor can show that nothing is lost; see journal/restores-fail-closed.md.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::{State, Tables};
+use crate::command::{Outcome, Refusal};
+use epochwall_protocol::Revision;
+
+/// Unlike [`Tables::restore`], it is kept however many VMs are deleted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RestoreReview {
+    /// The last revision of the source, until an operator accepts the loss of the later changes.
+    unaccepted_revision: Option<Revision>,
+    are_sessions_held: bool,
+}
+
+impl Tables {
+    /// Call this before the tables get their new history. The lost entries may have revoked any token.
+    pub(super) fn begin_restore_review(&mut self) {
+        self.restore_review =
+            Some(RestoreReview { unaccepted_revision: Some(self.revision), are_sessions_held: false });
+        self.suspended_tokens.extend(std::mem::take(&mut self.tokens));
+    }
+
+    /// Call this only for restored tables that have not served.
+    pub fn hold_sessions(&mut self) {
+        self.restore_review.get_or_insert_default().are_sessions_held = true;
+    }
+
+    pub fn are_sessions_held(&self) -> bool {
+        self.restore_review.is_some_and(|review| review.are_sessions_held)
+    }
+
+    /// Returns the last revision of a restore's source, unless an operator has accepted the loss of the later changes.
+    pub fn find_unaccepted_restore(&self) -> Option<Revision> {
+        match (self.restore_review, &self.restore) {
+            (Some(review), _) => review.unaccepted_revision,
+            // A restore by an earlier release has no review.
+            (None, Some(restore)) if self.answers.reconciled_history != Some(self.history) => {
+                Some(restore.backup_revision)
+            }
+            (None, _) => None,
+        }
+    }
+
+    pub fn awaits_restore_review(&self) -> bool {
+        self.find_unaccepted_restore().is_some() || self.are_sessions_held() || !self.suspended_tokens.is_empty()
+    }
+}
+
+impl State {
+    pub(super) fn accept_lost_changes(&mut self) -> Result<Outcome, Refusal> {
+        if self.restore_review.is_none() && self.restore.is_none() {
+            return Err(Refusal::NotRestored);
+        }
+        self.tables.restore_review.get_or_insert_default().unaccepted_revision = None;
+        self.accept()
+    }
+
+    pub(super) fn release_sessions(&mut self) -> Result<Outcome, Refusal> {
+        self.tables.restore_review.iter_mut().for_each(|review| review.are_sessions_held = false);
+        self.accept()
+    }
+
+    pub(super) fn approve_token(&mut self, id: Id) -> Result<Outcome, Refusal> {
+        let Some(&digest) = self.token_digests.get(&id) else { return Err(Refusal::TokenNotFound(id)) };
+        if let Some(token) = self.tables.suspended_tokens.remove(&digest) {
+            self.tables.tokens.insert(digest, token);
+        }
+        self.accept()
+    }
+
+    pub(super) fn approve_suspended_tokens(&mut self) -> Result<Outcome, Refusal> {
+        let tokens = std::mem::take(&mut self.tables.suspended_tokens);
+        self.tables.tokens.extend(tokens);
+        self.accept()
+    }
+
+    pub(super) fn revoke_suspended_tokens(&mut self) -> Result<Outcome, Refusal> {
+        for (_, token) in std::mem::take(&mut self.tables.suspended_tokens) {
+            self.token_digests.remove(&token.id);
+        }
+        self.accept()
+    }
+}

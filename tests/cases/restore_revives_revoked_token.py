@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""A restore must not make an operator token valid again that was revoked after the backup.
+
+Trigger: a backup, `token revoke`, and the restore of docs/operations.md.
+Expected: a write with that token is refused.
+--control: the token is revoked before the backup.
+"""
+
+import shutil
+import subprocess
+
+from packet_driver import start_configured_cluster
+from packets_driver import IS_CONTROL, require, run_check
+
+
+def run_case():
+    with start_configured_cluster("--stores=1", host_count=1) as cluster:
+
+        def run_command(line, must_succeed=True):
+            result = subprocess.run([cluster.binary, *line.split()], capture_output=True, text=True)
+            require(result.returncode == 0 or not must_succeed, f"{line}: {result.stderr}")
+            return result
+
+        directory, backup = f"--dir {cluster.directory}", cluster.directory / "backup"
+        secret = run_command(f"token create leaked --role operator {directory}").stdout.strip()
+        steps = [f"cluster backup {backup}", "token revoke leaked"]
+        for step in steps[::-1] if IS_CONTROL else steps:
+            run_command(f"{step} {directory}")
+        run_command(f"dev down {directory}")
+        store = cluster.nodes["store-0"]
+        shutil.rmtree(store["data_directory"])
+        restore = run_command(
+            f"store init --data-directory {store['data_directory']} --id store-0 --from-backup {backup} "
+            f"--confirm-stopped --voter store-0={store['machine']}:{store['port']}"
+        )
+        print(restore.stdout, restore.stderr, sep="", end="")
+        run_command(f"dev up {directory}")
+        reconciliation = run_command(f"cluster reconcile --dry-run {directory}", must_succeed=False)
+        print(reconciliation.stdout, reconciliation.stderr, sep="", end="")
+        write = run_command(f"vm create web --tenant acme --token {secret} {directory}", must_succeed=False)
+        require(write.returncode in (0, 5), f"the write exits with {write.returncode}: {write.stderr}")
+        return write.returncode == 0, f"a write with the revoked token exits with {write.returncode}"
+
+
+run_check(run_case)
