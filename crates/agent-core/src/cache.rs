@@ -3,6 +3,7 @@
 mod edits;
 mod prepared;
 mod queues;
+mod records;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
+use epochwall_protocol::revocations::VersionedRecord;
 
 use self::edits::RunningEditJob;
 pub use self::edits::{EditJob, EditResult};
@@ -19,6 +21,7 @@ use epochwall_protocol::{HistoryId, Revision};
 
 use self::prepared::PreparedBody;
 use self::queues::{TaskKind, TaskQueue};
+pub use self::records::RecordedIndex;
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
 use super::builds::{Scheduler, Task};
@@ -77,6 +80,7 @@ struct CachedDependency<I> {
     /// Announced edits that are not in `content`: they wait for their base version, or only the index needed them so far.
     edits: VecDeque<Arc<Edit<Delta>>>,
     index: Option<(Revision, Index<I>)>,
+    record: VersionedRecord,
     /// Edits have degraded the index since it was built.
     needs_rebuild: bool,
     /// It is replaced faster than it can be fetched and indexed.
@@ -167,8 +171,7 @@ impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the announced version, and its index if that exists.
     pub fn get_current(&self, id: &DependencyId) -> (Revision, Option<Index<I>>) {
         let Some(entry) = self.entries.get(id) else { return (0, None) };
-        let index = entry.index.as_ref().filter(|(version, _)| *version == entry.announced);
-        (entry.announced, index.map(|(_, index)| index.clone()))
+        (entry.announced, entry.get_current_index())
     }
 
     /// Returns the newest index with its version, which need not be the announced one.
@@ -204,6 +207,7 @@ impl<I: RuleIndex> DependencyCache<I> {
             content: None,
             edits: VecDeque::new(),
             index: None,
+            record: VersionedRecord::default(),
             needs_rebuild: false,
             is_contended: false,
             outdated_index: None,
@@ -217,6 +221,7 @@ impl<I: RuleIndex> DependencyCache<I> {
             self.has_work = true;
         }
         update.edits.iter().for_each(|edit| entry.patch_index(edit));
+        update.edits.iter().for_each(|edit| entry.record_edit(&update.id, edit));
         self.builds.values_mut().for_each(|build| build.record_edits(update));
         if entry.edits.is_empty() {
             self.deferred_ids.push(update.id.clone());
@@ -243,7 +248,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         let Some(entry) = self.entries.get_mut(id).filter(|_| history == self.history) else { return };
         self.fetches.retain(|(task, _)| task.id != *id || task.key.is_some());
         self.has_work = true;
-        entry.replace_content(version, content);
+        entry.replace_content(id, version, content);
         self.queue_tasks(id);
     }
 
@@ -265,7 +270,8 @@ impl<I: RuleIndex> CachedDependency<I> {
     }
 
     /// Does nothing unless `version` is newer.
-    fn replace_content(&mut self, version: Revision, content: Content) {
+    fn replace_content(&mut self, id: &DependencyId, version: Revision, content: Content) {
+        self.adopt_record(id, VersionedRecord::from_unknown_version(version));
         self.adopt_indexed_addresses();
         if self.get_content_version() < version {
             self.content = Some((version, content));
@@ -282,6 +288,10 @@ impl<I: RuleIndex> CachedDependency<I> {
 
     fn get_index_version(&self) -> Revision {
         self.index.as_ref().map_or(0, |(version, _)| *version)
+    }
+
+    fn get_current_index(&self) -> Option<Index<I>> {
+        self.index.as_ref().filter(|(version, _)| *version == self.announced).map(|(_, index)| index.clone())
     }
 
     fn is_current(&self) -> bool {

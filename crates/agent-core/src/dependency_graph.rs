@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwall_policy::{Id, Reference};
+use epochwall_policy::{Id, Reference, RevocationRecord};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{FleetPolicies, VmView};
@@ -34,6 +34,8 @@ pub(super) struct Dependencies {
     pub tiers: Tiers,
     /// The revision of the last change to the VM's specification or to the fleet's list.
     pub list_version: Revision,
+    /// Of the fleet's list, and of the VM's.
+    pub list_records: [RevocationRecord; 2],
 }
 
 /// Returns the positions of `id` in `items`, which are in the order of [`Dependencies::ids`]. A fleet policy that is also
@@ -48,6 +50,12 @@ pub(super) fn find_positions<T>(items: &[T], get_id: fn(&T) -> &DependencyId, id
 }
 
 impl DependencyGraph {
+    /// Returns `fleet` with the record that a relay of release 0.3 has omitted, if this host has it.
+    pub fn complete_fleet(&self, fleet: &FleetPolicies) -> FleetPolicies {
+        let is_known = fleet.revocations.is_none() && fleet.version == self.fleet.version;
+        FleetPolicies { revocations: if is_known { &self.fleet } else { fleet }.revocations.clone(), ..fleet.clone() }
+    }
+
     /// Returns the references of each policy that has any.
     pub fn list_references(&self) -> Vec<(Id, Vec<Reference>)> {
         self.references.clone().into_iter().collect()
@@ -167,6 +175,10 @@ impl DependencyGraph {
             ids: policies.cloned().map(DependencyId::Policy).chain(sets).collect(),
             tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
             list_version: view.spec_version.max(self.fleet.version),
+            list_records: [
+                self.fleet.get_record(),
+                view.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(view.spec_version)),
+            ],
         }
     }
 }

@@ -94,12 +94,16 @@ impl Fetches {
         &mut self,
         cache: &mut DependencyCache<I>,
         history: HistoryId,
-        Body { key, rules: content }: Body,
+        Body { key, rules: content, revocations }: Body,
     ) {
         for fetch in self.requests.take_answered(&key, content.is_some()) {
             match (content.clone(), fetch.is_prepared) {
-                (Some((revision, content)), false) => cache.handle_fetched(history, &key.id, revision, content),
+                (Some((revision, content)), false) => {
+                    cache.adopt_record(&key.id, revocations.0.clone());
+                    cache.handle_fetched(history, &key.id, revision, content);
+                }
                 (Some((revision, content)), true) if revision == key.revision => {
+                    cache.adopt_prepared_record(&key.id, revision, revocations.0.clone());
                     cache.handle_prepared_fetched(history, &key.id, revision, content);
                 }
                 (_, true) => {

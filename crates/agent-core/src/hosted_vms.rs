@@ -10,7 +10,7 @@ use epochwall_protocol::messages::{Announcement, ContentSource, GrantState, Rule
 use epochwall_protocol::{Epoch, Revision};
 
 use super::RuleIndex;
-use super::cache::{DependencyCache, Index};
+use super::cache::{DependencyCache, Index, RecordedIndex};
 use super::change_tracker::RuleChange;
 use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
 use super::grants::GrantTracker;
@@ -104,13 +104,17 @@ impl<I> HostedVms<I> {
     }
 
     /// Adds the VM, or replaces its view. `previous_revision`, here and below, is that of the agent's view before the effect.
-    pub fn set_view(&mut self, id: &Id, view: VmView, previous_revision: Revision) -> &mut HostedVm<I> {
+    pub fn set_view(&mut self, id: &Id, mut view: VmView, previous_revision: Revision) -> &mut HostedVm<I> {
         self.mark_outdated(id, previous_revision);
         let old_uses = self.vms.get(id).map(|vm| self.graph.list_uses(&vm.view)).unwrap_or_default();
         self.graph.replace_uses(id, &old_uses, &self.graph.list_uses(&view));
         match self.vms.entry(id.clone()) {
             std::collections::btree_map::Entry::Occupied(entry) => {
                 let vm = entry.into_mut();
+                // An effect loses its records in a relay of release 0.3.
+                if view.revocations.is_none() && view.spec_version == vm.view.spec_version {
+                    view.revocations = std::mem::take(&mut vm.view.revocations);
+                }
                 vm.view = view;
                 vm
             }
@@ -139,9 +143,10 @@ impl<I> HostedVms<I> {
 
     /// Applies the fleet's list and the references in `changes`.
     pub fn update_graph(&mut self, changes: &RuleChanges, previous_revision: Revision) {
-        if let Some(fleet) = changes.fleet.as_ref().filter(|fleet| **fleet != self.graph.fleet) {
+        let fleet = changes.fleet.as_ref().map(|fleet| self.graph.complete_fleet(fleet));
+        if let Some(fleet) = fleet.filter(|fleet| *fleet != self.graph.fleet) {
             let old_uses = Vec::from_iter(self.vms.iter().map(|(id, vm)| (id.clone(), self.graph.list_uses(&vm.view))));
-            self.graph.fleet = fleet.clone();
+            self.graph.fleet = fleet;
             for (id, old_uses) in old_uses {
                 self.graph.replace_uses(&id, &old_uses, &self.graph.list_uses(&self.vms[&id].view));
                 self.mark_outdated(&id, previous_revision);
@@ -228,7 +233,7 @@ impl<I: RuleIndex> HostedVms<I> {
                 vm.versions.record_change(change, previous_revision);
             }
         };
-        if changes.fleet.as_ref().is_some_and(|fleet| *fleet != self.graph.fleet) {
+        if changes.fleet.as_ref().is_some_and(|fleet| fleet.version != self.graph.fleet.version) {
             self.tracking_ids.iter().for_each(|id| record_change(id, &|_| Some(change)));
         }
         for (id, view) in &changes.vms {
@@ -243,7 +248,7 @@ impl<I: RuleIndex> HostedVms<I> {
     /// Records a new version of a dependency for its users.
     pub fn record_announcement(
         &mut self,
-        Announcement { body, source }: &Announcement,
+        Announcement { body, source, .. }: &Announcement,
         cache: &DependencyCache<I>,
         is_whole_state: bool,
         previous_revision: Revision,
@@ -349,7 +354,13 @@ impl<I: RuleIndex> HostedVms<I> {
 
     /// Gives `index` to every rule version that waits for it. An older version may have a dependency that the view lacks.
     /// `revision` is that of the agent's view.
-    pub fn supply_index(&mut self, dependency: &DependencyId, version: Revision, index: &Index<I>, revision: Revision) {
+    pub fn supply_index(
+        &mut self,
+        dependency: &DependencyId,
+        version: Revision,
+        index: &RecordedIndex<I>,
+        revision: Revision,
+    ) {
         self.unsettled_ids.extend(self.list_distinct_users(dependency));
         for id in &self.unsettled_ids {
             let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");

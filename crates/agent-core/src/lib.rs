@@ -23,6 +23,7 @@ mod restart;
 mod rule_versions;
 mod session;
 mod tables;
+mod timelines;
 mod turn_scheduler;
 mod updates;
 mod uplinks;
@@ -31,7 +32,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_policy::{ChangeSummary, Id, PortBlocks, Reference, RuleDelta, RuleSet, VmIdentity};
+use epochwall_policy::{ChangeSummary, Id, PortBlocks, Reference, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
@@ -89,6 +90,10 @@ pub struct Gate<I> {
     pub tiers: Tiers,
     /// The members of each set and group that `policies` name, sorted by reference.
     pub sets: Vec<(Reference, AddressSet)>,
+    /// Of the fleet's list of policies, and of the VM's.
+    pub list_records: [RevocationRecord; 2],
+    /// For each of `policies`, and then each of `sets`.
+    pub records: Vec<RevocationRecord>,
 }
 
 /// The first of a gate's policies are the fleet's, the next the operator's, and the rest the tenant's.
@@ -107,6 +112,7 @@ pub struct IndexReplacement<I> {
     /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
     pub position: usize,
     pub index: GateIndex<I>,
+    pub record: RevocationRecord,
 }
 
 /// Each action must be complete before the next one begins.
@@ -212,6 +218,7 @@ pub struct Agent<I> {
     vms: hosted_vms::HostedVms<I>,
     cache: cache::DependencyCache<I>,
     fetches: fetches::Fetches,
+    timelines: timelines::Timelines,
     /// The VMs that have a connection table. Tables outlive a session.
     table_records: BTreeMap<Id, tables::ConnectionTableRecord>,
     /// The VMs outside the view whose tables show that no earlier session has released them, each with its table's epoch.
@@ -257,6 +264,7 @@ impl<I: RuleIndex> Agent<I> {
             vms: hosted_vms::HostedVms::default(),
             cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),
+            timelines: Default::default(),
             table_records: BTreeMap::new(),
             unreleased_orphans: Vec::new(),
             completed_releases: CompletedReleases::default(),
@@ -291,6 +299,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Pass the datagrams that have arrived to [`Self::handle_lease_datagram`] first.
     pub fn handle_timeout(&mut self, now: Time) {
         self.cache.apply_deferred_edits();
+        self.expire_records(now);
         self.fetches.expire_preparations(&mut self.cache, now);
         if self.table_deadline.is_some_and(|deadline| now >= deadline) {
             self.drop_unused_tables(now);
@@ -325,7 +334,8 @@ impl<I: RuleIndex> Agent<I> {
                     let id = body.key.id.clone();
                     self.fetches.handle_body(&mut self.cache, session.key.history, body);
                     if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
-                        self.vms.supply_index(&id, version, &index, session.received);
+                        let recorded = (index, self.cache.get_record(&id, version));
+                        self.vms.supply_index(&id, version, &recorded, session.received);
                     }
                 }
             }
@@ -345,7 +355,7 @@ impl<I: RuleIndex> Agent<I> {
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
         let revision = self.session.as_ref().map_or(0, |session| session.received);
         for (policy, version, index) in self.cache.handle_built(build, index) {
-            self.vms.supply_index(&policy, version, &index, revision);
+            self.vms.supply_index(&policy, version, &(index, self.cache.get_record(&policy, version)), revision);
         }
         self.reconcile(now);
     }

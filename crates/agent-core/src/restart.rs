@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{BodyKey, Directory, RuleChanges, SessionSecret, VmView, WitnessView};
+use epochwall_protocol::revocations::VersionedRecord;
 use epochwall_protocol::{Revision, Term, Time};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,7 @@ use super::predecessors::Predecessors;
 use super::report::OutageMeter;
 use super::session::Session;
 use super::tables::{ConnectionTableRecord, TableState};
+use super::timelines::Timelines;
 use super::{Agent, AgentAction, AgentConfig, CompletedReleases, RuleIndex};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
@@ -36,10 +39,13 @@ pub struct SavedAgent {
     contents: Vec<(DependencyId, Revision, Content)>,
     table_records: BTreeMap<Id, ConnectionTableRecord>,
     outage: OutageMeter,
+    records: Extension<SavedRecords, { tags::SAVED_RECORDS }>,
     /// Encoded separately.
     #[serde(skip)]
     pub additions: Option<SavedAdditions>,
 }
+
+type SavedRecords = (Vec<(DependencyId, VersionedRecord)>, Timelines);
 
 /// What takeover format 3 adds to [`SavedAgent`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -96,6 +102,7 @@ impl<I: RuleIndex> Agent<I> {
             contents: self.cache.list_contents(),
             table_records: self.table_records.clone(),
             outage: self.outage.clone(),
+            records: Extension(self.session.as_ref().map(|_| (self.cache.list_records(), self.timelines.clone()))),
             additions: Some(SavedAdditions {
                 predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
                 table_states: self
@@ -162,6 +169,9 @@ impl<I: RuleIndex> Agent<I> {
             for (id, version) in saved.announced_versions {
                 agent.cache.announce_version(&DependencyUpdate { id, version, edits: Vec::new() });
             }
+            let records;
+            (records, agent.timelines) = saved.records.0.unwrap_or_default();
+            records.into_iter().for_each(|(id, record)| agent.cache.adopt_record(&id, Some(record)));
             for (id, version, content) in saved.contents {
                 agent.cache.handle_fetched(key.history, &id, version, content);
             }
@@ -251,6 +261,7 @@ mod tests {
                 GrantView { epoch: 3, state: GrantState::Active, peer: Some(source) },
                 GrantView { epoch: 4, state: GrantState::Staged, peer: None },
             ],
+            revocations: Default::default(),
         };
         for (permitted_epoch, expected_deadline) in [(None, Some(Time::MAX)), (Some(4), None)] {
             let saved = SavedAgent {

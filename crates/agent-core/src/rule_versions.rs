@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_policy::{ChangeSummary, PortBlocks, VmIdentity};
+use epochwall_policy::{ChangeSummary, PortBlocks, RevocationRecord, VmIdentity};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::{Epoch, Revision};
 
-use super::cache::{DependencyCache, Index};
+use super::cache::{DependencyCache, Index, RecordedIndex};
 use super::change_tracker::{ChangeTracker, RuleChange, TrackingStart};
 use super::dependency_graph::{Dependencies, find_positions};
 use super::{Gate, RuleIndex, Tiers};
@@ -21,8 +21,9 @@ struct RuleVersion<I> {
     version: Revision,
     identity: Arc<VmIdentity>,
     tiers: Tiers,
+    list_records: [RevocationRecord; 2],
     /// As in [`Dependencies::ids`], each with its version and, once it exists, that version's index.
-    dependencies: Vec<(DependencyId, Revision, Option<Index<I>>)>,
+    dependencies: Vec<(DependencyId, Revision, Option<RecordedIndex<I>>)>,
     /// The number of `dependencies` without an index.
     missing_count: usize,
     /// The last revision at which this version is known to be current, once there is a newer one.
@@ -38,14 +39,26 @@ impl<I: Clone> RuleVersion<I> {
         // While a host loads, most calls end here, before any allocation.
         self.is_complete().then_some(())?;
         let (mut policies, mut sets) = (Vec::with_capacity(self.dependencies.len()), Vec::new());
-        for (id, _, index) in &self.dependencies {
-            match (id, index.clone()?) {
+        let mut records = Vec::with_capacity(self.dependencies.len());
+        for (id, _, recorded) in &self.dependencies {
+            let (index, record) = recorded.clone()?;
+            records.push(record);
+            match (id, index) {
                 (DependencyId::Policy(id), Index::Rules(index)) => policies.push((id.clone(), index)),
                 (_, Index::Addresses(addresses)) => sets.push((id.to_reference()?, addresses)),
                 _ => return None,
             }
         }
-        Some(Gate { epoch, version: self.version, identity: self.identity.clone(), policies, tiers: self.tiers, sets })
+        Some(Gate {
+            epoch,
+            version: self.version,
+            identity: self.identity.clone(),
+            policies,
+            tiers: self.tiers,
+            sets,
+            list_records: self.list_records.clone(),
+            records,
+        })
     }
 }
 
@@ -53,7 +66,7 @@ impl<I: RuleIndex> RuleVersion<I> {
     /// The version must be complete.
     fn get_allowed_ports(&self) -> PortBlocks {
         let policy_ports = self.dependencies.iter().map_while(|(_, _, index)| match index {
-            Some(Index::Rules(index)) => Some(index.get_allowed_ports()),
+            Some((Index::Rules(index), _)) => Some(index.get_allowed_ports()),
             _ => None,
         });
         policy_ports.fold(PortBlocks::default(), PortBlocks::merge_ports)
@@ -112,13 +125,13 @@ impl<I: RuleIndex> RuleVersions<I> {
     pub fn add_version(
         &mut self,
         identity: &VmIdentity,
-        Dependencies { ids, tiers, list_version }: &Dependencies,
+        Dependencies { ids, tiers, list_version, list_records }: &Dependencies,
         cache: &DependencyCache<I>,
         previous_revision: Revision,
     ) {
         self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
         let describe_dependency = |id: &DependencyId| {
-            let (version, index) = cache.get_current(id);
+            let (version, index) = cache.get_recorded_index(id);
             (id.clone(), version, index)
         };
         let dependencies: Vec<_> = ids.iter().map(describe_dependency).collect();
@@ -140,6 +153,7 @@ impl<I: RuleIndex> RuleVersions<I> {
             version,
             identity,
             tiers,
+            list_records: list_records.clone(),
             dependencies,
             missing_count,
             superseded: None,
@@ -147,7 +161,7 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
-    pub fn replace_index(&mut self, position: usize, index_version: Revision, index: Index<I>) -> Revision {
+    pub fn replace_index(&mut self, position: usize, index_version: Revision, index: RecordedIndex<I>) -> Revision {
         assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
         self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
         if let Some(history) = self.history.as_mut().filter(|_| self.versions[0].version <= self.history_limit) {
@@ -160,7 +174,12 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     /// Returns whether a version that got `index` is complete.
-    pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) -> bool {
+    pub fn supply_index(
+        &mut self,
+        dependency: &DependencyId,
+        index_version: Revision,
+        index: &RecordedIndex<I>,
+    ) -> bool {
         let mut is_complete = false;
         for (position, version) in self.versions.iter_mut().enumerate() {
             for index_position in find_positions(&version.dependencies, |(id, ..)| id, dependency) {

@@ -126,6 +126,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn set_views(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
+        self.record_acknowledged_ages(changes, now);
         changes.removed_vms.iter().for_each(|id| self.discard_vm(id));
         for (id, view) in &changes.vms {
             self.vms.set_view(id, view.clone(), previous_revision);
@@ -174,7 +175,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Returns whether the version is indexed, or `None` if it was already announced or no VM uses it.
-    fn announce_dependency(&mut self, Announcement { body, source }: &Announcement) -> Option<bool> {
+    fn announce_dependency(&mut self, Announcement { body, source, revocations }: &Announcement) -> Option<bool> {
         let (id, version) = (&body.id, body.revision);
         if !self.vms.graph.is_used(id) {
             return None;
@@ -185,7 +186,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         let prepared_key = if let ContentSource::Prepared(key) = source { *key } else { version };
         if self.fetches.consume_preparation(id, prepared_key) {
-            return Some(self.cache.announce_prepared(id, version, prepared_key));
+            return Some(self.cache.announce_prepared(id, version, prepared_key, revocations.as_deref().cloned()));
         }
         let edits = if let ContentSource::Edit(edit) = source { vec![edit.clone()] } else { Vec::new() };
         Some(self.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }))
@@ -199,13 +200,14 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Changes the gates of settled VMs in place, without visiting their other dependencies.
     fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision, now: Time) {
-        let (index_version, Some(index)) = self.cache.get_current(dependency) else { return };
+        let (index_version, Some(recorded)) = self.cache.get_recorded_index(dependency) else { return };
         self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
-            let version = vm.versions.replace_index(position, index_version, index.clone());
+            let version = vm.versions.replace_index(position, index_version, recorded.clone());
             vm.grants.minimum_version = version;
             self.actions.extend(vm.take_earlier_rules(id));
             self.actions.extend(vm.take_changes(id, now));
-            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
+            let (index, record) = recorded.clone();
+            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index, record });
         });
     }
 }

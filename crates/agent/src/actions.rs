@@ -155,12 +155,12 @@ fn save_rules(table: &ConnectionTable, Gate { version, policies, tiers, sets, ..
 }
 
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
-    let IndexReplacement { vm, version, position, index } = replacement;
+    let IndexReplacement { vm, version, position, index, record } = replacement;
     let index = match index {
         GateIndex::Rules(index) => epochwall_datapath::GateIndex::Policy(index.0),
         GateIndex::Addresses(set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(set)),
     };
-    epochwall_datapath::IndexReplacement { vm, version, position, index, record: Default::default() }
+    epochwall_datapath::IndexReplacement { vm, version, position, index, record }
 }
 
 impl AgentCore {
@@ -198,7 +198,8 @@ impl AgentCore {
     }
 
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
-        let Gate { epoch, version, identity, policies, tiers, sets } = gate;
+        let Gate { epoch, version, identity, policies, tiers, sets, list_records, records } = gate;
+        let timeline = self.agent.get_acknowledged_timeline().clone();
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         epochwall_datapath::Gate {
             connections: self.tables[&vm].clone(),
@@ -209,7 +210,7 @@ impl AgentCore {
             policies,
             tiers: epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count },
             sets: sets.into_iter().collect(),
-            records: Default::default(),
+            records: epochwall_datapath::GateRecords { lists: list_records, dependencies: records, timeline },
         }
     }
 }

@@ -93,8 +93,13 @@ mod tests {
             let rule = Rule::new("rule".parse().unwrap(), 1, Direction::Ingress, Action::Allow);
             let rule = Rule { protocol: Some(protocol), destination_ports: PortRange::single(1), ..rule };
             let index = Index::build(&RuleSet::from_rules(vec![rule]).unwrap(), None);
-            let replacement =
-                IndexReplacement { vm: vm.clone(), version: 1, position: 0, index: GateIndex::Rules(index.clone()) };
+            let replacement = IndexReplacement {
+                vm: vm.clone(),
+                version: 1,
+                position: 0,
+                index: GateIndex::Rules(index.clone()),
+                record: Default::default(),
+            };
             gate_rules.replace_indexes(&[replacement], &files);
             assert_eq!(files.count_pending_vms(), expected_count);
             assert!(index.get_flow_rules().unwrap().ptr_eq(gate_rules.0[&vm].policies[0].1.as_ref().unwrap()));

@@ -22,6 +22,7 @@ fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
         operator_policy_count: 0,
         identity: Default::default(),
         grants: vec![GrantView { epoch: 3, state: GrantState::Active, peer: None }],
+        revocations: Default::default(),
     };
     let vms = (0..vm_count).map(|index| (format!("vm-{index}").parse().unwrap(), view.clone())).collect();
     let (session, rules) = (Some(SessionOffer { nonce, terms, witnesses }), RuleChanges { vms, ..Default::default() });

@@ -20,6 +20,14 @@ define_tags! {
     // Connection tables, from 10.
 
     // Revocation records, from 30.
+    DEPENDENCY_RECORD = 30,
+    VM_RECORD = 31,
+    FLEET_RECORD = 32,
+    BODY_RECORD = 33,
+    ACKNOWLEDGED_AGES = 34,
+    EXPIRED_REVISION = 35,
+    SAVED_RECORDS = 36,
+    SAVED_ENFORCEMENT = 37,
 
     // Revisions, from 50.
 

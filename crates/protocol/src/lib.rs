@@ -11,6 +11,7 @@ pub mod content;
 pub mod feature_level;
 pub mod lineage;
 pub mod messages;
+pub mod revocations;
 pub mod timing;
 
 /// A position in the replicated log.

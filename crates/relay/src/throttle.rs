@@ -95,7 +95,11 @@ mod tests {
     fn measure_fetch_cost(content: Option<Content>) -> Duration {
         let key = BodyKey { id: DependencyId::Set("acme.set".parse().unwrap()), revision: 1, token: [0; 16] };
         let fetch = AgentToRelay::Fetch(key.clone());
-        let answer = encode(&RelayToAgent::Body(Body { key, rules: content.map(|content| (1, content)) }));
+        let answer = encode(&RelayToAgent::Body(Body {
+            key,
+            rules: content.map(|content| (1, content)),
+            revocations: Default::default(),
+        }));
         let throttle = Throttle::default();
         throttle.spend(INITIAL_DEBT);
         let initial_debt = throttle.budget.lock().get_debt(Duration::ZERO);

@@ -420,6 +420,10 @@ pub enum Command {
     AcceptLostChanges,
     /// Ends `store init --hold-sessions`.
     ReleaseSessions,
+    /// Lets revocation records drop their removals through this revision. It changes no rule.
+    ExpireRevocations {
+        through: Revision,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::{Id, RuleDelta, RuleError, RulePatch, RuleSet};
 use epochwall_protocol::content::{Content, Delta, DependencyId, Difference};
+use epochwall_protocol::revocations::Revocation;
 use imbl::OrdMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,7 +19,7 @@ pub type Table<C> = OrdMap<Id, Arc<Versioned<C>>>;
 pub trait Collection: Clone + Debug + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// A change as its author states it.
     type Patch: Clone + Debug + Send + Sync + 'static;
-    type Delta: Difference + Default;
+    type Delta: Difference + Revocation + Default;
 
     fn qualify_id(id: Id) -> DependencyId;
     fn get_table(tables: &Tables) -> &Table<Self>;

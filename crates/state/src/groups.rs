@@ -17,6 +17,7 @@ use epochwall_protocol::messages::VmSpec;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::versions::RecordField;
 use super::{Detachment, State, Tables, Versioned, Vm};
 use crate::command::Refusal;
 
@@ -34,7 +35,7 @@ pub struct Group {
 
 impl Group {
     /// `addresses` has a shared address once for each use.
-    fn new(mut addresses: Vec<IpNet>, version: Revision) -> Self {
+    fn new(mut addresses: Vec<IpNet>, version: Revision, revocations: RecordField) -> Self {
         let members = AddressSet::from_prefixes(&addresses);
         let mut shared_counts = OrdMap::new();
         if members.len() < addresses.len() {
@@ -43,7 +44,7 @@ impl Group {
                 *shared_counts.entry(pair[0]).or_insert(1) += 1;
             }
         }
-        Self { members: Arc::new(Versioned::new(members, version, None)), shared_counts }
+        Self { members: Arc::new(Versioned::new(members, version, None, revocations)), shared_counts }
     }
 
     /// Returns the edit of the members that `changes` amount to.
@@ -103,7 +104,10 @@ impl Tables {
     pub(super) fn find_group(&self, policy: &Id, tenant: &Id) -> Option<Arc<Versioned<AddressSet>>> {
         match self.groups.get(&(policy.clone(), tenant.clone())) {
             Some(group) => Some(group.members.clone()),
-            None => Some(Arc::new(Versioned::new(AddressSet::default(), *self.tracked_groups.get(policy)?, None))),
+            None => {
+                let version = *self.tracked_groups.get(policy)?;
+                Some(Arc::new(Versioned::new(AddressSet::default(), version, None, self.create_record())))
+            }
         }
     }
 }
@@ -174,14 +178,17 @@ impl State {
     fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
         let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
         if let Some(members) = self.find_group(&policy, &tenant) {
+            let expired_revision = self.get_expired_revision();
             let create_group = move || Group { members, shared_counts: OrdMap::new() };
             let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
             let delta = group.count_uses(changes);
             if !delta.is_empty() {
-                let Ok(_dropped) = Arc::make_mut(&mut group.members).add_version(revision, None, false, |members| {
+                let versioned = Arc::make_mut(&mut group.members);
+                let Ok(_dropped) = versioned.add_version(revision, None, false, |members| {
                     *members = members.apply_delta(&delta);
                     Ok::<_, Infallible>(delta)
                 });
+                versioned.record_last_edit(&id, expired_revision);
                 return self.effects.changed.push(id);
             }
             // Another VM brought the same address, and that change may be unacknowledged.
@@ -217,7 +224,8 @@ impl State {
             }
         }
         for (tenant, addresses) in tenant_addresses {
-            self.tables.groups.insert((policy.clone(), tenant), Group::new(addresses, self.tables.revision));
+            let group = Group::new(addresses, self.revision, self.create_record());
+            self.tables.groups.insert((policy.clone(), tenant), group);
         }
         self.tables.tracked_groups.insert(policy, self.tables.revision);
     }

@@ -34,6 +34,7 @@ mod request_clock;
 mod requests;
 mod restore;
 mod restore_review;
+mod revocations;
 mod rule_writes;
 mod sessions;
 mod skipped_revisions;
@@ -100,6 +101,8 @@ pub struct Tables {
     #[serde(skip)]
     pub address_sets: Table<AddressSet>,
     pub fleet: FleetPolicies,
+    /// Every change through this revision was acknowledged longer ago than revocation records are kept.
+    expired_revision: Extension<Revision, { tags::EXPIRED_REVISION }>,
     /// The policies whose groups are tracked, each with the revision since which they are.
     tracked_groups: OrdMap<Id, Revision>,
     /// Lacks the tracked groups that have had no member.
@@ -184,6 +187,7 @@ impl Tables {
             policies: OrdMap::new(),
             address_sets: OrdMap::new(),
             fleet: FleetPolicies::default(),
+            expired_revision: Extension::NONE,
             tracked_groups: OrdMap::new(),
             groups: OrdMap::new(),
             vms: OrdMap::new(),
@@ -328,6 +332,7 @@ impl State {
             self.tables.feature_level = self.feature_level.max(request.feature_level);
         }
         self.record_last_term(term);
+        self.tables.start_records();
         let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
         if self.feature_level >= LEVEL_3 && self.effects.change.is_none() {
             self.record_activations();
@@ -430,6 +435,7 @@ impl State {
             Command::RecordRelease { id, epoch } => return self.record_release(id, epoch),
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
+            Command::ExpireRevocations { through } => return self.expire_revocations(through),
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::RestartHistory { history } => return self.restart_history(term, history),
             Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us, None),

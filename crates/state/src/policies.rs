@@ -104,7 +104,11 @@ impl State {
             return Ok(Outcome { revision: self.fleet.version, epoch: None });
         }
         let version = self.revision;
-        let old = std::mem::replace(&mut self.tables.fleet, FleetPolicies { version, policies });
+        let old = std::mem::replace(
+            &mut self.tables.fleet,
+            FleetPolicies { version, policies, revocations: Default::default() },
+        );
+        self.tables.record_fleet_change(&old);
         let new = &self.tables.fleet.policies;
         self.effects.added_fleet_policies = Some(new.iter().filter(|id| !old.policies.contains(id)).cloned().collect());
         self.effects

@@ -2,8 +2,9 @@
 
 use std::fmt;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, Reference};
+use epochwall_policy::{Id, Reference, RevocationRecord};
 use epochwall_protocol::feature_level::AgentLevel;
 use epochwall_protocol::messages::{GrantState, HandoffResult, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
@@ -24,6 +25,8 @@ pub struct Vm {
     pub latest_epoch: Epoch,
     /// The latest migration, open or finished.
     pub migration: Option<Box<Migration>>,
+    /// Of the lists in `spec`. Without it, nothing is known through `spec_version`.
+    pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
 }
 
 impl Vm {

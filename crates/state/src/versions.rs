@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use epochwall_encoding::{Extension, tags};
+use epochwall_policy::RevocationRecord;
 use epochwall_policy::{Id, RuleDelta, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{DependencyId, Difference, Edit};
 use epochwall_protocol::feature_level::LEVEL_3;
 use serde::{Deserialize, Serialize};
 
+use super::revocations::PortCache;
 use super::{Collection, State, Tables, Usage};
 use crate::command::{Author, Outcome, Refusal};
 
@@ -22,15 +25,19 @@ pub type Policy = Versioned<RuleSet>;
 pub type PolicyVersion = Version<RuleDelta>;
 pub type PolicyEdit = Edit<RuleDelta>;
 type History<C> = Vec<Arc<Version<<C as Collection>::Delta>>>;
+pub(super) type RecordField = Extension<RevocationRecord, { tags::DEPENDENCY_RECORD }>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "(C, History<C>)", bound = "")]
+#[serde(from = "(C, History<C>, RecordField)", bound = "")]
 pub struct Versioned<C: Collection> {
     pub content: C,
     /// The retained versions, oldest first. The last one is the current version.
     pub history: History<C>,
+    pub(super) revocations: RecordField,
     #[serde(skip)]
     summary: HistorySummary,
+    #[serde(skip)]
+    pub(super) allowed_ports: PortCache,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,17 +73,17 @@ impl HistorySummary {
     }
 }
 
-impl<C: Collection> From<(C, History<C>)> for Versioned<C> {
-    fn from((content, history): (C, History<C>)) -> Self {
+impl<C: Collection> From<(C, History<C>, RecordField)> for Versioned<C> {
+    fn from((content, history, revocations): (C, History<C>, RecordField)) -> Self {
         let mut summary = HistorySummary::default();
         history.iter().for_each(|entry| summary.add_version(entry));
-        Self { content, history, summary }
+        Self { content, history, revocations, summary, allowed_ports: PortCache::default() }
     }
 }
 
 impl<C: Collection> Versioned<C> {
-    pub(super) fn new(content: C, version: Revision, author: Option<&Author>) -> Self {
-        Self::from((content, vec![Arc::new(Version { version, author: author.cloned(), edit: None })]))
+    pub(super) fn new(content: C, version: Revision, author: Option<&Author>, revocations: RecordField) -> Self {
+        Self::from((content, vec![Arc::new(Version { version, author: author.cloned(), edit: None })], revocations))
     }
 
     pub fn get_version(&self) -> Revision {
@@ -122,6 +129,7 @@ impl<C: Collection> Versioned<C> {
             dropped.push(self.drop_oldest_version());
         }
         self.summary.add_version(&entry);
+        self.allowed_ports = PortCache::default();
         self.history.push(Arc::new(entry));
         Ok(dropped)
     }
@@ -195,7 +203,8 @@ impl State {
     ) -> Result<Outcome, Refusal> {
         let Some(old) = C::get_table(self).get(id).map(|record| record.content.clone()) else {
             self.effects.discard(delta.get_size_bytes(), delta);
-            let (record, dependency) = (Versioned::new(content, self.revision, author), C::qualify_id(id.clone()));
+            let record = Versioned::new(content, self.revision, author, self.create_record());
+            let dependency = C::qualify_id(id.clone());
             self.indexes.replace_usage(&dependency, Usage::default(), record.get_usage());
             C::get_table_mut(&mut self.tables).insert(id.clone(), Arc::new(record));
             self.effects.changed.push(dependency);
@@ -218,7 +227,7 @@ impl State {
         edit: impl FnOnce(&mut C) -> Result<C::Delta, Refusal>,
     ) -> Result<Outcome, Refusal> {
         let (version, dependency) = (self.revision, C::qualify_id(id.clone()));
-        let exempts_largest_edit = self.feature_level >= LEVEL_3;
+        let (exempts_largest_edit, expired_revision) = (self.feature_level >= LEVEL_3, self.get_expired_revision());
         let record = Arc::make_mut(C::get_table_mut(&mut self.tables).get_mut(id).expect("the caller found it"));
         let old_usage = record.get_usage();
         for dropped in record.add_version(version, author, exempts_largest_edit, edit)? {
@@ -227,6 +236,7 @@ impl State {
         if record.get_version() != version {
             return Ok(Outcome { revision: record.get_version(), epoch: None });
         }
+        record.record_last_edit(&dependency, expired_revision);
         self.indexes.replace_usage(&dependency, old_usage, record.get_usage());
         self.trim_histories(&dependency);
         self.effects.changed.push(dependency);

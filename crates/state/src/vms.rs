@@ -164,6 +164,7 @@ impl State {
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
         let old = self.tables.vms.get(&id).cloned();
         if old.as_ref().is_none_or(|old| old.spec_version != vm.spec_version) {
+            *vm.revocations = self.derive_vm_record(old.as_deref(), &vm);
             self.follow_previous_spec(&id);
             self.collect_member_changes(old.as_ref().map(|old| &old.spec), &vm);
             if let Some(old) = &old {
@@ -228,7 +229,16 @@ impl State {
 
 fn create_vm(spec: VmSpec, revision: Revision) -> Vm {
     let grants = Vec::new();
-    Vm { spec, spec_version: revision, modified: revision, is_deleted: false, grants, latest_epoch: 0, migration: None }
+    Vm {
+        spec,
+        spec_version: revision,
+        modified: revision,
+        is_deleted: false,
+        grants,
+        latest_epoch: 0,
+        migration: None,
+        revocations: Default::default(),
+    }
 }
 
 fn collect_distinct_ids<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<BTreeSet<&'a Id>, Refusal> {

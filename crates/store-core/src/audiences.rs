@@ -7,10 +7,10 @@ use az::Az;
 use epochwall_policy::{Id, Reference};
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::{ContentSource, EffectKind, RuleChanges};
+use epochwall_protocol::messages::{EffectKind, RuleChanges};
 use epochwall_state::{Effects, State};
 
-use super::views::{announce_dependency, build_body_key, build_rule_changes, list_references};
+use super::views::{announce_dependency, announce_prepared_body, build_body_key, build_rule_changes, list_references};
 
 /// One part of what the entry changes, with the sorted hosts that need it.
 struct Audience {
@@ -91,7 +91,7 @@ fn list_audiences(state: &State, changed: &Effects) -> Vec<Audience> {
         }
         let mut announcement = announce_dependency(state, id.clone());
         if let Some(key) = changed.prepared_at {
-            announcement.source = ContentSource::Prepared(key);
+            announce_prepared_body(state, &mut announcement, key);
         }
         let mut changes = RuleChanges { dependencies: vec![announcement], ..RuleChanges::default() };
         if let DependencyId::Policy(policy) = id

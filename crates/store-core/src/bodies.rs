@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
 use epochwall_encoding::Encoded;
+use epochwall_encoding::Extension;
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent, StoreToRelay};
@@ -59,7 +60,12 @@ impl BodyJob {
             BodySource::Upload(content) => Some((self.key.revision, content.clone())),
         });
         let is_found = content.is_some();
-        let body = RelayToAgent::Body(Body { key: self.key.clone(), rules: content });
+        let record = self.source.as_ref().filter(|_| is_found).and_then(|source| match source {
+            BodySource::Policy(policy) => policy.get_record(),
+            BodySource::Addresses(addresses) => addresses.get_record(),
+            BodySource::Upload(_) => None,
+        });
+        let body = RelayToAgent::Body(Body { key: self.key.clone(), rules: content, revocations: Extension(record) });
         StoreToRelay::Body { key: self.key, is_found, message: Encoded::new(&body) }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use epochwall_protocol::messages::{ChainedEffect, Effect};
+use epochwall_protocol::messages::{ChainedEffect, Effect, EffectKind, RevisionAges, VmView};
 use epochwall_protocol::{HostIndex, Revision};
 use epochwall_state::{Effects, State};
 
@@ -60,17 +60,24 @@ impl EffectLog {
     }
 
     /// Records what the entry that `state` has just applied means to each host that has a session.
-    pub fn record_entry(&mut self, state: &State, changed: &Effects) {
+    pub fn record_entry(&mut self, state: &State, changed: &Effects, list_ages: impl Fn() -> RevisionAges) {
         let revision = state.revision;
         self.last_revisions.resize(state.hosts.len(), revision);
         let (mut effects, mut omitted_hosts) = (Vec::new(), Vec::new());
         for (kind, hosts) in derive_effects(state, changed, self.limit_bytes / ENTRY_LIMIT_DIVISOR) {
             let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
             let hosts: Vec<_> = hosts.into_iter().map(link).collect();
-            let Some(kind) = kind else {
+            let Some(mut kind) = kind else {
                 omitted_hosts.extend(hosts.into_iter().map(|(host, _)| host));
                 continue;
             };
+            let has_new_grant =
+                |view: &VmView| view.grants.iter().any(|grant| grant.peer.is_none() && grant.epoch == revision);
+            if let EffectKind::Rules(changes) = &mut kind
+                && changes.vms.iter().any(|(_, view)| has_new_grant(view))
+            {
+                *changes.acknowledged_ages = Some(list_ages());
+            }
             if !hosts.is_empty() {
                 let effect = Arc::new(Effect { history: state.history, era: state.lineage.get_era(), revision, kind });
                 effects.push(AddressedEffect { effect, hosts });

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
+use epochwall_encoding::Extension;
 use epochwall_policy::{Id, Reference};
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::RevisionAges;
 use epochwall_protocol::messages::{
     Effect, EffectKind, HostState, ITEM_BYTES, RuleChanges, SessionOffer, estimate_identity_bytes,
 };
 use epochwall_state::{State, Tables};
 
-use super::views::{announce_dependency, build_vm_view, list_references};
+use super::views::{announce_dependency, build_vm_view, copy_fleet, list_references};
 
 /// Each announcement takes a keyed digest, which costs about as much as a copy of this many bytes.
 const ANNOUNCEMENT_COST_BYTES: usize = 1 << 10;
@@ -29,7 +31,7 @@ pub(crate) struct HostStateBuilder {
 
 impl HostStateBuilder {
     /// Returns `None` until the cluster has its secret.
-    pub fn new(state: &State, host: HostIndex) -> Option<Self> {
+    pub fn new(state: &State, host: HostIndex, acknowledged_ages: RevisionAges) -> Option<Self> {
         let session = match &state.get_host(host).session {
             Some(session) => Some(SessionOffer {
                 nonce: session.nonce,
@@ -39,8 +41,9 @@ impl HostStateBuilder {
             None => None,
         };
         let pending_vms: VecDeque<_> = state.get_host_vms(host).iter().filter(|_| session.is_some()).cloned().collect();
-        let fleet = (!pending_vms.is_empty() && state.fleet.version > 0).then(|| state.fleet.clone());
-        let rules = RuleChanges { fleet, ..RuleChanges::default() };
+        let fleet = copy_fleet(state).filter(|_| !pending_vms.is_empty());
+        let acknowledged_ages = Extension(session.as_ref().map(|_| acknowledged_ages));
+        let rules = RuleChanges { fleet, acknowledged_ages, ..RuleChanges::default() };
         let state = HostState { session, rules, lineage: state.lineage.copy_eras() };
         let (pending_policies, pending_dependencies, visited_references) = Default::default();
         Some(Self { host, state, pending_vms, pending_policies, pending_dependencies, visited_references })

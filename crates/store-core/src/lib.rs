@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod acknowledged_revisions;
 mod audiences;
 mod bodies;
 mod effect_log;
@@ -40,6 +41,7 @@ const WAITING_FETCH_LIMIT: usize = 1024;
 pub struct Replica {
     pub state: State,
     pub effects: EffectLog,
+    acknowledged: acknowledged_revisions::AcknowledgedRevisions,
 }
 
 impl Replica {
@@ -238,7 +240,7 @@ impl StoreNode {
             self.committed_revision = state.revision;
         }
         let effects = EffectLog::new(&state, self.effect_log_limit_bytes);
-        let previous = self.replica.replace(Replica { state, effects });
+        let previous = self.replica.replace(Replica { state, effects, acknowledged: Default::default() });
         self.feed_witnesses();
         previous
     }
@@ -266,7 +268,11 @@ impl StoreNode {
             Some(&Command::Acknowledge { through, .. }) => through,
             _ => 0,
         };
+        let is_expiry = matches!(request, Some(Request { command: Command::ExpireRevocations { .. }, .. }));
         let (result, changed) = replica.state.apply(term, request);
+        if !is_expiry {
+            replica.acknowledged.record_entry(&replica.state, now);
+        }
         if !replica.state.is_skip_due() {
             self.committed_revision = self.committed_revision.max(acknowledged_revision);
         }
@@ -274,7 +280,7 @@ impl StoreNode {
             replica.effects = EffectLog::new(&replica.state, self.effect_log_limit_bytes);
             self.actions.extend(self.leader.take().map(|_| StoreAction::CancelWatches));
         }
-        replica.effects.record_entry(&replica.state, &changed);
+        replica.effects.record_entry(&replica.state, &changed, || replica.acknowledged.list_ages(&replica.state, now));
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(replica, &changed, now);
         }

@@ -6,11 +6,15 @@ use std::sync::Arc;
 use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::{DependencyId, Difference, Edit};
 use epochwall_protocol::lineage::encode_era_field;
+use epochwall_protocol::messages::FleetPolicies;
 use epochwall_protocol::messages::{
     Announcement, BodyKey, ContentSource, GrantView, ITEM_BYTES, Peer, RuleChanges, VmView, estimate_identity_bytes,
 };
 use epochwall_protocol::{HostIndex, Revision};
 use epochwall_state::{Collection, Grant, State, Tables, Versioned, Vm};
+
+/// A larger record would delay the other changes in a host's chain of effects.
+const MAX_ANNOUNCED_MEMBERS: usize = 8_192;
 
 /// Returns whether the host's whole state may exceed `limit_bytes`, without visiting its references.
 pub fn may_state_exceed(state: &State, host: HostIndex, limit_bytes: usize) -> bool {
@@ -52,8 +56,8 @@ pub fn build_rule_changes<'a>(
             None => changes.removed_vms.push(id.clone()),
         }
     }
-    if !changes.vms.is_empty() && state.fleet.version > 0 {
-        changes.fleet = Some(state.fleet.clone());
+    if !changes.vms.is_empty() {
+        changes.fleet = copy_fleet(state);
     }
     // Most policies of a tenant name the same sets, so each is resolved once.
     let (mut dependencies, mut visited_references) = (BTreeSet::new(), HashSet::new());
@@ -70,6 +74,11 @@ pub fn build_rule_changes<'a>(
     changes
 }
 
+/// Returns `None` if a host needs no list.
+pub fn copy_fleet(tables: &Tables) -> Option<FleetPolicies> {
+    (tables.fleet.version > 0 || tables.fleet.revocations.is_some()).then(|| tables.fleet.clone())
+}
+
 pub fn list_references(tables: &Tables, policy: &Id) -> Vec<Reference> {
     tables.policies[policy].content.get_references().iter().map(|(_, reference)| reference.clone()).collect()
 }
@@ -80,7 +89,17 @@ pub fn announce_dependency(tables: &Tables, id: DependencyId) -> Announcement {
         DependencyId::Policy(id) => select_source(tables, &tables.policies[id]),
         id => select_source(tables, &tables.find_addresses(id).expect("a reference names an existing dependency")),
     };
-    Announcement { body: build_body_key(tables, &id, version), source }
+    Announcement { body: build_body_key(tables, &id, version), source, revocations: Default::default() }
+}
+
+/// Makes `announcement` name the body that the entry at `key` has prepared.
+pub fn announce_prepared_body(tables: &Tables, announcement: &mut Announcement, key: Revision) {
+    let mut record = match &announcement.body.id {
+        DependencyId::Policy(id) => tables.policies[id].get_record(),
+        id => tables.find_addresses(id).and_then(|addresses| addresses.get_record()),
+    };
+    record.iter_mut().for_each(|versioned| versioned.record.limit_members(MAX_ANNOUNCED_MEMBERS));
+    (announcement.source, *announcement.revocations) = (ContentSource::Prepared(key), record.map(Box::new));
 }
 
 fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revision, ContentSource) {
@@ -120,5 +139,6 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
         operator_policy_count: vm.spec.operator_policies.len(),
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),
+        revocations: vm.revocations.clone(),
     }
 }

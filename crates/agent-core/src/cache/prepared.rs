@@ -1,6 +1,7 @@
 //! Bodies that are fetched and indexed before their write is committed. They decide no packet until announced.
 
 use epochwall_protocol::content::{Content, DependencyId};
+use epochwall_protocol::revocations::VersionedRecord;
 use epochwall_protocol::{HistoryId, Revision};
 
 use super::tasks::{Build, BuildTarget};
@@ -18,6 +19,8 @@ const MAX_BYTES_PER_OWNER: usize = 64 << 20;
 pub(super) struct PreparedBody<I> {
     pub content: Option<Content>,
     pub index: Option<Index<I>>,
+    /// An upload has none.
+    pub record: Option<VersionedRecord>,
 }
 
 impl<I: RuleIndex> DependencyCache<I> {
@@ -30,7 +33,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         if self.prepared.len() >= MAX_BODIES || self.list_owner_bodies(id).count() >= MAX_BODIES_PER_OWNER {
             return false;
         }
-        self.prepared.insert(entry, PreparedBody { content: None, index: None });
+        self.prepared.insert(entry, PreparedBody { content: None, index: None, record: None });
         self.has_work = true;
         true
     }
@@ -57,7 +60,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         }
         self.has_work = true;
         if let Some((version, cached)) = self.remove_prepared_fetch(id, key).zip(self.entries.get_mut(id)) {
-            cached.replace_content(version, content);
+            cached.replace_content(id, version, content);
             self.queue_tasks(id);
         } else if let Some(body) = self.prepared.get_mut(&(id.clone(), key)) {
             body.index = body.index.take().or_else(|| Index::from_content(&content));
@@ -65,24 +68,40 @@ impl<I: RuleIndex> DependencyCache<I> {
         }
     }
 
-    /// Like [`Self::announce`], for a `version` that has the content of the prepared body. Its fetch, build or index
+    /// Call this before [`Self::handle_prepared_fetched`].
+    pub fn adopt_prepared_record(&mut self, id: &DependencyId, key: Revision, record: Option<VersionedRecord>) {
+        match self.prepared.get_mut(&(id.clone(), key)) {
+            Some(body) => body.record = record,
+            None => self.adopt_record(id, record),
+        }
+    }
+
+    /// Like [`Self::announce_version`], for a `version` that has the content of the prepared body. Its fetch, build or index
     /// passes to that version. If the body is unknown, the version is fetched.
-    pub fn announce_prepared(&mut self, id: &DependencyId, version: Revision, key: Revision) -> bool {
-        let body = self.prepared.remove(&(id.clone(), key));
+    pub fn announce_prepared(
+        &mut self,
+        id: &DependencyId,
+        version: Revision,
+        key: Revision,
+        record: Option<VersionedRecord>,
+    ) -> bool {
+        let mut body = self.prepared.remove(&(id.clone(), key));
         self.has_work = true;
         if self.announce_version(&DependencyUpdate { id: id.clone(), version, edits: Vec::new() }) {
             self.remove_prepared_fetch(id, key);
             return true;
         }
         let cached = self.entries.get_mut(id).expect("an announced policy is cached");
-        let Some(PreparedBody { content: Some(content), index }) = body else {
+        let records = [record, body.as_mut().and_then(|body| body.record.take())];
+        records.into_iter().flatten().for_each(|record| cached.adopt_record(id, record));
+        let Some(PreparedBody { content: Some(content), index, .. }) = body else {
             let fetch = self.fetches.iter_mut().find(|(task, _)| task.id == *id && task.key == Some(key));
             if let Some((_, announced)) = fetch {
                 *announced = Some(version);
             }
             return false;
         };
-        cached.replace_content(version, content);
+        cached.replace_content(id, version, content);
         if let Some(index) = index.filter(|_| cached.get_index_version() < version) {
             cached.index = Some((version, index));
             cached.outdated_index = None;

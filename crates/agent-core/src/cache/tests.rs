@@ -114,7 +114,7 @@ impl Fixture {
 
     fn announce_prepared(&mut self) -> bool {
         let version = self.allocate_version();
-        self.cache.announce_prepared(&parse_id(POLICY), version, KEY)
+        self.cache.announce_prepared(&parse_id(POLICY), version, KEY, None)
     }
 
     fn start_fetches(&mut self) -> Vec<(String, Option<Revision>)> {

@@ -15,6 +15,7 @@ mod tests;
 use arrayvec::ArrayVec;
 use epochwall_classifier::{Ipv4Key, Ipv6Key, Outcome, PolicyIndex};
 use epochwall_policy::{Action, Direction, PacketHeader, Reference, RevisionTimeline, RevocationRecord, protocol};
+use serde::{Deserialize, Serialize};
 
 use super::policies::PolicyTracker;
 use crate::Gate;
@@ -142,26 +143,23 @@ impl PolicyTracker {
     }
 }
 
-/// The revisions under which this process has judged a VM's packets.
-#[derive(Default)]
+/// The versions under which this host has judged a VM's packets.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EnforcementHistory {
     timeline: RevisionTimeline,
     /// Of the last batch.
     epoch: u64,
-    revision: u64,
+    version: u64,
     batch_time: u64,
 }
 
 impl EnforcementHistory {
     #[inline]
     pub fn record_batch(&mut self, gate: &Gate, now: u64) {
-        // A restore prunes the fleet's record, and need not change the VM's version.
-        let revision =
-            gate.records.lists.iter().map(RevocationRecord::get_pruned_revision).fold(gate.version, u64::max);
-        if (gate.epoch, revision) != (self.epoch, self.revision) {
+        if (gate.epoch, gate.version) != (self.epoch, self.version) {
             // Within an epoch no other host forwards, so nothing has passed since the last batch.
-            self.timeline.add_checkpoint(if gate.epoch == self.epoch { self.batch_time } else { now }, revision);
-            (self.epoch, self.revision) = (gate.epoch, revision);
+            self.timeline.add_checkpoint(if gate.epoch == self.epoch { self.batch_time } else { now }, gate.version);
+            (self.epoch, self.version) = (gate.epoch, gate.version);
         }
         self.batch_time = now;
     }

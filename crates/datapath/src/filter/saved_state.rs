@@ -1,28 +1,36 @@
-//! What a takeover passes on besides a VM's connections: its datagrams in transit, and the histories of its links.
+//! What a takeover passes on besides a VM's connections: its datagrams in transit, and the histories of its links and versions.
 
 use std::collections::BTreeMap;
 
+use epochwall_encoding::{Extension, tags};
 use serde::{Deserialize, Serialize};
 
 use super::VmState;
 use super::fragments::SavedDatagram;
 use super::link_history::LinkHistory;
+use super::revocations::EnforcementHistory;
 
 /// Its times are those of this host's clock.
 #[derive(Serialize, Deserialize)]
 pub struct SavedFilterState {
     datagrams: Vec<SavedDatagram>,
     link_histories: BTreeMap<String, LinkHistory>,
+    enforcement: Extension<EnforcementHistory, { tags::SAVED_ENFORCEMENT }>,
 }
 
 impl VmState {
     pub fn save_filter_state(&self, now: u64) -> SavedFilterState {
-        SavedFilterState { datagrams: self.fragments.save_datagrams(now), link_histories: self.link_histories.clone() }
+        SavedFilterState {
+            datagrams: self.fragments.save_datagrams(now),
+            link_histories: self.link_histories.clone(),
+            enforcement: Extension::new(self.policies.enforcement.clone()),
+        }
     }
 
     /// Call this before the first packet.
     pub fn restore_filter_state(&mut self, saved: SavedFilterState) {
         self.fragments.restore_datagrams(saved.datagrams);
         self.link_histories = saved.link_histories;
+        self.policies.enforcement = saved.enforcement.0.unwrap_or_default();
     }
 }

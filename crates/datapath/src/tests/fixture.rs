@@ -108,9 +108,9 @@ impl TestVm {
 
     /// Replaces the table by one with only the filter state, as a successor receives it.
     pub fn reimport_filter_state(&mut self) {
-        let bytes = postcard::to_stdvec(&self.gate.connections.export_filter_state().unwrap()).unwrap();
+        let bytes = epochwall_encoding::encode(&self.gate.connections.export_filter_state().unwrap());
         self.gate.connections = Arc::new(ConnectionTable::new(DatapathConfig::default().connections));
-        self.gate.connections.import_filter_state(postcard::from_bytes(&bytes).unwrap());
+        self.gate.connections.import_filter_state(epochwall_encoding::decode(&bytes).unwrap());
         self.publish_gate();
     }
 

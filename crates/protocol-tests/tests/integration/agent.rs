@@ -255,7 +255,11 @@ fn lease_is_renewed_while_every_relay_is_silent() {
 const SET: &str = "acme.clients";
 
 fn announce_set(revision: Revision, source: ContentSource) -> Announcement {
-    Announcement { body: BodyKey { id: DependencyId::Set(parse_id(SET)), ..create_key(SET, revision) }, source }
+    Announcement {
+        body: BodyKey { id: DependencyId::Set(parse_id(SET)), ..create_key(SET, revision) },
+        source,
+        revocations: Default::default(),
+    }
 }
 
 /// The gate of `vm` is open, with [`POLICY`] and the empty [`SET`], both at version 10.
@@ -270,7 +274,10 @@ fn open_gate_with_set() -> AgentFixture {
             DependencyId::Policy(_) => Content::Rules(build_rules([1])),
             _ => Content::Addresses(AddressSet::default()),
         };
-        fixture.receive(link, RelayToAgent::Body(Body { key, rules: Some((10, content)) }));
+        fixture.receive(
+            link,
+            RelayToAgent::Body(Body { key, rules: Some((10, content)), revocations: Default::default() }),
+        );
     }
     fixture.finish_build(&[1]);
     fixture

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, GateIndex, RuleIndex};
 use epochwall_lease::{Floor, LeaseCommand, LeaseTable, Witness, WitnessFeed, WitnessToStore};
-use epochwall_policy::{Id, RuleDelta, RuleSet};
+use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet};
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{GrantState, Member, SetKind, *};
 use epochwall_protocol::{LinkId, Revision, Time};
@@ -84,6 +84,8 @@ pub struct AgentFixture {
     pub builds: Vec<(u64, RuleSet)>,
     /// The version of each open gate, and the priorities of its first policy.
     pub gates: BTreeMap<Id, (Revision, Vec<u32>)>,
+    /// The records of each gate's dependencies, and then those of its lists.
+    pub records: BTreeMap<Id, Vec<RevocationRecord>>,
     pub replacement_count: usize,
     /// The last summary that each VM's table has got.
     pub summaries: BTreeMap<Id, epochwall_policy::ChangeSummary>,
@@ -106,6 +108,7 @@ impl AgentFixture {
             reports: Vec::new(),
             builds: Vec::new(),
             gates: BTreeMap::new(),
+            records: BTreeMap::new(),
             replacement_count: 0,
             summaries: BTreeMap::new(),
         };
@@ -188,7 +191,11 @@ impl AgentFixture {
         let revision = self.revision + 1;
         let announce_policy = |policy: &&str| {
             let version = *self.versions.entry(parse_id(policy)).or_insert(revision);
-            Announcement { body: create_key(policy, version), source: ContentSource::Body }
+            Announcement {
+                body: create_key(policy, version),
+                source: ContentSource::Body,
+                revocations: Default::default(),
+            }
         };
         let announcements = policies.iter().map(announce_policy).collect();
         let grants = vec![GrantView { epoch: 8, state: GrantState::Active, peer: None }];
@@ -201,6 +208,7 @@ impl AgentFixture {
             operator_policy_count: 0,
             identity,
             grants,
+            revocations: Default::default(),
         };
         RuleChanges { vms: vec![(parse_id(vm), view)], dependencies: announcements, ..RuleChanges::default() }
     }
@@ -213,7 +221,8 @@ impl AgentFixture {
 
     pub fn append_version(&mut self, policy: &str, source: ContentSource) -> ChainedEffect {
         self.versions.insert(parse_id(policy), self.revision + 1);
-        let dependencies = vec![Announcement { body: create_key(policy, self.revision + 1), source }];
+        let dependencies =
+            vec![Announcement { body: create_key(policy, self.revision + 1), source, revocations: Default::default() }];
         self.append_effect(EffectKind::Rules(RuleChanges { dependencies, ..RuleChanges::default() }))
     }
 
@@ -247,7 +256,14 @@ impl AgentFixture {
     #[track_caller]
     pub fn answer_fetch(&mut self, revision: Revision, priorities: &[u32]) {
         let ((link, key), rules) = (self.take_only_fetch(), build_rules(priorities.iter().copied()));
-        self.receive(link, RelayToAgent::Body(Body { key, rules: Some((revision, Content::Rules(rules))) }));
+        self.receive(
+            link,
+            RelayToAgent::Body(Body {
+                key,
+                rules: Some((revision, Content::Rules(rules))),
+                revocations: Default::default(),
+            }),
+        );
     }
 
     #[track_caller]
@@ -323,13 +339,17 @@ impl AgentFixture {
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {
                         self.gates.remove(&vm);
-                        self.gates.extend(gate.map(|gate| (vm, (gate.version, gate.policies[0].1.priorities.clone()))));
+                        let Some(gate) = gate else { continue };
+                        let priorities = gate.policies.first().map(|(_, index)| index.priorities.clone());
+                        self.records.insert(vm.clone(), [&gate.records[..], &gate.list_records].concat());
+                        self.gates.insert(vm, (gate.version, priorities.unwrap_or_default()));
                     }
                 }
                 AgentAction::ReplaceIndexes(replacements) => {
                     for replacement in replacements {
                         let (version, priorities) = self.gates.get_mut(&replacement.vm).expect("the gate is open");
                         *version = replacement.version;
+                        self.records.get_mut(&replacement.vm).unwrap()[replacement.position] = replacement.record;
                         if let (0, GateIndex::Rules(index)) = (replacement.position, replacement.index) {
                             *priorities = index.priorities;
                         }

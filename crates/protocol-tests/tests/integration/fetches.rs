@@ -30,7 +30,10 @@ fn start_preparation() -> AgentFixture {
 }
 
 fn refuse_fetch(fixture: &mut AgentFixture, revision: Revision) {
-    fixture.receive(0, RelayToAgent::Body(Body { key: create_key(POLICY, revision), rules: None }));
+    fixture.receive(
+        0,
+        RelayToAgent::Body(Body { key: create_key(POLICY, revision), rules: None, revocations: Default::default() }),
+    );
 }
 
 #[test]
@@ -85,7 +88,14 @@ fn later_body_than_the_fetched_one_decides_no_packet_until_it_is_announced() {
 fn body_that_was_not_fetched_is_ignored() {
     let mut fixture = start_fetch();
     let key = BodyKey { token: [8; 16], ..create_key(POLICY, 11) };
-    fixture.receive(0, RelayToAgent::Body(Body { key, rules: Some((11, Content::Rules(Default::default()))) }));
+    fixture.receive(
+        0,
+        RelayToAgent::Body(Body {
+            key,
+            rules: Some((11, Content::Rules(Default::default()))),
+            revocations: Default::default(),
+        }),
+    );
     assert!(fixture.builds.is_empty());
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, Direction, Id, Reference, Rule, RuleSet, VmIdentity};
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel};
 use epochwall_protocol::messages::{GrantState, SessionRequest, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Term, compute_digest};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
@@ -143,7 +144,13 @@ pub struct Fixture {
 impl Fixture {
     /// Each host's session has the secret 0. `vm` has the policy `acme.web`, and `acme.db` is unattached.
     pub fn new() -> Self {
-        let mut fixture = Self { state: Tables::new(1, Duration::from_secs(5)).into(), first_epoch: 0 };
+        Self::with_level(FEATURE_LEVEL)
+    }
+
+    pub fn with_level(feature_level: FeatureLevel) -> Self {
+        let mut tables = Tables::new(1, Duration::from_secs(5));
+        tables.feature_level = feature_level;
+        let mut fixture = Self { state: tables.into(), first_epoch: 0 };
         for host in 0..HOSTS.len() {
             fixture.accept(open_session(host, 0, &[]));
         }

@@ -1,7 +1,7 @@
 //! The disk formats: log entries and snapshots. Commit 6bbaf7d wrote the golden files, which never change.
 
 use epochwall_policy::{Action, Direction, NicIdentity, PortRange, Rule, RulePatch, RuleSet};
-use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_2};
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_2, LEVEL_3};
 use epochwall_protocol::messages::{HandoffResult, Member, VmSpec};
 use epochwall_state::command::{Author, BulkVm, Command, DecodeError, Idempotency, Request};
 use epochwall_state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole};
@@ -102,7 +102,7 @@ fn released_entries_decode_to_the_same_requests_at_level_1() {
 
 #[test]
 fn replaying_released_entries_gives_the_released_snapshot() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_level(LEVEL_3);
     let mut tables = Tables::clone(&fixture.state);
     tables.feature_level = 1;
     // Only level 3 records terms, joins and the outcomes of placements.

@@ -447,7 +447,7 @@ fn a_reused_revision_has_another_body_key_than_the_lost_one() {
         let _ = state.apply(term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
         let (_, changed) = state.apply(term, Some(put_policy("acme.web", [5]).into()));
-        effects.record_entry(&state, &changed);
+        effects.record_entry(&state, &changed, Vec::new);
         match &effects.find_entry(state.revision).unwrap().effects[0].effect.kind {
             EffectKind::Rules(changes) => changes.dependencies[0].body.clone(),
             other => panic!("expected rule changes, got {other:?}"),

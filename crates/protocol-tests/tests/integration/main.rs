@@ -20,6 +20,7 @@ mod reconciliation;
 mod relay;
 mod replay;
 mod requests;
+mod revocations;
 mod rule_writes;
 mod shared_ids;
 mod sizes;

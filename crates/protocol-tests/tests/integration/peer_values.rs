@@ -112,6 +112,7 @@ impl Generator {
             operator_policy_count: self.pick_number().az::<usize>(),
             identity: Default::default(),
             grants: self.generate_list(Self::generate_grant),
+            revocations: Default::default(),
         };
         (self.pick_id(), view)
     }
@@ -138,7 +139,11 @@ impl Generator {
     }
 
     fn generate_fleet(&mut self) -> FleetPolicies {
-        FleetPolicies { version: self.pick_number(), policies: self.generate_list(Self::pick_id) }
+        FleetPolicies {
+            version: self.pick_number(),
+            policies: self.generate_list(Self::pick_id),
+            revocations: Default::default(),
+        }
     }
 
     fn generate_key(&mut self) -> BodyKey {
@@ -155,7 +160,7 @@ impl Generator {
             1 => ContentSource::Edit(self.generate_edit()),
             _ => ContentSource::Prepared(self.pick_number()),
         };
-        Announcement { body: self.generate_key(), source }
+        Announcement { body: self.generate_key(), source, revocations: Default::default() }
     }
 
     fn generate_effect(&mut self) -> EffectKind {
@@ -168,6 +173,7 @@ impl Generator {
             fleet: self.0.random_bool(0.05).then(|| self.generate_fleet()),
             references: if self.0.random_bool(0.1) { self.generate_references() } else { Vec::new() },
             dependencies: self.generate_list(Self::generate_policy),
+            acknowledged_ages: Default::default(),
         })
     }
 }
@@ -184,7 +190,7 @@ fn perform_actions(agent: &mut Agent<EmptyIndex>, tables: &mut BTreeSet<Id>) -> 
                     DependencyId::Set(_) => Content::Addresses(AddressSet::default()),
                     _ => Content::Rules(build_rules(0..1)),
                 };
-                let body = Body { rules: Some((key.revision, content)), key };
+                let body = Body { rules: Some((key.revision, content)), key, revocations: Default::default() };
                 agent.handle_relay_message(0, RelayToAgent::Body(body), NOW);
             }
             AgentAction::CreateTable(vm) => drop(tables.insert(vm)),

@@ -174,6 +174,10 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
         let grant_revisions = expected.grants.iter_mut().flat_map(|grant| [&mut grant.epoch, &mut grant.since]);
         let revisions = [&mut expected.spec_version, &mut expected.modified, &mut expected.latest_epoch];
         grant_revisions.chain(revisions).for_each(|revision| *revision = (*revision).min(base_revision + 1));
+        let is_changed = |vm: &Vm| vm.revocations.as_ref().map(|record| record.has_changed_since(base_revision));
+        let get_size = |vm: &Vm| vm.revocations.as_ref().map(|record| record.get_size_bytes());
+        assert_eq!((is_changed(&bulk.vms[id]), get_size(&bulk.vms[id])), (is_changed(vm), get_size(vm)), "{id}");
+        expected.revocations = bulk.vms[id].revocations.clone();
         assert_eq!(format!("{:?}", bulk.vms[id]), format!("{expected:?}"), "{id}");
     }
     let change = effects.change.unwrap();

@@ -378,7 +378,8 @@ fn large_bodies_that_wait_for_many_hosts_block_no_smaller_fetch_and_are_all_serv
 #[test]
 fn queue_of_a_link_is_bounded_by_bytes() {
     let mut fixture = RelayFixture::new(1);
-    let announcement = Announcement { body: create_key(POLICY, 1), source: ContentSource::Body };
+    let announcement =
+        Announcement { body: create_key(POLICY, 1), source: ContentSource::Body, revocations: Default::default() };
     let kind = EffectKind::Rules(RuleChanges { dependencies: vec![announcement; 30_000], ..RuleChanges::default() });
     for revision in 2..10 {
         let effect = Arc::new(Effect { history: 1, era: 0, revision, kind: kind.clone() });

@@ -98,22 +98,29 @@ fn list_effect_kinds() -> [EffectKind; 4] {
         operator_policy_count: 1,
         identity: NicIdentity { mac, addresses, ..NicIdentity::default() }.into(),
         grants: (20..).zip(GRANT_STATES).map(build_grant).collect(),
+        revocations: Default::default(),
     };
-    let policies = list_policy_sources().map(|source| Announcement { body: create_key(POLICY, 18), source });
+    let policies = list_policy_sources().map(|source| Announcement {
+        body: create_key(POLICY, 18),
+        source,
+        revocations: Default::default(),
+    });
     let references = vec![Reference::Set(parse_id("acme.office")), Reference::Group(parse_id(POLICY))];
     let delta = AddressDelta { removed: vec!["10.0.0.0/8".parse().unwrap()], added: vec!["fd00::/8".parse().unwrap()] };
     let edit = Arc::new(Edit { base: 17, version: 18, delta: Delta::Addresses(delta) });
     let sets = references.iter().map(|reference| Announcement {
         body: BodyKey { id: DependencyId::resolve(reference, &view.tenant), ..create_key(POLICY, 18) },
         source: ContentSource::Edit(edit.clone()),
+        revocations: Default::default(),
     });
     let dependencies = policies.into_iter().chain(sets).collect();
     let rules = RuleChanges {
         vms: vec![(parse_id("vm"), view)],
         removed_vms: vec![parse_id("removed")],
-        fleet: Some(FleetPolicies { version: 15, policies: vec![parse_id("fleet")] }),
+        fleet: Some(FleetPolicies { version: 15, policies: vec![parse_id("fleet")], revocations: Default::default() }),
         references: vec![(parse_id(POLICY), references)],
         dependencies,
+        acknowledged_ages: Default::default(),
     };
     let (table, mut lineage) = (create_witness().0, Lineage::default());
     lineage.record_term(27 * TERMS_PER_ERA, 28);
@@ -168,6 +175,7 @@ fn agent_service_matches_the_golden_file() {
         RelayToAgent::Body(Body {
             key: create_key(POLICY, 37),
             rules: Some((38, Content::Rules(build_mixed_rules()))),
+            revocations: Default::default(),
         }),
         RelayToAgent::Pong,
         RelayToAgent::AvoidRelay("relay:1".into()),

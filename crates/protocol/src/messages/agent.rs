@@ -57,7 +57,7 @@ pub enum RelayToAgent {
 
 /// Returns an encoded [`RelayToAgent::Body`] without content.
 pub fn encode_refusal(key: &BodyKey) -> Encoded {
-    Encoded::new(&RelayToAgent::Body(Body { key: key.clone(), rules: None }))
+    Encoded::new(&RelayToAgent::Body(Body { key: key.clone(), rules: None, revocations: Default::default() }))
 }
 
 /// An agent's status at one instant. What it says of revisions stays true for ever.

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use epochwall_encoding::{Extension, tags};
+use epochwall_policy::RevocationRecord;
 use epochwall_policy::{Id, Reference, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Content, Delta, DependencyId, Edit};
 use crate::lineage::{Era, Lineage, decode_era_field, encode_era_field, get_era};
 use crate::messages::{FleetPolicies, GrantState, SessionTerms, WitnessView};
+use crate::revocations::VersionedRecord;
 use crate::{Epoch, HistoryId, Revision, SessionId, Term};
 
 /// Names a session across histories.
@@ -63,13 +66,18 @@ pub struct ChainedEffect {
 pub struct RuleChanges {
     pub vms: Vec<(Id, VmView)>,
     pub removed_vms: Vec<Id>,
-    /// Set if the list has changed, and with `vms` unless it has never been set.
+    /// Set if the list has changed, and with `vms` unless it has neither been set nor has a record.
     pub fleet: Option<FleetPolicies>,
     /// All references of each policy whose references have changed, and of each announced one that is new and has any.
     pub references: Vec<(Id, Vec<Reference>)>,
     /// Each dependency that has changed, or that the host may not have had. The host ignores those that no VM has.
     pub dependencies: Vec<Announcement>,
+    /// Set in a whole state, and if the host gets a new grant.
+    pub acknowledged_ages: Extension<RevisionAges, { tags::ACKNOWLEDGED_AGES }>,
 }
+
+/// Milliseconds, each with a revision through which every change had been acknowledged at least that long ago.
+pub type RevisionAges = Vec<(u64, Revision)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostState {
@@ -102,6 +110,8 @@ pub struct VmView {
     pub identity: VmIdentity,
     /// In epoch order.
     pub grants: Vec<GrantView>,
+    /// Of `policies`. Without it, nothing is known through `spec_version`.
+    pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
 }
 
 impl VmView {
@@ -147,6 +157,8 @@ pub struct Announcement {
     /// Names the dependency and its version.
     pub body: BodyKey,
     pub source: ContentSource,
+    /// Set for [`ContentSource::Prepared`], whose body predates it. A host derives the record from an edit.
+    pub revocations: Extension<Box<VersionedRecord>, { tags::BODY_RECORD }>,
 }
 
 /// The cheapest way for a host to obtain a version. Fetching its body always works too.
@@ -174,4 +186,6 @@ pub struct Body {
     /// The content and its revision, which is later than the key's if that version is no longer retained. `None` if
     /// the store node has neither.
     pub rules: Option<(Revision, Content)>,
+    /// Of the current version. Without it, nothing is known through the revision of `rules`.
+    pub revocations: Extension<VersionedRecord, { tags::BODY_RECORD }>,
 }

@@ -1,6 +1,6 @@
 //! Estimates the size of an effect. Each estimate is an upper bound of the encoding, and close to the memory.
 
-use epochwall_policy::{Id, NicIdentity, VmIdentity};
+use epochwall_policy::{Id, NicIdentity, RevocationRecord, VmIdentity};
 
 use super::{ContentSource, Effect, EffectKind, RuleChanges};
 use crate::content::Difference;
@@ -31,8 +31,12 @@ impl EffectKind {
     }
 }
 
-fn estimate_changes_bytes(RuleChanges { vms, removed_vms, fleet, references, dependencies }: &RuleChanges) -> usize {
-    let mut size_bytes = ITEM_BYTES * dependencies.len();
+fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
+    let RuleChanges { vms, removed_vms, fleet, references, dependencies, acknowledged_ages } = changes;
+    let mut size_bytes = ITEM_BYTES * dependencies.len() + acknowledged_ages.as_deref().map_or(0, size_of_val);
+    let list_records =
+        vms.iter().flat_map(|(_, view)| &*view.revocations).chain(fleet.iter().flat_map(|fleet| &*fleet.revocations));
+    size_bytes += list_records.map(RevocationRecord::get_size_bytes).sum::<usize>();
     for (id, view) in vms {
         let peers = view.grants.iter().flat_map(|grant| &grant.peer);
         size_bytes += ITEM_BYTES + estimate_identity_bytes(&view.identity);
@@ -44,6 +48,7 @@ fn estimate_changes_bytes(RuleChanges { vms, removed_vms, fleet, references, dep
         size_bytes += estimate_ids_bytes(references.iter().map(|reference| reference.get_id()).chain([policy]));
     }
     for announcement in dependencies {
+        size_bytes += announcement.revocations.as_ref().map_or(0, |versioned| versioned.record.get_size_bytes());
         if let ContentSource::Edit(edit) = &announcement.source {
             size_bytes += edit.delta.get_size_bytes();
         }

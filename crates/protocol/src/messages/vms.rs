@@ -1,5 +1,7 @@
 //! What the replicated state and the hosts both know of a VM.
 
+use epochwall_encoding::{Extension, tags};
+use epochwall_policy::RevocationRecord;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, VmIdentity};
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,14 @@ pub struct FleetPolicies {
     /// The revision of the last change to the list, or 0.
     pub version: Revision,
     pub policies: Vec<Id>,
+    /// Every gate has it, so it also covers the entries that a restore has lost.
+    pub revocations: Extension<RevocationRecord, { tags::FLEET_RECORD }>,
+}
+
+impl FleetPolicies {
+    pub fn get_record(&self) -> RevocationRecord {
+        self.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(self.version))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -250,6 +250,8 @@ impl Cluster {
         if let Some(position) = self.get_process(node).agent.get_position() {
             self.oracle.record_position(node, position);
             self.nodes[node].position = Some(position);
+            let revision = self.get_process(node).agent.get_acknowledged_timeline().find_revision(u64::MAX);
+            self.oracle.record_acknowledged_revision(node, revision, self.now);
         }
         while let Some(action) = self.get_process(node).agent.poll_action() {
             self.perform_action(node, action);

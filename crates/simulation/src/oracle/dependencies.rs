@@ -20,9 +20,9 @@ pub type GroupKey = (Id, Id);
 #[derive(Clone, Debug)]
 pub struct GateContents {
     /// In evaluation order.
-    policies: Vec<(Id, RuleSet)>,
-    tiers: Tiers,
-    sets: BTreeMap<Reference, Members>,
+    pub(super) policies: Vec<(Id, RuleSet)>,
+    pub(super) tiers: Tiers,
+    pub(super) sets: BTreeMap<Reference, Members>,
     /// The version of each policy, set and group.
     pub versions: Vec<(Subject, Revision)>,
 }

@@ -12,6 +12,8 @@ use epochwall_state::{Decision, NicEdit, Tables, UploadPlan, Uploadable, Write};
 
 use super::dependencies::{GateContents, GroupKey, Members};
 
+const LARGE_SET_LENGTH: usize = 1_000;
+
 #[derive(Clone, Debug, Default)]
 pub struct VmRecord {
     /// `None` once the VM is deleted.
@@ -68,6 +70,8 @@ pub struct Ledger {
     pub(super) groups: BTreeMap<GroupKey, (Revision, Members)>,
     /// The last revision at which each address left each group.
     pub(super) address_removals: BTreeMap<(GroupKey, IpNet), Revision>,
+    /// The last revision at which a set had too many members for its record to keep them after their removal.
+    pub(super) large_removal_revision: Revision,
     pub(super) fleet: (Revision, Vec<Id>),
     pub vms: BTreeMap<Id, VmRecord>,
     pub sessions: BTreeMap<Id, SessionId>,
@@ -302,7 +306,10 @@ impl Ledger {
         if let Some((version, _)) = self.sets.get(id).filter(|(_, old)| **old == members) {
             return self.repeat_obligations(revision, *version);
         }
-        self.sets.insert(id.clone(), (revision, members.into()));
+        let old = self.sets.insert(id.clone(), (revision, members.into()));
+        if old.is_some_and(|(_, old)| old.len() > LARGE_SET_LENGTH) {
+            self.large_removal_revision = revision;
+        }
         self.record_obligation(revision, Subject::SetVersion(id.clone()), revision);
     }
 

@@ -5,6 +5,7 @@
 
 mod dependencies;
 mod ledger;
+mod revocations;
 mod truncations;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,7 @@ use std::ops::RangeInclusive;
 
 use epochwall_agent_core::{Gate, GateIndex, IndexReplacement};
 use epochwall_lease::Datagram;
-use epochwall_policy::Id;
+use epochwall_policy::{Id, REVOCATION_RETENTION};
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
 use epochwall_protocol::{Epoch, Revision, SessionId, Time};
@@ -63,6 +64,10 @@ pub struct Oracle {
     datapaths: BTreeMap<ProcessId, Datapath>,
     acknowledged: BTreeMap<Subject, u64>,
     truncations: Truncations,
+    /// A restore has lost what was revoked through this revision.
+    unrecorded_revision: Revision,
+    /// The greatest revision through which an agent has taken every change for acknowledged.
+    reported_revision: Revision,
     /// The greatest version and epoch that each VM has forwarded under.
     forwarded: BTreeMap<Id, (Revision, Epoch)>,
     forwarded_epochs: BTreeSet<(Id, Epoch)>,
@@ -110,6 +115,7 @@ impl Oracle {
         self.truncations.record_restore(self.ledger.history);
         self.ledger = backup;
         self.ledger.start_history(tables);
+        (self.unrecorded_revision, self.reported_revision) = (self.unrecorded_revision.max(tables.history), 0);
         self.acknowledged.clear();
         self.check_gates(now);
     }
@@ -120,12 +126,24 @@ impl Oracle {
         self.ledger = earlier.ledger;
         self.acknowledged = earlier.acknowledged;
         self.forwarded = earlier.forwarded;
+        self.reported_revision = earlier.reported_revision;
         self.released_epochs = earlier.released_epochs;
     }
 
     /// Call this before the agent's actions.
     pub fn record_position(&mut self, process: ProcessId, position: Position) {
         self.datapaths.entry(process).and_modify(|datapath| datapath.position = position);
+    }
+
+    /// A gap in one of the process's tables will disregard the changes through `revision`. Call this after
+    /// [`Self::record_position`].
+    pub fn record_acknowledged_revision(&mut self, process: ProcessId, revision: Revision, now: Time) {
+        let is_lost =
+            |datapath: &Datapath| self.truncations.is_removed(datapath.position) || self.truncations.has_open_loss();
+        if revision > self.reported_revision && !self.datapaths.get(&process).is_none_or(is_lost) {
+            self.reported_revision = revision;
+            self.check_gates(now);
+        }
     }
 
     pub fn record_start(&mut self, process: ProcessId, host: Id, tables: ConnectionTables) {
@@ -169,7 +187,7 @@ impl Oracle {
         self.check_leases(now);
         for (vm, gate) in gates {
             let result = match &gate {
-                Some(gate) => self.check_contents(process, &vm, gate),
+                Some(gate) => self.check_contents(process, &vm, gate, now),
                 None => self.check_interruption(process, &vm, "closed the gate"),
             };
             self.record_result(result);
@@ -190,10 +208,11 @@ impl Oracle {
     ) {
         let Datapath { gates, lease_deadline, .. } = &self.datapaths[&process];
         let mut changed_gates = BTreeMap::new();
-        for IndexReplacement { vm, version, position, index } in replacements {
+        for IndexReplacement { vm, version, position, index, record } in replacements {
             let published = gates.get(&vm).expect("an index is replaced only in an open gate");
             let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
             gate.version = version;
+            gate.records[position] = record;
             match index {
                 GateIndex::Rules(index) => gate.policies[position].1 = index,
                 GateIndex::Addresses(set) => gate.sets[position - gate.policies.len()].1 = set,
@@ -282,7 +301,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn check_contents(&self, process: ProcessId, vm: &Id, gate: &Gate<LinearIndex>) -> Result<(), String> {
+    fn check_contents(&self, process: ProcessId, vm: &Id, gate: &Gate<LinearIndex>, now: Time) -> Result<(), String> {
         let Gate { epoch, version, .. } = gate;
         let Datapath { host, gates, tables, position, .. } = &self.datapaths[&process];
         require!(tables.contains_key(vm), "P5: {host} opened {vm} without a connection table");
@@ -297,7 +316,11 @@ impl Oracle {
         let expected = record.versions.get(version).and_then(Option::as_ref);
         let is_exact = expected.is_some_and(|contents| contents.is_held_by(gate));
         require!(is_exact, "P2: {host} opened {vm} with rules or sets that are not those of version {version}");
-        Ok(())
+        // No removal expires earlier, even on the fastest clock.
+        let limit = if now < REVOCATION_RETENTION / 2 { self.unrecorded_revision } else { Revision::MAX };
+        revocations::check_coverage(record, gate)
+            .and_then(|()| revocations::check_precision(gate, limit, self.ledger.large_removal_revision))
+            .map_err(|error| format!("Records: {host} opened {vm} at version {version} with {error}"))
     }
 
     fn check_message(&mut self, process: ProcessId, message: &AgentToRelay) -> Result<(), String> {
@@ -382,6 +405,11 @@ impl Oracle {
             return Ok(());
         }
         let record = &self.ledger.vms[vm];
+        let reported = self.reported_revision;
+        require!(
+            record.get_version_at(reported) <= version,
+            "Records: {prefix} after {reported} counts as acknowledged"
+        );
         let contents = record.versions.get(&version).into_iter().flatten();
         let actual = contents.flat_map(|contents| &contents.versions).cloned();
         for (subject, actual) in

@@ -26,6 +26,7 @@ mod releases;
 mod restore_model;
 mod restore_review;
 mod review_model;
+mod revocations;
 mod revoked_hosts;
 mod rollback_model;
 mod rollbacks;

@@ -143,7 +143,7 @@ struct Policy {
 
 impl From<Policy> for crate::Policy {
     fn from(Policy { rules, history }: Policy) -> Self {
-        Self::from((rules, history.into_iter().map(|version| Arc::new(version.into())).collect()))
+        Self::from((rules, history.into_iter().map(|version| Arc::new(version.into())).collect(), Default::default()))
     }
 }
 
@@ -183,7 +183,16 @@ impl From<Vm> for crate::Vm {
     fn from(Vm { spec, spec_version, modified, is_deleted, grants, latest_epoch, migration }: Vm) -> Self {
         let migration = migration.map(|migration| Box::new(migration.into()));
         let grants = convert_items(grants);
-        Self { spec: spec.into(), spec_version, modified, is_deleted, grants, latest_epoch, migration }
+        Self {
+            spec: spec.into(),
+            spec_version,
+            modified,
+            is_deleted,
+            grants,
+            latest_epoch,
+            migration,
+            revocations: Default::default(),
+        }
     }
 }
 

@@ -343,7 +343,8 @@ impl Deliveries {
         if routes.list_routes(host).next().is_none() {
             return;
         }
-        let Some(mut builder) = HostStateBuilder::new(&replica.state, host) else {
+        let ages = replica.acknowledged.list_ages(replica, now);
+        let Some(mut builder) = HostStateBuilder::new(&replica.state, host, ages) else {
             return self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
         };
         let tables: &Tables = &replica.state;
@@ -464,6 +465,7 @@ mod tests {
             operator_policy_count: 0,
             identity: Default::default(),
             grants: vec![GrantView { epoch: 1, state: GrantState::Staged, peer: Some(peer) }],
+            revocations: Default::default(),
         };
         let rules = RuleChanges { vms: vec![(id.clone(), view)], ..RuleChanges::default() };
         let kind = EffectKind::Host(Box::new(HostState { session: None, rules, lineage: Default::default() }));

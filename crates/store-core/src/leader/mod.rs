@@ -97,6 +97,7 @@ pub struct Leader {
     pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
     skip_timer: ProposalTimer,
+    expiry_timer: ProposalTimer,
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
@@ -133,6 +134,7 @@ impl Leader {
             verification: Verification::new(state, &Acknowledgements::default(), now),
             secret_timer: ProposalTimer::default(),
             skip_timer: ProposalTimer::default(),
+            expiry_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
             backlog_limit: BacklogLimit::new(now),
@@ -277,6 +279,8 @@ impl Leader {
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
             self.is_overloaded = overload::is_overloaded(&replica.state, &self.get_progress(), now);
             self.make_proposals(&replica.state, now);
+            let expiry = replica.acknowledged.plan_expiry(replica, now);
+            self.actions.extend(expiry.filter(|_| self.expiry_timer.claim_proposal(now)).map(StoreAction::Propose));
             self.fence_late_hosts(replica, voters, now);
             self.preparations.expire_waits(&self.deliveries, now);
             self.resolve_watches(&replica.state, None, &[], now);

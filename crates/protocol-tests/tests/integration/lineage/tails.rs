@@ -59,7 +59,7 @@ fn an_entry_of_the_tail_has_another_body_key_than_the_lost_one_at_its_revision()
         let _ = state.apply(last_term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
         let (_, changed) = state.apply(last_term, Some(put_vm("vm", &["acme.web", "acme.db"]).into()));
-        effects.record_entry(&state, &changed);
+        effects.record_entry(&state, &changed, Vec::new);
         let EffectKind::Rules(changes) = &effects.find_entry(state.revision).unwrap().effects[0].effect.kind else {
             panic!("expected rule changes");
         };

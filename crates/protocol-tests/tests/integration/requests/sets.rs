@@ -170,7 +170,7 @@ fn effect_of_a_membership_change_has_the_same_size_in_a_set_of_any_size() {
         let mut log = EffectLog::new(&fixture.state, EFFECT_LOG_LIMIT_BYTES);
         [patch_set("acme.a", &[0], &[1 << 20]), put_member("new", 1 << 20), delete_vm("new")].map(|command| {
             let (_, changed) = fixture.state.apply(TERM, Some(command.into()));
-            log.record_entry(&fixture.state, &changed);
+            log.record_entry(&fixture.state, &changed, Vec::new);
             epochwall_encoding::encode(&log.find_entry(fixture.state.revision).unwrap().effects[0].effect).len()
         })
     };

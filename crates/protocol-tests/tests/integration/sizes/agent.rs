@@ -27,7 +27,7 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
     changes.references = list_references(set_count);
     for reference in &changes.references[0].1 {
         let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: 5, token: [7; 16] };
-        changes.dependencies.push(Announcement { body, source: ContentSource::Body });
+        changes.dependencies.push(Announcement { body, source: ContentSource::Body, revocations: Default::default() });
     }
     fixture.send_changes(changes);
     while let Some((link, key)) = fixture.fetches.pop() {
@@ -35,7 +35,10 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
             DependencyId::Policy(_) => Content::Rules(build_rules([1])),
             _ => Content::Addresses(AddressSet::default()),
         };
-        fixture.receive(link, RelayToAgent::Body(Body { rules: Some((key.revision, content)), key }));
+        fixture.receive(
+            link,
+            RelayToAgent::Body(Body { rules: Some((key.revision, content)), key, revocations: Default::default() }),
+        );
     }
     fixture.finish_build(&[1]);
     while fixture.agent.get_next_deadline() <= fixture.now {

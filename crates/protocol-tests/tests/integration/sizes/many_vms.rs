@@ -67,11 +67,12 @@ fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
         let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
         let id = DependencyId::Set(parse_id(&format!("acme.s{SET_COUNT:05}")));
         let body = BodyKey { id, revision: 5, token: [7; 16] };
-        changes.dependencies.push(Announcement { body, source: ContentSource::Body });
+        changes.dependencies.push(Announcement { body, source: ContentSource::Body, revocations: Default::default() });
         fixture.send_effect(effect);
         (0..vm_count).for_each(|_| fixture.run_timer());
         let (link, key) = fixture.take_only_fetch();
-        let body = Body { key, rules: Some((5, Content::Addresses(AddressSet::default()))) };
+        let body =
+            Body { key, rules: Some((5, Content::Addresses(AddressSet::default()))), revocations: Default::default() };
         let size_bytes = count_allocated_bytes(|| fixture.receive(link, RelayToAgent::Body(body)));
         finish_update(&mut fixture);
         assert_eq!(fixture.gates.len(), vm_count);

@@ -1,0 +1,125 @@
+//! Compares a gate's revocation records with the VM's earlier versions in the ledger.
+//!
+//! A pruned record covers everything, so a record that is lost on its way shows only in [`check_precision`].
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use epochwall_agent_core::Gate;
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, PacketHeader, Reference, RevocationRecord, Rule, RuleSet, protocol};
+use epochwall_protocol::Revision;
+
+use super::dependencies::GateContents;
+use super::ledger::VmRecord;
+use crate::workload::LinearIndex;
+
+/// Each gate is compared with this many earlier versions. A lagging or restarted host skips fewer.
+const COMPARED_VERSION_COUNT: usize = 8;
+/// The rules of a large edit are alike.
+const COMPARED_ITEM_COUNT: usize = 4;
+
+/// Fails unless the records have every difference between `gate` and the earlier versions of `vm`.
+pub(super) fn check_coverage(vm: &VmRecord, gate: &Gate<LinearIndex>) -> Result<(), String> {
+    if gate.records.len() != gate.policies.len() + gate.sets.len() {
+        return Err(format!("{} records for its policies and sets", gate.records.len()));
+    }
+    let mut versions =
+        vm.versions.range(..=gate.version).rev().map_while(|(&version, rules)| Some((version, rules.as_ref()?)));
+    let Some((mut next_version, current)) = versions.next() else { return Ok(()) };
+    for (version, earlier) in versions.take(COMPARED_VERSION_COUNT) {
+        let comparison = Comparison { gate, current, earlier, first_revision: next_version - 1 };
+        comparison
+            .check_records()
+            .map_err(|omission| format!("records that omit {omission} since version {version}"))?;
+        next_version = version;
+    }
+    Ok(())
+}
+
+/// Fails if a record is pruned beyond `limit`, or that of a set beyond `set_limit`.
+pub(super) fn check_precision(gate: &Gate<LinearIndex>, limit: Revision, set_limit: Revision) -> Result<(), String> {
+    let (policy_records, set_records) = gate.records.split_at(gate.policies.len());
+    let records = gate.list_records.iter().chain(policy_records).map(|record| (record, limit));
+    let mut records = records.chain(set_records.iter().map(|record| (record, set_limit.max(limit))));
+    match records.find(|(record, limit)| record.get_pruned_revision() > *limit) {
+        Some((record, _)) => Err(format!("the needlessly pruned {record:?}")),
+        None => Ok(()),
+    }
+}
+
+struct Comparison<'a> {
+    gate: &'a Gate<LinearIndex>,
+    current: &'a GateContents,
+    earlier: &'a GateContents,
+    /// The last revision at which `earlier` was in force.
+    first_revision: Revision,
+}
+
+impl Comparison<'_> {
+    fn check_records(&self) -> Result<(), String> {
+        let has_new_lists = self.gate.list_records.iter().any(|record| record.has_changed_since(self.first_revision));
+        let has_same_ids =
+            self.earlier.policies.iter().map(|(id, _)| id).eq(self.current.policies.iter().map(|(id, _)| id));
+        if !has_new_lists && (!has_same_ids || self.earlier.tiers != self.current.tiers) {
+            return Err("a change of the lists".into());
+        }
+        for (id, rules) in &self.earlier.policies {
+            let position = self.gate.policies.iter().position(|(other, _)| other == id);
+            let record = position.map(|position| &self.gate.records[position]);
+            let delta = rules.compute_delta(
+                &position.map_or_else(RuleSet::default, |position| self.gate.policies[position].1.0.clone()),
+            );
+            let is_recorded = |rule: &Rule| {
+                let header = create_header(rule);
+                let mut records = self.gate.list_records.iter().chain(record);
+                records.any(|record| record.may_match_removed_rule(rule.direction, &header, self.first_revision))
+            };
+            let mut removed =
+                delta.removed.iter().filter(|rule| rule.action == Action::Allow).take(COMPARED_ITEM_COUNT);
+            if let Some(rule) = removed.find(|rule| rule.protocol != Some(protocol::TCP) && !is_recorded(rule)) {
+                return Err(format!("the removal of rule {} of {id}", rule.id));
+            }
+            let is_changed =
+                has_new_lists || record.is_some_and(|record| record.has_changed_since(self.first_revision));
+            if !is_changed && (delta.removed.has_pass() || delta.added.has_pass()) {
+                return Err(format!("the change of a pass rule of {id}"));
+            }
+            for rule in rules.iter_rules_with_references() {
+                // A rule that was removed and added again may name a set that was deleted meanwhile.
+                let is_covered = if rule.action == Action::Allow { is_recorded(&rule) } else { is_changed };
+                if !is_covered {
+                    rule.iter_references().try_for_each(|reference| self.check_members(reference))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_members(&self, reference: &Reference) -> Result<(), String> {
+        let position = self.gate.sets.iter().position(|(other, _)| other == reference);
+        let position = position.ok_or_else(|| format!("the end of the use of {reference}"))?;
+        let record: &RevocationRecord = &self.gate.records[self.gate.policies.len() + position];
+        let (earlier, current) = (&self.earlier.sets[reference], &self.current.sets[reference]);
+        if earlier != current && !record.has_changed_since(self.first_revision) {
+            return Err(format!("a change of {reference}"));
+        }
+        let mut removed = earlier.difference(current).take(COMPARED_ITEM_COUNT);
+        match removed.find(|member| !record.may_match_removed_member(member.addr(), self.first_revision)) {
+            Some(member) => Err(format!("the removal of {member} from {reference}")),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Returns a header that `rule` matches, apart from its references.
+fn create_header(rule: &Rule) -> PacketHeader {
+    let get_address =
+        |prefix: Option<IpNet>| prefix.map_or(IpAddr::from(Ipv4Addr::UNSPECIFIED), |prefix| prefix.addr());
+    PacketHeader {
+        source: get_address(rule.source),
+        destination: get_address(rule.destination),
+        protocol: rule.protocol.unwrap_or(protocol::UDP),
+        source_port: rule.source_ports.first,
+        destination_port: rule.destination_ports.first,
+    }
+}
