@@ -65,3 +65,17 @@ A source that is blocked cannot be freed by a repeat, because its main loop nego
 
 For hooks, a wrapper that stays as the hook's parent would change `$PPID`, and `$$` would no longer lead the session. Hooks and tests use both. So the launcher still replaces itself, and first writes its id to a
 separate watchdog's pipe. The watchdog starts before the hook, so no hook ever runs without one. It also holds a lock, because a repeat would otherwise start its hook while the first one handles SIGTERM.
+
+## Moving only the gate
+
+`vm migrate --to` without a hook or QEMU cut off a guest that still ran on its source, and reported success. `host evacuate` has required `--firewall-only` for that since 0.3.
+
+| Option | Result |
+|---|---|
+| Always require the flag | Breaks the quick start and every script without ports, for no gain |
+| Refuse in the API | An orchestrator's cutover is the same request, and its source rightly still has a port |
+| Ask the source, and proceed if it does not answer | A host that the store cannot query may still hold its lease and run the guest |
+| Ask the source, and refuse unless it reports no port | Chosen |
+
+A dead port counts, because its guest may run. A dead host's VMs stay recoverable by `--firewall-only`, `vm place` and `host evacuate --cold`, none of which asks it. The staging carries
+the epoch of the check, so the answer of one host cannot license a move from another.

@@ -23,6 +23,11 @@ Exit codes:
 #[error("{0}")]
 pub struct UsageError(pub String);
 
+/// A command that has changed nothing, because it would do harm.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing was changed: {0}")]
+pub struct RefusalError(pub String);
+
 /// The context of an error that came after the change was committed.
 #[derive(Debug, thiserror::Error)]
 #[error("the change is not confirmed; `epochwall cluster wait {revision}` keeps waiting")]
@@ -51,6 +56,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
+        None if error.is::<RefusalError>() => 4,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::{ArgGroup, Args};
 use epochwall_client::types::{Change, MigrationDecision, MigrationRecord, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
+use super::exit_code::RefusalError;
 use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook};
 use super::migrate_hook::{migrate_vm, resume_migration, watch_interruption};
 use super::migrate_qemu::QemuArgs;
@@ -18,7 +19,7 @@ use super::output::format_optional;
 #[derive(Args)]
 #[command(group = ArgGroup::new("step").required(true), after_help = "\
 Examples:
-  epochwall vm migrate web-1 --to host-2              prepare, then cut over
+  epochwall vm migrate web-1 --to host-2              prepare, then cut over, if the VM has no port
   epochwall vm migrate web-1 --to host-2 --prepare    stage the rules on host-2 while the hypervisor copies memory
   epochwall vm migrate web-1 --cutover                open the gate on host-2
   epochwall vm migrate web-1 --abort                  keep the VM on its source")]
@@ -45,6 +46,9 @@ pub struct MigrateArgs {
     /// End a hook that runs for longer, and leave its migration undecided
     #[arg(long, value_name = "DURATION", default_value = DEFAULT_HOOK_TIMEOUT, value_parser = humantime::parse_duration)]
     hook_timeout: Duration,
+    /// Move only the firewall state, even if the VM has a port; a guest that still runs on the source loses its network
+    #[arg(long, conflicts_with_all = ["prepare", "cutover", "abort", "hook"])]
+    firewall_only: bool,
     #[command(flatten)]
     qemu: Option<QemuArgs>,
 }
@@ -68,7 +72,8 @@ impl MigrateArgs {
                 let hook = self.hook.as_deref().zip(interruption.as_ref());
                 let hook =
                     hook.map(|(program, interruption)| Hook { program, timeout: self.hook_timeout, interruption });
-                (migrate_or_resume(client, vm, target, hook).await?, format!("open on {target}"))
+                let must_have_no_port = hook.is_none() && !self.firewall_only;
+                (migrate_or_resume(client, vm, target, hook, must_have_no_port).await?, format!("open on {target}"))
             }
             None => {
                 let epoch = match self.epoch {
@@ -91,8 +96,18 @@ impl MigrateArgs {
 }
 
 /// Migrates `vm` to `target`, or continues its undecided migration there.
-async fn migrate_or_resume(client: &Client, vm: &Id, target: &Id, hook: Option<Hook<'_>>) -> Result<Change> {
+async fn migrate_or_resume(
+    client: &Client,
+    vm: &Id,
+    target: &Id,
+    hook: Option<Hook<'_>>,
+    must_have_no_port: bool,
+) -> Result<Change> {
     let record = client.get_vm(vm).await?;
+    let has_checked_ports = must_have_no_port && record.host.as_ref().is_some_and(|source| source != target);
+    if has_checked_ports {
+        check_no_port(client, vm).await?;
+    }
     match record.current_migration.filter(|migration| migration.target == *target) {
         Some(MigrationRecord { epoch, decision: None, .. }) => {
             resume_migration(client, vm, (target, epoch), record.migration.is_some(), hook).await
@@ -100,6 +115,26 @@ async fn migrate_or_resume(client: &Client, vm: &Id, target: &Id, hook: Option<H
         Some(MigrationRecord { epoch, decision: Some(MigrationDecision::Cutover), .. }) => {
             Ok(client.cut_over_migration(vm, epoch, &WriteOptions::default()).await?)
         }
-        _ => migrate_vm(client, vm, &MigrationTarget { target: target.clone(), expected_epoch: None }, hook).await,
+        _ => {
+            // The check holds only for the host that has answered.
+            let expected_epoch = has_checked_ports.then_some(record.latest_epoch);
+            migrate_vm(client, vm, &MigrationTarget { target: target.clone(), expected_epoch }, hook).await
+        }
     }
+}
+
+/// Fails unless the host of `vm` confirms that it has no port. A host that does not answer may still run the guest.
+async fn check_no_port(client: &Client, vm: &Id) -> Result<()> {
+    const REMEDY: &str =
+        "move the guest too, with --hook or the QEMU options, or add --firewall-only if it does not run there";
+    let ports = client.get_vm_ports(vm).await;
+    let ports = ports.with_context(|| format!("nothing was changed: VM {vm} may have a port on its host; {REMEDY}"))?;
+    let host = &ports.host;
+    ensure!(
+        !ports.has_attached_port(),
+        RefusalError(format!(
+            "VM {vm} has a port on {host}, and would lose its network if only its firewall moved; {REMEDY}"
+        ))
+    );
+    Ok(())
 }

@@ -20,7 +20,7 @@ const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Args)]
 #[command(next_help_heading = "QEMU")]
 #[group(requires_all = ["to", "source_qmp", "target_qmp", "source_agent", "target_agent", "migration_uri"],
-    conflicts_with_all = ["prepare", "cutover", "abort", "hook", "hook_timeout"])]
+    conflicts_with_all = ["prepare", "cutover", "abort", "hook", "hook_timeout", "firewall_only"])]
 pub struct QemuArgs {
     /// The QMP socket of the QEMU that runs the VM
     #[arg(long, required = false, value_name = "SOCKET")]

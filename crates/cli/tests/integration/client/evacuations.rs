@@ -44,6 +44,17 @@ fn failed_hook_aborts_nothing_after_the_release() {
 }
 
 #[test]
+fn gate_leaves_a_source_that_does_not_answer_only_with_firewall_only() {
+    let cluster = start_cluster("exit 0");
+    let operator = cluster.get_operator();
+    operator.run("vm migrate acme-vm --to host-1 --prepare").expect(0, "staged on host-1");
+    cluster.kill_node("host-0").unwrap();
+    operator.run("vm migrate acme-vm --to host-1").expect(7, "add --firewall-only");
+    assert_eq!(get_migration(&cluster)["decision"], Value::Null);
+    operator.run("vm migrate acme-vm --to host-1 --firewall-only").expect(0, "open on host-1");
+}
+
+#[test]
 fn hook_that_times_out_leaves_its_migration_undecided() {
     let cluster = start_cluster("exec sleep 600");
     let operator = cluster.get_operator();
