@@ -93,6 +93,7 @@ def main():
     # scripts/check_stored_data.py builds these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))
+    os.environ.setdefault("EPOCHWALL_0_3_BINARY", str(REPOSITORY / "target/release-17fa28e8/epochwall"))
     issues = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
     known_cases = issues["deterministic"] + issues["timing_dependent"]
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:

@@ -1,7 +1,7 @@
 """After a power loss with intact disks, `policy rollback --dry-run` succeeds, and the same rollback is refused.
 
 Trigger: the followers lose power, the leader appends three writes of a policy and loses power too. All return with their disks.
-Expected: the dry run and the rollback agree. Got: exit codes 0 and 3.
+Expected: both succeed, because the surviving versions keep their numbers. Got: exit codes 0 and 3.
 `--control` lets the writes commit before the power loss.
 """
 
@@ -38,8 +38,7 @@ def check_promise(is_control):
         require(len(cluster.call_api("GET", f"{POLICY_PATH}/history")["versions"]) == 4, "the writes were lost")
         results = [cluster.run_cli("policy", "rollback", "acme.web", *flags) for flags in (["--dry-run"], [])]
         exit_codes = [result.returncode for result in results]
-        require(exit_codes[1] == (0 if is_control else 3), f"the rollback exits with {exit_codes[1]}")
-        return exit_codes[0] != exit_codes[1], f"exit codes {exit_codes}: {results[1].stderr.strip()}"
+        return exit_codes != [0, 0], f"exit codes {exit_codes}: {results[1].stderr.strip()}"
 
 
 run_script(check_promise)

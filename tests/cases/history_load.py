@@ -986,16 +986,6 @@ def apply_write(old, write, revision):
 # ---------------------------------------------------------------- judge
 
 
-# A larger difference between consecutive revisions or audit sequences is a recovery's skip.
-MIN_SKIP_DISTANCE = 10000
-
-
-def renumber_version(value, version):
-    if isinstance(value, Record):
-        return Record(value.content, version, value.previous)
-    return value._replace(version=version)
-
-
 class Judge:
     def __init__(self, record):
         self.record, self.violations, self.counts = record, collections.defaultdict(list), collections.Counter()
@@ -1107,15 +1097,9 @@ class Judge:
             write["revision"] = revision
         self.revisions, self.states, self.changes = [0], [{"fleet": EMPTY}], collections.defaultdict(list)
         restores = {restore["history"]: restore for restore in self.record["restores"]}
-        skips = self.find_skips()
-        for revision in sorted([*self.effective, *restores, *skips]):
+        for revision in sorted([*self.effective, *restores]):
             old = self.states[-1]
-            if revision in skips:
-                state = {
-                    key: value if getattr(value, "version", 0) < skips[revision] else renumber_version(value, revision)
-                    for key, value in old.items()
-                }
-            elif revision in restores:
+            if revision in restores:
                 state = {
                     key: value._replace(version=revision) if isinstance(value, Vm) else value
                     for key, value in self.get_state(restores[revision]["backup_revision"]).items()
@@ -1177,8 +1161,6 @@ class Judge:
         send_times = [
             self.effective[revision]["sent"]
             if revision in self.effective
-            else self.effective[max(other for other in self.effective if other < revision)]["sent"]
-            if revision in skips
             else restores[revision]["start"]
             if revision
             else 0
@@ -1189,48 +1171,6 @@ class Judge:
             writes=len(writes), effective_writes=len(self.effective), acknowledgements=len(self.acknowledged)
         )
         return writes
-
-    def find_skips(self):
-        """Maps each observed skip revision to the start of its range, which the audit records give within 1."""
-        records = sorted(self.record["audit"].items())
-        replies = [read["reply"] for read in self.record["reads"]]
-        replies += [attempt["reply"] for write in self.record["writes"] for attempt in write["attempts"]]
-        versions = {probe[11] for probe in self.record["probes"]} | {reply.get("version") for reply in replies}
-        audited = {item["revision"] for _, item in records}
-        versions |= {
-            attempt["reply"].get("revision") for write in self.record["writes"] for attempt in write["attempts"]
-        }
-        skips = {}
-        for version in sorted(
-            versions - audited - {0, None} - {restore["history"] for restore in self.record["restores"]}
-        ):
-            index = max([index for index, (_, item) in enumerate(records) if item["revision"] < version], default=0)
-            if version - records[index][1]["revision"] < MIN_SKIP_DISTANCE:
-                continue
-            last_revision = records[index][1]["revision"]
-            while index and records[index][0] - records[index - 1][0] < MIN_SKIP_DISTANCE:
-                index -= 1
-            start = records[index][1]["revision"]
-            if last_revision - start > MIN_SKIP_DISTANCE // 2 or any(
-                0 < version - other < MIN_SKIP_DISTANCE for other in skips
-            ):
-                continue
-            # The first record keeps its version if it follows the committed revision directly.
-            is_kept = any(
-                read["reply"].get("version") == start and read["sent"] > moment
-                for moment in [
-                    min([probe[8] for probe in self.record["probes"] if (probe[11] or 0) >= version], default=INFINITY)
-                ]
-                for read in self.record["reads"]
-            )
-            skips[version] = start + is_kept
-            answered = [
-                self.describe_write(write)
-                for revision, write in self.effective.items()
-                if skips[version] <= revision < version
-            ]
-            print(f"skip {version} renumbers {len(answered)} writes from {skips[version]}:", *answered, sep="\n   ")
-        return skips
 
     def get_state(self, revision):
         return self.states[bisect.bisect_right(self.revisions, revision) - 1]

@@ -2,7 +2,7 @@
 
 Trigger: the leader is cut off with uncommitted writes in its log, and loses power. The next leader commits a revocation while
 the VM's host is down. The two other voters then lose their disks, and all three start.
-Expected: 410 for the revision of the revocation.
+Expected: 410 for the revision of the revocation, which no surviving write has.
 Got: 200 `enforced`, while the revoked rule is in force. The revision is now that of a write of the old leader.
 `--control` sends no write to the cut-off leader. With `--rollback`, the two disks return to their state before the cut instead.
 """
@@ -57,10 +57,11 @@ def check_promise(is_control):
         cluster.start_nodes(*cluster.stores, "host-0")
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
         cluster.wait_until_ready()
-        revisions = [record["revision"] for record in cluster.call_api("GET", "/v1/audit?limit=1000")["items"]]
-        require(
-            is_control or change["revision"] in revisions, f"no write has revision {change['revision']}: {revisions}"
-        )
+        records = cluster.call_api("GET", "/v1/audit?limit=1000")["items"]
+        tail = [record["revision"] for record in records if record["path"].startswith("/v1/policies/other.p")]
+        require(is_control or len(tail) > TAIL_WRITE_COUNT // 2, f"only these writes of the tail survived: {tail}")
+        if change["revision"] in tail:
+            return True, f"a surviving write has the lost revision {change['revision']}"
         status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
         require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
         return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"

@@ -13,7 +13,6 @@ use epochwall_transport::{Endpoint, Link};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use openraft::errors::ClientWriteError;
-use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -26,12 +25,13 @@ use crate::machine::Applier;
 use crate::metrics::Metrics;
 use crate::network::{Connector, Description, RAFT_SERVICE, Request, call_peer, serve_link};
 use crate::node::{Failure, Node};
+use crate::proposals::{ProposalWindow, run_detached_proposals};
 use crate::read_barrier::{ReadIndexReply, run_first_read_barrier, run_read_index_requests, wait_for_read_barrier};
 use crate::storage::Storage;
-use crate::types::{Data, Peer};
+use crate::types::Peer;
 use crate::{
-    ConsensusConfig, LogTail, MAX_ENTRY_BYTES, Member, MembershipError, ProposeError, QuorumError, StateMachine,
-    Status, TERMS_PER_ERA, admission, elections, maintenance, status,
+    ConsensusConfig, MAX_ENTRY_BYTES, MAX_UNCOMMITTED_WEIGHT, Member, MembershipError, ProposeError, QuorumError,
+    StateMachine, Status, TERMS_PER_ERA, admission, elections, maintenance, status,
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
@@ -102,7 +102,7 @@ impl<M: StateMachine> Consensus<M> {
                 status: watch::Sender::default(),
                 membership_state: Default::default(),
                 vacated_addresses: Default::default(),
-                log_tail: None.into(),
+                proposal_window: ProposalWindow::new(0).into(),
                 has_caught_up: false.into(),
                 recovery_obstacle: None.into(),
                 metrics: Metrics::new(),
@@ -142,32 +142,36 @@ impl<M: StateMachine> Consensus<M> {
         self.runtime.spawn(serve_link(Arc::clone(&self.node), link));
     }
 
-    /// Appends an entry on the leader, and returns its output once it is committed and applied here.
+    /// Appends an entry of weight 1 on the leader, and returns its output once it is committed and applied here.
     pub async fn propose(&self, data: Bytes) -> Result<M::Output, ProposeError> {
-        self.propose_and_notify(data, || ()).await
+        self.propose_and_notify(data, 1, || ()).await
     }
 
-    /// Like [`Self::propose`]. Calls `on_queued` once no later proposal on this node can precede the entry in the log.
-    pub async fn propose_and_notify(&self, data: Bytes, on_queued: impl FnOnce()) -> Result<M::Output, ProposeError> {
+    /// Like [`Self::propose`], for an entry that counts `weight` toward [`MAX_UNCOMMITTED_WEIGHT`]. Calls `on_queued` once no
+    /// later proposal on this node can precede the entry in the log.
+    pub async fn propose_and_notify(
+        &self,
+        data: Bytes,
+        weight: u32,
+        on_queued: impl FnOnce(),
+    ) -> Result<M::Output, ProposeError> {
         if data.len() > MAX_ENTRY_BYTES {
             return Err(ProposeError::TooLarge(data.len()));
         }
-        let start = Instant::now();
-        let instance = self.node.get_leading_instance().ok_or(ProposeError::NotLeader)?;
+        if weight > MAX_UNCOMMITTED_WEIGHT {
+            return Err(ProposeError::TooHeavy(weight));
+        }
+        let (start, (sender, result)) = (Instant::now(), oneshot::channel());
+        self.node.queue_proposal(data, weight, Some(sender)).await?;
+        on_queued();
         let wait_until_deposed = async {
             let _ = self.watch_status().wait_for(|status| !status.is_leader).await;
             // After a transfer, the successor commits the entry within this time.
             sleep(self.node.config.get_election_timeout()).await;
         };
-        let write = async {
-            let (responder, result) = ProgressResponder::complete_only();
-            instance.raft.client_write_ff(Data::Loaded(data), Some(responder)).await.ok()?;
-            on_queued();
-            result.await.ok()
-        };
         let response = tokio::select! {
             biased;
-            result = write => match result {
+            result = result => match result.ok() {
                 Some(Ok(response)) => response,
                 Some(Err(ClientWriteError::ForwardToLeader(_))) => return Err(ProposeError::NotLeader),
                 _ => return Err(ProposeError::OutcomeUnknown),
@@ -179,7 +183,7 @@ impl<M: StateMachine> Consensus<M> {
         Ok(*output.expect("the output has the state machine's type"))
     }
 
-    /// Proposes an entry from any thread without blocking. The caller learns the outcome only through `apply`, and the
+    /// Proposes an entry of weight 1 from any thread without blocking. The caller learns the outcome only through `apply`, and the
     /// entry is dropped wherever [`Self::propose`] would fail or 65,536 detached entries are waiting.
     pub fn propose_detached(&self, data: Bytes) {
         if data.len() > MAX_ENTRY_BYTES {
@@ -282,16 +286,6 @@ impl<M: StateMachine> Consensus<M> {
         voters.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Returns the entries that no majority held when the recovery that began `era` compared the disks. Returns `None` if the
-    /// disks proved no entry committed, or if no member that answers has taken part in that recovery.
-    pub async fn find_log_tail(&self, era: u64) -> Option<LogTail> {
-        let own_record = futures_util::stream::iter([*self.node.log_tail.lock()]);
-        let other_records = self.call_other_members::<Description>(&Request::Describe).map(|it| it.log_tail);
-        let tails =
-            own_record.chain(other_records).filter_map(|record| ready(record.filter(|(other, _)| *other == era)));
-        pin!(tails).next().await.map(|(_, tail)| tail)
-    }
-
     /// Returns those of `serials` for which another member shows that no previewed entry which revokes them is committed.
     /// The node cannot learn that from a leader whose certificate it refuses.
     pub async fn list_unrevoked_serials(&self, serials: Vec<String>) -> Vec<String> {
@@ -375,14 +369,4 @@ async fn run_tasks(
             }
         }
     }
-}
-
-async fn run_detached_proposals(node: Arc<Node>, mut proposals: mpsc::Receiver<Bytes>) -> anyhow::Result<()> {
-    while let Some(data) = proposals.recv().await {
-        if let Some(instance) = node.get_instance() {
-            // It fails only if Raft has stopped, which the status task reports.
-            let _ = instance.raft.client_write_ff(Data::Loaded(data), None).await;
-        }
-    }
-    Ok(())
 }

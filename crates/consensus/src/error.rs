@@ -2,7 +2,7 @@
 
 use epochwall_policy::Id;
 
-use crate::MAX_ENTRY_BYTES;
+use crate::{MAX_ENTRY_BYTES, MAX_UNCOMMITTED_WEIGHT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
@@ -14,6 +14,9 @@ pub enum ProposeError {
     /// The entry was not appended.
     #[error("an entry of {0} bytes exceeds the limit of {MAX_ENTRY_BYTES} bytes")]
     TooLarge(usize),
+    /// The entry was not appended.
+    #[error("an entry of weight {0} exceeds the limit of {MAX_UNCOMMITTED_WEIGHT}")]
+    TooHeavy(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

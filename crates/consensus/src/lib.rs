@@ -21,6 +21,7 @@ mod membership;
 mod metrics;
 mod network;
 mod node;
+mod proposals;
 mod read_barrier;
 mod retired_addresses;
 mod status;
@@ -29,7 +30,6 @@ mod storage;
 mod tests;
 mod types;
 
-pub use self::admission::LogTail;
 pub use config::ConsensusConfig;
 pub use consensus::Consensus;
 pub use error::{MembershipError, ProposeError, QuorumError};
@@ -44,3 +44,9 @@ pub const MAX_ENTRY_BYTES: usize = 65 << 20;
 /// An *era* is a range of this many terms. A recovery that cannot prove its log complete continues in a random later
 /// era, so the term of each later entry shows that entries may have been lost, and differs from the terms that they had.
 pub const TERMS_PER_ERA: u64 = 100_000;
+
+/// Bounds the total weight of the uncommitted proposals in any log. Further proposals wait. The caller chooses the unit.
+pub const MAX_UNCOMMITTED_WEIGHT: u32 = 32_000;
+
+/// A node saves a vote of a new term at most once in this time, so the term grows no faster during repeated elections.
+pub const MIN_TERM_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);

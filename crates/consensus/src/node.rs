@@ -9,11 +9,12 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::admission::{LogTail, Report, VacatedAddresses};
+use crate::admission::{Report, VacatedAddresses};
 use crate::machine::Applier;
 use crate::membership::MembershipState;
 use crate::metrics::Metrics;
 use crate::network::{Connector, Description, ReplicationState};
+use crate::proposals::ProposalWindow;
 use crate::storage::Storage;
 use crate::types::{LogId, Peer, Raft, RaftId, StoredMembership};
 use crate::{ConsensusConfig, Status};
@@ -93,8 +94,7 @@ pub(crate) struct Node {
     pub membership_state: MembershipState,
     /// See [`Consensus::list_vacated_addresses`](crate::Consensus::list_vacated_addresses).
     pub vacated_addresses: Mutex<VacatedAddresses>,
-    /// See [`Consensus::find_log_tail`](crate::Consensus::find_log_tail). The number is the era that the recovery began.
-    pub log_tail: Mutex<Option<(u64, LogTail)>>,
+    pub proposal_window: Mutex<ProposalWindow>,
     /// The end of the log whose entries the state machine has previewed.
     pub previewed_log_id: Option<LogId>,
     /// Set by the first read barrier of this process.
@@ -146,7 +146,7 @@ impl Node {
             vacated_addresses: self.vacated_addresses.lock().clone(),
             last_applied: *self.applier.last_applied.borrow(),
             is_first_start: self.storage.is_first_start,
-            log_tail: *self.log_tail.lock(),
+            unused_log_tail: None,
         }
     }
 

@@ -22,6 +22,7 @@ openraft::declare_raft_types!(
         Node = Peer,
         // One leader per term, as in the Raft paper. openraft's default allows several.
         LeaderId = LeaderId<u64, RaftId>,
+        Responder<T> = crate::proposals::Responder<T>,
 );
 
 /// Identifies one memory of votes and acknowledgements. A node that may have lost that memory takes a new one.

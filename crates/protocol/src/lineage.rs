@@ -2,8 +2,8 @@
 //!
 //! If a majority of the voters loses its disks, the log continues from an earlier entry and issues revisions again. So a
 //! revision alone names no entry. Each recovery that may have lost entries starts a new [`Era`] with a random number,
-//! so that two logs differ in their eras. The surviving log can also end with entries that never committed, whose revisions a
-//! later leader of the same era has used again. So an entry is lost if its revision or its term is beyond its era's end.
+//! so that two logs differ in their eras. The surviving log can also end with entries that never committed, beside lost
+//! ones of a later leader of the same era. So an entry is lost if its revision or its term is beyond its era's end.
 //! A node holds one [`Position`], and moves only to a log that contains it.
 //!
 //! Terms are recorded from feature level 3 on. They travel in the encodings of release 0.2, as an [`EraField`], so that its
@@ -19,6 +19,12 @@ use crate::{HistoryId, HostIndex, Revision, Term};
 
 /// The consensus layer chooses the terms.
 pub const TERMS_PER_ERA: u64 = 100_000;
+
+/// From feature level 4 on, each term advances the revision by this much, which exceeds any log's uncommitted revisions.
+pub const TERM_STRIDE: u64 = 1 << 15;
+
+/// No history takes revisions faster on average. As this exceeds 1, revisions stay behind the id of a later restore.
+pub const MICROSECONDS_PER_REVISION: u64 = 2;
 
 /// A range of terms within which no committed entry is lost.
 pub type Era = u64;
@@ -147,7 +153,7 @@ impl Lineage {
         self.era
     }
 
-    /// Returns the revision of the current era's first entry.
+    /// Returns the revision after the previous era's last. A stride can put this era's first entry beyond it.
     pub fn get_first_revision(&self) -> Revision {
         self.ends.revisions.last().map_or(0, |&(_, last)| last + 1)
     }

@@ -100,7 +100,7 @@ pub struct AuditLog {
     records: OrdMap<AuditSequence, Arc<[u8]>>,
     #[serde(skip)]
     size_bytes: usize,
-    /// The sequences that a recovery may have lost, oldest first. Empty below feature level 3.
+    /// The sequences that a stride or a skip has passed over, which lost records may have had. Their ends ascend.
     #[serde(skip)]
     pub(super) skipped_sequences: Vector<Range<AuditSequence>>,
 }
@@ -122,7 +122,8 @@ impl AuditLog {
 
     /// Returns a sequence after which the trail is complete, if a reader at `after` may have read records that a recovery lost.
     pub fn find_skip_end(&self, after: AuditSequence) -> Option<AuditSequence> {
-        self.skipped_sequences.iter().rev().find(|range| range.contains(&after)).map(|range| range.end)
+        let mut later_ranges = self.skipped_sequences.iter().rev().take_while(|range| after < range.end);
+        later_ranges.find(|range| range.contains(&after)).map(|range| range.end)
     }
 
     /// Lists the records after `after` in the trail of `tenant`, or else in all trails, oldest first.
@@ -159,14 +160,24 @@ impl AuditLog {
         self.common_dropped_through = self.last_sequence;
     }
 
-    /// Like [`Self::skip_sequences`]. Lost records may have had the sequences of those after `committed_revision`, so these
-    /// get new ones: only a cursor from before the recovery is then in the skipped range.
-    pub(super) fn skip_unproven_sequences(&mut self, committed_revision: Revision, count: u64) {
-        let is_unproven = |(_, bytes): &(_, &Arc<[u8]>)| decode_revision(bytes) > committed_revision;
-        let first_unproven = self.records.iter().rev().take_while(is_unproven).last();
-        let start = first_unproven.map_or(self.last_sequence.saturating_add(1), |(&sequence, _)| sequence);
+    /// Advances the last sequence by `count`. A reader from `start` on, and before the new last sequence, gets a gap.
+    pub(super) fn skip_range(&mut self, start: AuditSequence, count: u64) {
         self.skip_sequences(count);
         self.skipped_sequences.push_back(start..self.last_sequence);
+    }
+
+    pub(super) fn skip_sequences(&mut self, count: u64) {
+        self.last_sequence = self.last_sequence.saturating_add(count);
+    }
+
+    /// Returns the first of the records at the end whose revisions exceed `revision`, or else the next sequence.
+    pub(super) fn find_sequence_after(&self, revision: Revision) -> AuditSequence {
+        let later_records = self.records.iter().rev().take_while(|(_, bytes)| decode_revision(bytes) > revision);
+        later_records.last().map_or(self.last_sequence.saturating_add(1), |(&sequence, _)| sequence)
+    }
+
+    /// Gives the records from `start` on the next sequences.
+    pub(super) fn renumber_records(&mut self, start: AuditSequence) {
         for (sequence, bytes) in self.records.clone().range(start..) {
             self.last_sequence += 1;
             self.records.remove(sequence);
@@ -175,11 +186,6 @@ impl AuditLog {
             sequences.remove(sequence);
             sequences.insert(self.last_sequence);
         }
-    }
-
-    /// A recovery may have lost records, and readers may hold their sequences. Most lose none, so other readers get no gap.
-    pub(super) fn skip_sequences(&mut self, count: u64) {
-        self.last_sequence = self.last_sequence.saturating_add(count);
     }
 
     fn append(&mut self, record: &AuditRecord) {
@@ -242,6 +248,8 @@ fn decode_revision(encoded: &[u8]) -> Revision {
 impl State {
     /// Records the current entry, which has been executed.
     pub(super) fn record_audit_note(&mut self, note: AuditNote, author: &Author) {
+        // The API has waited for the skip to commit, so no later one needs to cover this write.
+        self.tables.skip_start = None;
         let mut items: BTreeMap<TrailKey, AuditResources> = BTreeMap::new();
         if let AuditScope::Tenant(tenant) = &note.scope {
             items.entry(Some(tenant.clone())).or_default();

@@ -393,8 +393,8 @@ pub enum Command {
         id: Id,
         epoch: Epoch,
     },
-    /// Like `SkipRevisions`. Only the entries through `committed_revision` are known to have committed before the recovery, so
-    /// lost entries may have had the revisions and audit sequences of the later ones.
+    /// Like `SkipRevisions`, for a log without confirmed strides. Only the entries through `committed_revision` are known to have
+    /// committed before the recovery, so lost entries may have had the revisions and audit sequences of the later ones.
     SkipRevisionsAfter {
         era: Era,
         unix_time_us: u64,
@@ -424,6 +424,8 @@ pub enum Command {
     ExpireRevocations {
         through: Revision,
     },
+    /// Proposed once the entry that raised the level to 4 is applied, so a log that has it proves that entry committed.
+    ConfirmStrides,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -605,4 +607,10 @@ pub enum Refusal {
          relays, or remove the host"
     )]
     HostNotUpgraded { host: Id, required: FeatureLevel, actual: FeatureLevel },
+    #[error("the store is still recovering")]
+    SkipPending,
+    #[error(
+        "the request could leave {count} audit records, one for each tenant and each VM; the limit is {limit}. Split it"
+    )]
+    TooManyAuditRecords { count: u32, limit: u32 },
 }

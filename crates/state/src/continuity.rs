@@ -87,6 +87,7 @@ impl State {
         (tables.tokens, tables.suspended_tokens) = (self.tokens.clone(), self.suspended_tokens.clone());
         tables.restore_review = self.restore_review;
         (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
+        tables.strides.is_unconfirmed = self.strides.is_unconfirmed;
         if is_attested || self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
             tables.leases.attest_unlisted_set();
         }
@@ -113,6 +114,7 @@ impl State {
         let absent_hosts = (0..self.hosts.len().az::<HostIndex>()).filter(|&host| self.get_session_id(host).is_none());
         let absent_hosts = absent_hosts.collect();
         self.tables.lineage.record_verification(absent_hosts);
+        self.tables.skip_start = None;
         self.publish_lineage();
         self.accept()
     }

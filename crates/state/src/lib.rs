@@ -39,6 +39,7 @@ mod rule_writes;
 mod sessions;
 mod skipped_revisions;
 mod snapshot;
+mod term_strides;
 mod uploads;
 mod validation;
 mod versions;
@@ -174,6 +175,11 @@ pub struct Tables {
     /// The same for the histories before a restore, whose versions the policies and address sets keep.
     #[serde(skip)]
     inherited_skipped_revisions: Vector<Range<Revision>>,
+    /// Set from a recovery until its verification or its first write, if revisions are unique.
+    #[serde(skip)]
+    skip_start: Option<skipped_revisions::SkipStart>,
+    #[serde(skip)]
+    strides: term_strides::TermStrides,
 }
 
 impl Tables {
@@ -220,6 +226,8 @@ impl Tables {
             first_spec_versions: OrdMap::new(),
             skipped_revisions: Vector::new(),
             inherited_skipped_revisions: Vector::new(),
+            skip_start: None,
+            strides: Default::default(),
         }
     }
 
@@ -323,13 +331,16 @@ impl State {
     /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
     pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
         let is_new_era = self.tables.lineage.record_term(term, self.tables.revision);
-        self.tables.revision += 1;
+        if is_new_era {
+            self.record_skip_start();
+        }
+        self.advance_revision(term);
         if is_new_era {
             self.start_era();
         }
         self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
-            self.tables.feature_level = self.feature_level.max(request.feature_level);
+            self.raise_feature_level(request.feature_level);
         }
         self.record_last_term(term);
         self.tables.start_records();
@@ -438,9 +449,10 @@ impl State {
             Command::ExpireRevocations { through } => return self.expire_revocations(through),
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::RestartHistory { history } => return self.restart_history(term, history),
-            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us, None),
+            Command::SkipRevisions { era, unix_time_us } => return self.skip_revisions(era, unix_time_us),
+            Command::ConfirmStrides => return self.confirm_strides(),
             Command::SkipRevisionsAfter { era, unix_time_us, committed_revision } => {
-                return self.skip_revisions(era, unix_time_us, Some(committed_revision));
+                return self.skip_unproven_revisions(era, unix_time_us, committed_revision);
             }
             Command::RepeatStaging { id, target, epoch } => {
                 return self.find_open_staging(&id, &target, epoch).ok_or(Refusal::NotStaged { vm: id, epoch });

@@ -27,7 +27,8 @@ impl Refusal {
             UnknownVersion { .. } => (404, "unknown-version"),
             ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => (403, "forbidden"),
             RepeatedPolicy { .. } | TooManyPolicies { .. } | TooManyNics(_) | RepeatedId(_) => (400, "invalid-request"),
-            TooLarge { .. } => (413, "body-too-large"),
+            TooLarge { .. } | TooManyAuditRecords { .. } => (413, "body-too-large"),
+            SkipPending => (503, "history-unverified"),
             VersionMismatch { .. } | ItemVersionMismatch { .. } => (412, "version-mismatch"),
             UnknownHost(_) => (422, "unknown-host"),
             UnknownNic { .. } => (422, "unknown-nic"),
@@ -68,7 +69,13 @@ impl Refusal {
         use Refusal::*;
         matches!(
             self,
-            Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing | RulesChanged(_)
+            SkipPending
+                | Settling(_)
+                | VmBeingDeleted(_)
+                | BaseMoved(_)
+                | UploadIncomplete
+                | PredecessorMissing
+                | RulesChanged(_)
         )
     }
 }

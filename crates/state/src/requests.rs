@@ -150,6 +150,10 @@ impl State {
 
     pub(super) fn apply_once(&mut self, term: Term, mut request: Request) -> Result<Outcome, Refusal> {
         let is_level_3 = self.feature_level >= LEVEL_3;
+        // The API waits for the skip, but a request can outlast a recovery. It would get a lost write's revision.
+        if request.author.is_some() && self.has_unique_revisions() && self.is_skip_due() {
+            return Err(Refusal::SkipPending);
+        }
         if let Some(refusal) = request.idempotency.and_then(|idempotency| self.find_refusal(idempotency)) {
             return Err(refusal);
         }

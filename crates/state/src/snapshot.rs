@@ -70,6 +70,9 @@ pub(crate) enum Record {
     InheritedSkippedRevisions(std::ops::Range<Revision>),
     SuspendedToken([u8; 32], super::Token),
     RestoreReview(super::restore_review::RestoreReview),
+    StrideGap(std::ops::Range<Revision>),
+    UnconfirmedStrides,
+    SkipStart(super::skipped_revisions::SkipStart),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -124,6 +127,9 @@ impl Tables {
             .chain(self.inherited_skipped_revisions.iter().cloned().map(Record::InheritedSkippedRevisions))
             .chain(self.suspended_tokens.iter().map(|(&digest, token)| Record::SuspendedToken(digest, token.clone())))
             .chain(self.restore_review.map(Record::RestoreReview))
+            .chain(self.strides.gaps.iter().cloned().map(Record::StrideGap))
+            .chain(self.strides.is_unconfirmed.then_some(Record::UnconfirmedStrides))
+            .chain(self.skip_start.map(Record::SkipStart))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -212,6 +218,9 @@ impl Tables {
                 Record::InheritedSkippedRevisions(range) => self.inherited_skipped_revisions.push_back(range),
                 Record::SuspendedToken(digest, token) => _ = self.suspended_tokens.insert(digest, token),
                 Record::RestoreReview(review) => self.restore_review = Some(review),
+                Record::StrideGap(range) => self.strides.gaps.push_back(range),
+                Record::UnconfirmedStrides => self.strides.is_unconfirmed = true,
+                Record::SkipStart(start) => self.skip_start = Some(start),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -110,6 +110,7 @@ pub struct StoreNode {
     /// The era of Raft's term, as of the last entry or snapshot.
     raft_era: Era,
     /// The snapshot or a later entry shows that the log had committed this revision before any recovery that has yet to skip.
+    /// Only a recovery during the upgrade from release 0.3 needs it.
     committed_revision: Revision,
     /// The log had entries when the process started, so applying its first one does not show when the history began.
     has_stored_entries: bool,
@@ -167,12 +168,12 @@ impl StoreNode {
         self.leader.as_mut().zip(self.replica.as_ref())
     }
 
-    /// Returns the entry for [`StoreAction::ProposeSkip`]. `log_tail` is the last term of the log that survived the recovery, and
-    /// the number of entries at its end that no majority of the disks held, if that is known.
-    pub fn build_skip(&self, era: Era, unix_time_us: u64, log_tail: Option<(Term, u64)>) -> Command {
-        let replicated = log_tail.and_then(|(term, count)| self.get_state()?.find_replicated_revision(term, count));
-        let committed_revision = self.committed_revision.max(replicated.unwrap_or(0));
-        Command::SkipRevisionsAfter { era, unix_time_us, committed_revision }
+    /// Returns the entry for [`StoreAction::ProposeSkip`].
+    pub fn build_skip(&self, era: Era, unix_time_us: u64) -> Command {
+        match self.get_state().is_some_and(|state| state.has_unique_revisions()) {
+            true => Command::SkipRevisions { era, unix_time_us },
+            false => Command::SkipRevisionsAfter { era, unix_time_us, committed_revision: self.committed_revision },
+        }
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<StoreAction> {

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +13,6 @@ use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachi
 use epochwall_lease::StoreToWitness;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_4};
-use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_state::command::{Outcome, Refusal, Request};
@@ -38,8 +37,6 @@ const APPLY_SLICE: Duration = Duration::from_millis(1);
 pub struct Machine {
     pub(crate) core: Mutex<StoreCore>,
     consensus: OnceLock<Consensus<Self>>,
-    /// This value, for the tasks that its actions start.
-    handle: Weak<Self>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
     /// That of the applied state, for proposals that do not lock `core`.
@@ -108,9 +105,8 @@ impl Machine {
             outbox: Outbox::default(),
             timer_deadline: None,
         };
-        Ok(Arc::new_cyclic(|handle| Self {
+        Ok(Arc::new(Self {
             core: Mutex::new(core),
-            handle: handle.clone(),
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
             feature_level: AtomicU32::new(0),
@@ -157,12 +153,6 @@ impl Machine {
         }
     }
 
-    async fn propose_skip(self: Arc<Self>, consensus: Consensus<Self>, era: Era) {
-        let log_tail = consensus.find_log_tail(era).await.map(|tail| (tail.term, tail.entry_count));
-        let command = self.core.lock().node.build_skip(era, read_unix_time_us(), log_tail);
-        consensus.propose_detached(self.encode_request(&command.into()));
-    }
-
     fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
         match action {
             StoreAction::SendToRelay(link, _) | StoreAction::ServeBody(link, _) if core.is_outdated_relay(link) => {
@@ -186,9 +176,8 @@ impl Machine {
                 }
             }
             StoreAction::ProposeSkip(era) => {
-                if let (Some(consensus), Some(machine)) = (self.consensus.get(), self.handle.upgrade()) {
-                    self.runtime.spawn(machine.propose_skip(consensus.clone(), era));
-                }
+                let command = core.node.build_skip(era, read_unix_time_us());
+                self.start_action(core, StoreAction::Propose(command));
             }
             StoreAction::Resolve(watch, resolution) => {
                 if let Some(watcher) = core.watchers.remove(&watch) {
@@ -303,6 +292,7 @@ impl StateMachine for Machine {
             self.update(|core, now| {
                 for (term, request) in requests.by_ref() {
                     let (output, values) = core.node.apply_entry(term, request, now);
+                    self.logged_access.lock().applied_count += 1;
                     outputs.push(output);
                     garbage.push(values);
                     if read_authority_clock() >= now + APPLY_SLICE {
@@ -330,7 +320,11 @@ impl StateMachine for Machine {
         let _context = self.runtime.enter();
         let state = State::from(Tables::read_snapshot(reader).map_err(io::Error::other)?);
         self.endpoint.set_revoked_serials(state.revoked_serials.iter().cloned().collect());
-        drop(self.update(|core, _| core.node.restore_state(state)));
+        drop(self.update(|core, _| {
+            // A snapshot from the leader covers every previewed entry that has committed.
+            self.logged_access.lock().created_tokens.clear();
+            core.node.restore_state(state)
+        }));
         Ok(())
     }
 }

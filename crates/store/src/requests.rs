@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Context;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_consensus::ProposeError;
+use epochwall_consensus::{MAX_UNCOMMITTED_WEIGHT, MIN_TERM_INTERVAL, ProposeError};
+use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::lineage::{MICROSECONDS_PER_REVISION, TERM_STRIDE};
 use epochwall_protocol::{HostIndex, SessionId, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{State, Tables};
@@ -15,6 +17,11 @@ use epochwall_store_core::leader::{Condition, Leader, Resolution, WatchId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::Store;
+
+// A log's uncommitted entries are proposals and one change of the membership.
+const _: () = assert!(MAX_UNCOMMITTED_WEIGHT as u64 + 1 < TERM_STRIDE);
+// Continual elections leave a third of a history's revisions, over 160,000 per second, to writes.
+const _: () = assert!((3 * TERM_STRIDE * MICROSECONDS_PER_REVISION) as u128 <= 2 * MIN_TERM_INTERVAL.as_micros());
 
 /// Further writes are refused as overload.
 const UNCOMMITTED_WRITE_LIMIT: usize = 4096;
@@ -79,12 +86,15 @@ impl Store {
     }
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
-    pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+    pub async fn submit(&self, mut request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         // Below feature level 4, the entry could not carry the requirement.
         if let Some(level) = *request.required_level {
             self.read_leader(|_, state, _| state.check_fleet_level(level))?.map_err(StoreError::Refused)?;
         }
+        // The API relies on this level, also for data of release 0.2 whose level waits for an absent voter.
+        request.feature_level = request.feature_level.max(LEVEL_3);
         self.wait_for_holds(&request.command).await;
+        let weight = request.compute_weight();
         let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);
         if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {
             return Err(StoreError::Overloaded);
@@ -104,12 +114,15 @@ impl Store {
         let queued_flag = is_queued.clone();
         let future = Box::pin(async move {
             let _permits = (permit, large_permit);
-            store.0.consensus.propose_and_notify(data, || queued_flag.store(true, Ordering::Relaxed)).await
+            store.0.consensus.propose_and_notify(data, weight, || queued_flag.store(true, Ordering::Relaxed)).await
         });
         match (Proposal { future: Some(future), is_queued }).wait_for_result(on_queued).await {
             Ok(output) => Ok(output?),
             Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),
             Err(ProposeError::OutcomeUnknown) => Err(StoreError::OutcomeUnknown),
+            Err(ProposeError::TooHeavy(count)) => {
+                Err(Refusal::TooManyAuditRecords { count, limit: MAX_UNCOMMITTED_WEIGHT }.into())
+            }
             Err(ProposeError::TooLarge(size_bytes)) => Err(Refusal::TooLarge(size_bytes).into()),
         }
     }

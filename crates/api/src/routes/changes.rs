@@ -38,7 +38,7 @@ pub async fn get_change(
                 format!("revision {revision} precedes a restore, which may have discarded it; read the policy or VM");
             Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
         } else {
-            Ok(state.is_skipped(revision))
+            Ok(state.is_in_stride(revision) || state.is_skipped(revision))
         }
     };
     // An acknowledgement is permanent, so only a refusal needs to be linearizable.
@@ -50,7 +50,9 @@ pub async fn get_change(
         if let Some(write) = placement {
             wait_for_skipped_placement(&call, revision, write).await?;
         }
-        let detail = format!("a recovery of the store may have lost revision {revision}; read the policy or VM");
+        let detail = format!(
+            "no write has revision {revision}, or a recovery of the store may have lost it; read the policy or VM"
+        );
         return Err(ApiError::new(StatusCode::GONE, "history-replaced", detail));
     }
     if let Some(write) = placement {
@@ -84,6 +86,8 @@ pub async fn get_change(
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
 }
 
+/// Only a recovery without confirmed strides, as by release 0.3, leaves a placement in a skipped range.
+///
 /// Returns once the host of `write` is ready, or its epoch is revoked. After a 410 the caller reads the VM and waits for its
 /// `version`, which covers no placement. The state is unknown until then, because a lost write may have had `revision` too.
 async fn wait_for_skipped_placement(call: &Call, revision: Revision, write: PlacementWrite) -> Result<()> {

@@ -51,8 +51,10 @@ pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathI
 fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Command {
     let (id, target) = (id.clone(), target.clone());
     let Some(expected_epoch) = expected_epoch else { return Command::PrepareMigration { id, target } };
-    // `/v1/changes` cannot tell a staging in a skipped range from a write that a recovery lost.
-    if state.is_skipped(expected_epoch) && state.find_open_staging(&id, &target, expected_epoch).is_some() {
+    // A staging that has survived a recovery may never have been answered, and its caller waits for it this way.
+    if expected_epoch < state.lineage.get_first_revision()
+        && state.find_open_staging(&id, &target, expected_epoch).is_some()
+    {
         return Command::RepeatStaging { id, target, epoch: expected_epoch };
     }
     match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {

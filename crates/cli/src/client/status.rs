@@ -72,7 +72,7 @@ pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) 
     let prefix = if std::io::stdout().is_terminal() && !context.is_json { CLEAR_SCREEN } else { "" };
     let mut ticks = tokio::time::interval(interval);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut previous: Option<(Instant, u64)> = None;
+    let mut previous: Option<(Instant, u64, u64)> = None;
     for _ in 0..count.unwrap_or(u64::MAX) {
         if is_output_closed() {
             break;
@@ -80,8 +80,10 @@ pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) 
         ticks.tick().await;
         match fetch_status(&context.client).await {
             Ok(status) => {
-                let revision = status.cluster.revision;
-                let rate = previous.replace((Instant::now(), revision)).map(|(time, earlier_revision)| {
+                let (term, revision) = (status.cluster.term, status.cluster.revision);
+                // An election advances the revision without any write.
+                let earlier = previous.replace((Instant::now(), term, revision)).filter(|sample| sample.1 == term);
+                let rate = earlier.map(|(time, _, earlier_revision)| {
                     revision.saturating_sub(earlier_revision) as f64 / time.elapsed().as_secs_f64()
                 });
                 context.print(&status, |status| format!("{prefix}{}\n", format_status(status, rate)))?;

@@ -55,14 +55,6 @@ pub struct Recovery {
     pub required_log_id: Option<LogId>,
 }
 
-/// The entries at the end of the most advanced log that were on no majority of the disks when a recovery began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogTail {
-    /// The term of the log's last entry.
-    pub term: u64,
-    pub entry_count: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum WaitReason {
     #[error("no reachable store holds a cluster's data; start the others, or run `epochwall store init` once")]
@@ -174,35 +166,6 @@ pub fn decide_admission(
         return Decision::Wait(WaitReason::Election);
     }
     Decision::Recover(Recovery { raft_id, vote: Vote::new(term, NO_CANDIDATE), required_log_id: winner.last_log_id })
-}
-
-/// Returns how much of the most advanced log no majority of its voters holds, or `None` if the disks prove nothing.
-///
-/// An entry that a majority holds in its own term is committed. Any later one may have lost its index to a later leader, if
-/// the disks that knew of that leader were replaced or rolled back.
-///
-/// `has_entry` looks in the most advanced log, or returns false if that is another node's.
-pub fn find_log_tail(reports: &[Report], has_entry: impl Fn(LogId) -> bool) -> Option<LogTail> {
-    let newest = reports.iter().max_by_key(|report| report.last_log_id)?;
-    let (last_log_id, membership) = (newest.last_log_id?, newest.membership.as_ref()?);
-    // Voters that stop one after another can leave the first entry of a term on its leader's disk alone.
-    let is_on_one_disk = reports.iter().filter(|report| report.last_log_id == Some(last_log_id)).count() == 1;
-    let previous_index = last_log_id.index.checked_sub(1).filter(|_| is_on_one_disk);
-    let find_index = |raft_id: RaftId| {
-        let name = &membership.get_node(&raft_id)?.name;
-        let log_id = reports.iter().find(|report| report.peer.name == *name)?.last_log_id?;
-        if log_id.leader_id == last_log_id.leader_id {
-            return Some(log_id.index);
-        }
-        let index = previous_index.filter(|&index| has_entry(LogId::new(log_id.leader_id, index)))?;
-        Some(index.min(log_id.index))
-    };
-    let is_on_majority = |index: &u64| {
-        let configs = membership.get_joint_config();
-        configs.iter().all(|voters| is_majority(voters, |raft_id| find_index(raft_id) >= Some(*index)))
-    };
-    let committed_index = membership.voter_ids().filter_map(find_index).filter(is_on_majority).max()?;
-    Some(LogTail { term: last_log_id.leader_id.term, entry_count: last_log_id.index - committed_index })
 }
 
 /// Returns the first term from `term` on whose era matches `seed`, which the voters' processes share.

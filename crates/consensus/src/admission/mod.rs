@@ -20,9 +20,8 @@ use anyhow::bail;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
-pub use self::decision::LogTail;
 pub(crate) use self::decision::Report;
-use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id, find_log_tail};
+use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id};
 use self::peer_query::{Answers, PeerQuery};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};
@@ -139,7 +138,6 @@ impl AdmissionTask {
             Decision::Wait(reason) => return Ok(Some(reason)),
             Decision::Recover(recovery) => {
                 let era = recovery.vote.leader_id.term / crate::TERMS_PER_ERA;
-                self.record_log_tail(era);
                 // An instance with another id belongs to an interrupted path 2.
                 if node.get_instance().is_none_or(|instance| instance.raft_id != recovery.raft_id) {
                     *node.vacated_addresses.lock() = VacatedAddresses {
@@ -157,16 +155,6 @@ impl AdmissionTask {
             ),
         }
         Ok(None)
-    }
-
-    fn record_log_tail(&self, era: u64) {
-        let (log, reports) = (&self.node.storage.log, &self.previous_reports);
-        let is_most_advanced = reports.iter().all(|report| report.last_log_id <= log.shared.get_position().1);
-        let tail = find_log_tail(reports, |log_id| is_most_advanced && log.contains(log_id));
-        // Once the era has an entry, its leader may have copied the tail to other disks.
-        if let Some(tail) = tail.filter(|tail| tail.term / crate::TERMS_PER_ERA < era) {
-            *self.node.log_tail.lock() = Some((era, tail));
-        }
     }
 
     async fn join_leader(&mut self, cluster_id: u64, leader: &Peer, membership: &Membership) -> anyhow::Result<()> {

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::decision::{
-    Decision, LogTail, Recovery, Report, WaitReason, decide_admission, find_cluster_id, find_log_tail,
-};
+use super::decision::{Decision, Recovery, Report, WaitReason, decide_admission, find_cluster_id};
 use crate::TERMS_PER_ERA;
 use crate::types::{Membership, NO_CANDIDATE, Peer, RaftId, Vote, create_log_id};
 
@@ -116,30 +114,4 @@ fn recovery_needs_two_equal_rounds() {
     previous_reports[2].process_nonce += 1;
     let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &BTreeMap::new(), false, false);
     assert_eq!(decision, Decision::Wait(WaitReason::ChangingReports));
-}
-
-#[test]
-fn the_log_tail_starts_after_the_last_entry_that_a_majority_holds_in_the_last_term() {
-    let find_tail = |log_ids: [(u64, u64); 3], configs: &[&[RaftId]]| {
-        let reports: Vec<_> =
-            (1..).zip(log_ids).map(|(number, log_id)| create_report(number, log_id, configs)).collect();
-        find_log_tail(&reports, |_| false)
-    };
-    let create_tail = |entry_count| Some(LogTail { term: 4, entry_count });
-    assert_eq!(find_tail([(4, 50), (4, 50), (1, 10)], &[&[1, 2, 3]]), create_tail(0));
-    assert_eq!(find_tail([(4, 20), (4, 50), (4, 10)], &[&[1, 2, 3]]), create_tail(30));
-    assert_eq!(find_tail([(4, 50), (4, 50), (4, 10)], &[&[1, 2, 3], &[1, 3]]), create_tail(40));
-    assert_eq!(find_tail([(4, 50), (3, 60), (3, 60)], &[&[1, 2, 3]]), None);
-}
-
-#[test]
-fn an_election_that_reached_one_disk_leaves_the_term_before_it_as_proof() {
-    // The most advanced log has term 4 through index 50, and then the first entry of term 5.
-    let has_entry = |log_id| log_id == create_log_id(4, 50) || log_id == create_log_id(5, 51);
-    for (other_log_id, expected_count) in [((4, 60), Some(1)), ((4, 45), Some(6)), ((3, 60), None)] {
-        let log_ids = (1..).zip([(5, 51), other_log_id, (1, 10)]);
-        let reports: Vec<_> = log_ids.map(|(number, log_id)| create_report(number, log_id, &[&[1, 2, 3]])).collect();
-        let expected = expected_count.map(|entry_count| LogTail { term: 5, entry_count });
-        assert_eq!(find_log_tail(&reports, has_entry), expected);
-    }
 }

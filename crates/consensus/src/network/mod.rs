@@ -66,8 +66,8 @@ pub(crate) struct Description {
     pub last_applied: Option<LogId>,
     /// The node has a new cluster's directory, and proof that no earlier process has used it.
     pub is_first_start: bool,
-    /// With the era that the node's recovery began.
-    pub log_tail: Option<(u64, crate::LogTail)>,
+    /// Release 0.3 takes `None` for a recovery whose disks proved no entry committed.
+    pub unused_log_tail: Option<(u64, u64, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]

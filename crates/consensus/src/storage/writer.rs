@@ -16,6 +16,7 @@ use super::mark::{HighWaterMark, MarkFile};
 use super::record::{HEADER_BYTES, Header, Kind, Location};
 use super::replay::Replay;
 use super::segment::{Segment, SegmentAllocator};
+use crate::MIN_TERM_INTERVAL;
 use crate::types::{Entry, LogId, RaftId, Types, Vote};
 
 /// A larger payload is written from its own buffer.
@@ -55,6 +56,8 @@ pub struct Writer {
     unsynced_locations: Vec<(LogId, Location)>,
     next_sequence: u64,
     vote: Option<Vote>,
+    /// When the term of `vote` last changed. At first the writer's start, because an earlier process may just have changed it.
+    term_changed_at: Instant,
     last_log_id: Option<LogId>,
     mark_file: MarkFile,
     /// What `mark_file` holds, once this writer has set an owner.
@@ -105,6 +108,7 @@ impl Writer {
             unsynced_locations: Vec::new(),
             next_sequence: replay.next_sequence,
             vote,
+            term_changed_at: Instant::now(),
             last_log_id,
             mark_file,
             mark: None,
@@ -167,7 +171,11 @@ impl Writer {
         match operation {
             Operation::Append(entries) => entries.iter().try_for_each(|entry| self.write_entry(entry))?,
             Operation::SaveVote(vote) => {
-                self.vote = Some(vote);
+                // Elections treat this wait as a slow disk, so none is superseded because of it.
+                if self.vote.replace(vote).is_none_or(|previous| previous.leader_id.term < vote.leader_id.term) {
+                    std::thread::sleep(MIN_TERM_INTERVAL.saturating_sub(self.term_changed_at.elapsed()));
+                    self.term_changed_at = Instant::now();
+                }
                 self.write_vote()?;
             }
             Operation::TruncateAfter(last_log_id) => {

@@ -6,6 +6,7 @@ mod file_faults;
 mod leadership;
 mod membership;
 mod progress;
+mod proposal_bounds;
 mod proxy;
 mod raft_peer;
 mod random_faults;

@@ -184,22 +184,3 @@ async fn a_commit_does_not_show_that_every_voter_holds_the_entry() {
     cluster.commit_without_store_2().await;
     assert!(!cluster.get_consensus(cluster.wait_for_leader().await).wait_for_every_voter().await);
 }
-
-#[tokio::test]
-async fn a_recovery_reports_a_log_tail_only_if_a_majority_has_kept_its_disk() {
-    for erased_count in [1, 2] {
-        let mut cluster = Cluster::start_with_stable_leader().await;
-        cluster.write_entries(5).await;
-        cluster.wait_until_converged().await;
-        cluster.power_off_stores(0..3).await;
-        (1..=erased_count).for_each(|index| cluster.erase_disk(index));
-        cluster.start_stores(0..3).await;
-        cluster.wait_until_converged().await;
-        let era = cluster.get_status(0).term / crate::TERMS_PER_ERA;
-        for index in 0..3 {
-            let tail = cluster.get_consensus(index).find_log_tail(era).await;
-            assert_eq!(tail.is_some(), erased_count == 1, "erased_count={erased_count}, tail={tail:?}");
-            assert_eq!(cluster.get_consensus(index).find_log_tail(era + 1).await, None);
-        }
-    }
-}

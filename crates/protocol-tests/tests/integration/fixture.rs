@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, Direction, Id, Reference, Rule, RuleSet, VmIdentity};
-use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel};
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::{GrantState, SessionRequest, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Term, compute_digest};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
@@ -135,6 +135,12 @@ pub fn assert_unchanged(before: &Tables, after: &Tables) {
     assert!(encode_snapshot(&expected) == encode_snapshot(after), "{before:?} changed to {after:?}");
 }
 
+pub fn lower_to_level_3(state: State) -> State {
+    let mut tables = Tables::clone(&state);
+    tables.feature_level = LEVEL_3;
+    tables.into()
+}
+
 pub struct Fixture {
     pub state: State,
     /// The epoch at which `vm` is active on host 0.
@@ -150,6 +156,10 @@ impl Fixture {
     pub fn with_level(feature_level: FeatureLevel) -> Self {
         let mut tables = Tables::new(1, Duration::from_secs(5));
         tables.feature_level = feature_level;
+        if feature_level >= LEVEL_4 {
+            // The first entry then makes no stride, and has revision 1.
+            tables.lineage.record_last_term(TERM);
+        }
         let mut fixture = Self { state: tables.into(), first_epoch: 0 };
         for host in 0..HOSTS.len() {
             fixture.accept(open_session(host, 0, &[]));

@@ -1,8 +1,10 @@
 //! What the leader and the witnesses do after a recovery that may have lost entries, and after a restore.
 
 mod lost_sessions;
+mod released_skips;
 mod restores;
 mod skips;
+mod strides;
 mod tails;
 
 use std::time::Duration;
@@ -36,8 +38,6 @@ struct World {
     /// Otherwise proposals are lost.
     is_committing: bool,
     is_skip_committing: bool,
-    /// What a recovery learns from the disks.
-    log_tail: Option<(Term, u64)>,
     now: Time,
     is_watch_resolved: bool,
 }
@@ -45,6 +45,10 @@ struct World {
 impl World {
     /// Returns a world whose witnesses form a set that every host knows.
     fn start() -> Self {
+        Self::start_from(Fixture::new().state)
+    }
+
+    fn start_from(state: State) -> Self {
         let create_witness = |index: u64| {
             let (id, address) = (format!("witness-{index}"), format!("witness-{index}:7400"));
             Witness::new(Member { id: parse_id(&id), address, failure_domain: id }, index, Time::ZERO)
@@ -56,11 +60,10 @@ impl World {
             connected_count: 3,
             is_committing: true,
             is_skip_committing: true,
-            log_tail: Some((TERM, 0)),
             now: Time::ZERO,
             is_watch_resolved: false,
         };
-        world.elect(Fixture::new().state, TERM);
+        world.elect(state, TERM);
         // The hosts report the set's announcement, and then its installation.
         for _ in 0..2 {
             world.run_for(LEASE / 20);
@@ -183,7 +186,7 @@ impl World {
                     StoreAction::Propose(command) if self.is_committing => self.commit(command),
                     StoreAction::ProposeSkip(era) if self.is_committing && self.is_skip_committing => {
                         let unix_time_us = self.get_state().history + now.as_micros().az::<u64>();
-                        self.commit(self.node.build_skip(era, unix_time_us, self.log_tail));
+                        self.commit(self.node.build_skip(era, unix_time_us));
                     }
                     StoreAction::SendToWitness(link, message) => {
                         if let Some(reply) = self.witnesses[link.az::<usize>()].handle_message(&message, now) {
@@ -442,7 +445,8 @@ fn the_disk_of_a_host_from_another_cluster_does_not_stop_a_recovery() {
 #[test]
 fn a_reused_revision_has_another_body_key_than_the_lost_one() {
     let survived = World::start().get_state().clone();
-    let [lost_key, reused_key, other_key] = [TERM, RECOVERY_TERM, 2 * RECOVERY_TERM].map(|term| {
+    // An era's first term makes no stride.
+    let [lost_key, reused_key, other_key] = [TERM, 7 * TERMS_PER_ERA, 14 * TERMS_PER_ERA].map(|term| {
         let mut state = survived.clone();
         let _ = state.apply(term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);

@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 /// The fixture's revision. Its VM is on host 0, at the epoch before this.
 const BACKUP: Revision = 8;
-const HISTORY: Revision = 1000;
+const HISTORY: Revision = 1_000_000;
 
 /// A VM's id, its epoch, and whether it runs on the host.
 type Claim<'a> = (&'a str, Epoch, bool);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochwall_lease::FencerConfig;
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel};
 use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY};
 use epochwall_store_core::EFFECT_LOG_LIMIT_BYTES;
 
@@ -15,6 +16,8 @@ pub struct Config {
     pub host_count: usize,
     pub fencer: FencerConfig,
     pub has_zones: bool,
+    /// The initial one. Only a submitted `RaiseFeatureLevel` raises it.
+    pub feature_level: FeatureLevel,
     /// The initial lease.
     pub lease: Duration,
     /// The first history's.
@@ -50,6 +53,7 @@ impl Default for Config {
             host_count: 3,
             fencer: FencerConfig::default(),
             has_zones: false,
+            feature_level: FEATURE_LEVEL,
             lease: Duration::from_secs(5),
             max_lease: Duration::from_secs(5),
             relay_capacity: DEDICATED_CAPACITY,

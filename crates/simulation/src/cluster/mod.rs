@@ -115,6 +115,9 @@ impl Cluster {
         let nodes: Vec<_> = names.map(create_node).collect();
         assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());
         let mut tables = Tables::new(1, config.lease);
+        tables.feature_level = config.feature_level;
+        // The first entry then has revision 1 at every level. Session ids seed the hosts' renewal times.
+        tables.lineage.record_last_term(1);
         tables.leases.set_max_lease(config.max_lease.max(config.lease));
         let mut cluster = Self {
             random,

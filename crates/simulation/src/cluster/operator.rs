@@ -9,7 +9,7 @@ use epochwall_state::command::Command;
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::Suspension;
 
-use super::raft::Raft;
+use super::raft::{Entry, Raft};
 use super::stores::Store;
 use super::{Cluster, Exit, Fault, NodeId};
 use crate::oracle::Oracle;
@@ -45,6 +45,7 @@ impl Cluster {
     pub fn fork_log(&mut self, tail_length: usize) -> Option<Backup> {
         let leader = self.get_leader().filter(|_| self.is_log_committed())?;
         let (Backup(tables, oracle, _), term) = (self.take_backup(), self.raft.term);
+        self.oracle.record_result(self.raft.record_tail(vec![Entry { term, request: None }; tail_length]));
         self.elect_leader(leader);
         (self.raft.term > term).then(|| Backup(tables, oracle, vec![term; tail_length]))
     }
@@ -101,9 +102,9 @@ impl Cluster {
         self.trace(0, format_args!("FAULT the log ends at revision {}", tables.revision));
         self.count(if tables.revision < self.get_state().revision { "disk losses" } else { "power losses" });
         self.oracle.record_disk_loss(oracle, Position { era, ..tables.get_position() });
-        let mut state = State::from(tables);
-        tail.into_iter().for_each(|term| drop(state.apply(term, None)));
-        self.replace_log(&state, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
+        self.raft.record_losses(tables.revision);
+        self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
+        tail.into_iter().for_each(|term| self.raft.commit_surviving_entry(term));
     }
 
     /// Restarts every witness, and attests that no unlisted set runs. Returns false if the store needs no attestation.
@@ -145,16 +146,17 @@ impl Cluster {
     }
 
     fn get_highest_revision(&self) -> Revision {
-        self.get_state().revision.max(self.raft.replaced_revision)
+        self.get_state().revision.max(self.raft.issued.replaced_revision)
     }
 
     fn replace_log(&mut self, tables: &Tables, term: Term, exit: Exit) {
-        let replaced_revision = self.get_highest_revision();
+        self.raft.issued.replaced_revision = self.get_highest_revision();
+        let issued = std::mem::take(&mut self.raft.issued);
         let stores = self.list_stores();
         self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
         stores.clone().for_each(|node| self.inject(Fault::Stopped(node, exit)));
         self.raft = Raft::new(tables, term, self.now);
-        self.raft.replaced_revision = replaced_revision;
+        self.raft.issued = issued;
         self.stores.fill_with(|| Store::new(tables.clone()));
         self.api.cancel_watches();
         stores.for_each(|node| self.repair(Fault::Stopped(node, exit)));

@@ -12,6 +12,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{Cluster, Fault, Input, NodeId};
+use crate::oracle::revisions::IssuedRevisions;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
@@ -28,8 +29,8 @@ pub(super) struct Raft {
     /// The result of the committed entries.
     pub state: State,
     pub supervise_at: Time,
-    /// The highest revision of any log that this one has replaced.
-    pub replaced_revision: Revision,
+    /// It outlasts this log.
+    pub issued: IssuedRevisions,
     committed: BTreeMap<Revision, Entry>,
     tail: VecDeque<Entry>,
     pub term: Term,
@@ -43,7 +44,7 @@ impl Raft {
         Self {
             state: tables.clone().into(),
             supervise_at: now,
-            replaced_revision: 0,
+            issued: IssuedRevisions::default(),
             committed: BTreeMap::new(),
             tail: VecDeque::new(),
             term,
@@ -52,12 +53,26 @@ impl Raft {
         }
     }
 
-    fn check_revision_unused(&self) -> Result<(), String> {
-        let (revision, replaced) = (self.state.revision, self.replaced_revision);
-        if revision > replaced {
-            return Ok(());
-        }
-        Err(format!("the log serves from revision {revision}, and a lost log has issued revisions through {replaced}"))
+    /// Records the revisions that `tail` would get if it committed now. A skip that does not commit exempts the rest.
+    pub fn record_tail(&mut self, tail: Vec<Entry>) -> Result<(), String> {
+        let is_skip = |request: &Request| matches!(request.command, Command::SkipRevisions { .. });
+        let mut state = self.state.clone();
+        tail.into_iter().take_while(|entry| !entry.request.as_ref().is_some_and(is_skip)).try_for_each(|entry| {
+            let _ = state.apply(entry.term, entry.request);
+            self.issued.record_entry(&state, entry.term)
+        })
+    }
+
+    /// Adds an entry of a recovered disk, which no snapshot contains.
+    pub fn commit_surviving_entry(&mut self, term: Term) {
+        let _ = self.state.apply(term, None);
+        self.committed.insert(self.state.revision, Entry { term, request: None });
+    }
+
+    /// Records that a disk loss removes the committed entries after revision `last`.
+    pub fn record_losses(&mut self, last: Revision) {
+        let requests = self.committed.range(last + 1..).filter(|(_, entry)| entry.request.is_some());
+        self.issued.record_losses(self.state.history, requests.map(|(&revision, _)| revision));
     }
 
     /// Returns the committed entries after revision `applied` through revision `last`.
@@ -105,6 +120,7 @@ impl Cluster {
             return;
         }
         let raft = &mut self.raft;
+        self.oracle.record_result(raft.record_tail(raft.tail.clone().into()));
         raft.tail.truncate(self.random.random_range(0..=raft.tail.len()));
         raft.term += 1;
         raft.leader = Some(node);
@@ -135,10 +151,11 @@ impl Cluster {
             let request = entry.request.clone();
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
+            self.oracle.record_result(self.raft.issued.record_entry(&self.raft.state, entry.term));
             self.raft.committed.insert(self.raft.state.revision, entry);
             if let Some(request) = request {
                 if matches!(request.command, Command::VerifyHistory { .. }) && result.is_ok() {
-                    self.oracle.record_result(self.raft.check_revision_unused());
+                    self.oracle.record_result(self.raft.issued.check_service(&self.raft.state));
                 }
                 self.record_commit(&request, &result);
             }

@@ -157,9 +157,7 @@ impl Cluster {
             StoreAction::ProposeSkip(era) => {
                 self.count("skip proposals");
                 let unix_time_us = self.get_state().history + az::cast::<_, u64>(self.now.as_micros());
-                // The simulated voters have no disks of their own, so only the log shows what was committed.
-                if let Some(skip) = self.stores[node].machine.as_ref().map(|it| it.build_skip(era, unix_time_us, None))
-                {
+                if let Some(skip) = self.stores[node].machine.as_ref().map(|it| it.build_skip(era, unix_time_us)) {
                     self.propose(node, skip.into());
                 }
             }

@@ -5,6 +5,7 @@
 
 mod dependencies;
 mod ledger;
+pub(crate) mod revisions;
 mod revocations;
 mod truncations;
 

@@ -1,6 +1,7 @@
 //! Restores, and the loss of a majority's disks.
 
 use epochwall_lease::{LeaseCommand, MAX_RAISED_LEASE};
+use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::SetStatus;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
@@ -79,17 +80,21 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
 #[test]
 fn host_proves_a_lost_change_whose_revision_an_uncommitted_entry_has() {
     for exit in [None, Some(Exit::Upgrade), Some(Exit::PowerLoss)] {
-        run_scenario(Config { witness_count: 0, relay_count: 0, ..Config::default() }, |scenario| {
-            let disk = scenario.fork_log(100).unwrap();
-            scenario.enforce_change("web", LEASE);
-            scenario.lose_disks(disk);
-            if let Some(exit) = exit {
-                scenario.list_hosts().for_each(|host| scenario.restart_node(host, exit));
-            }
-            scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
-            let backup = scenario.take_backup();
-            scenario.restore_with_attestation(backup);
-        });
+        // From level 4 on, no entry has the revision of another.
+        run_scenario(
+            Config { witness_count: 0, relay_count: 0, feature_level: LEVEL_3, ..Config::default() },
+            |scenario| {
+                let disk = scenario.fork_log(100).unwrap();
+                scenario.enforce_change("web", LEASE);
+                scenario.lose_disks(disk);
+                if let Some(exit) = exit {
+                    scenario.list_hosts().for_each(|host| scenario.restart_node(host, exit));
+                }
+                scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+                let backup = scenario.take_backup();
+                scenario.restore_with_attestation(backup);
+            },
+        );
     }
 }
 

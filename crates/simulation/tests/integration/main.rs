@@ -36,4 +36,5 @@ mod stride_model;
 mod tables;
 mod takeovers;
 mod tentative_floors;
+mod term_strides;
 mod undecided_migrations;

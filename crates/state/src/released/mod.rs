@@ -5,6 +5,7 @@
 //! current types do. The types that are shared with `epochwall_policy` are pinned by this crate's golden files.
 
 pub(crate) mod log;
+mod recovery;
 pub(crate) mod snapshot;
 
 use epochwall_policy::ipnet::IpNet;

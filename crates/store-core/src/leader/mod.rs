@@ -423,6 +423,9 @@ impl Leader {
         if state.is_skip_due() && self.skip_timer.claim_proposal(now) {
             self.actions.push_back(StoreAction::ProposeSkip(state.lineage.get_era()));
         }
+        if state.is_stride_confirmation_due() && self.skip_timer.claim_proposal(now) {
+            self.propose(Command::ConfirmStrides);
+        }
         if !state.leases.has_secret() && self.secret_timer.claim_proposal(now) {
             self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
         }

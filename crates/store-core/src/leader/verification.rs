@@ -332,7 +332,7 @@ impl Verification {
             None => {}
         }
         if *continuity == Continuity::Recovered {
-            if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.lineage.get_first_revision()) {
+            if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.find_first_entry_of_era()) {
                 let hosts = hosts.into_iter().take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone());
                 return Some(Suspension::Hosts(hosts.collect()));
             }

@@ -4,7 +4,7 @@ use epochwall_protocol::lineage::choose_later_history;
 
 use super::*;
 
-const HISTORY: u64 = 1000;
+const HISTORY: u64 = 1_000_000;
 const UNLISTED_SET: SetId = HISTORY - 1;
 
 /// Returns a restored and attested world, and a position of the history that it replaces.
@@ -12,7 +12,7 @@ fn restore_world() -> (World, Position) {
     let mut world = World::start();
     let state = world.get_state().clone();
     let replaced = state.get_position();
-    world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+    world.elect(state.start_history(HISTORY).into(), RECOVERY_TERM);
     world.attest(UNLISTED_SET);
     world.request_sessions(0..3);
     (world, replaced)
@@ -22,7 +22,7 @@ fn restore_world() -> (World, Position) {
 fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_after_an_attestation() {
     for is_attested in [false, true] {
         let mut world = World::start();
-        world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
+        world.elect(world.get_state().clone().start_history(HISTORY).into(), RECOVERY_TERM);
         let set = HISTORY;
         world.attest(UNLISTED_SET);
         // A recovery in between must not end the wait.
@@ -47,7 +47,7 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
 #[test]
 fn a_faultless_restore_waits_for_an_attestation() {
     let mut world = World::start();
-    world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
+    world.elect(world.get_state().clone().start_history(HISTORY).into(), RECOVERY_TERM);
     let set = world.get_state().leases.find_unlisted_set().unwrap().id;
     world.request_sessions(0..3);
     world.run_for(2 * MAX_RAISED_LEASE);
@@ -64,7 +64,7 @@ fn no_entry_raises_the_lease_above_the_maximum() {
     let mut table = LeaseTable::new(1, LEASE / 5);
     for (revision, lease) in [(1, LEASE), (2, LEASE + Duration::from_millis(1))] {
         table.apply(revision, &LeaseCommand::SetLease(lease));
-        assert_eq!((table.get_lease(), table.start_history(1000).get_max_lease()), (LEASE, LEASE));
+        assert_eq!((table.get_lease(), table.start_history(HISTORY).get_max_lease()), (LEASE, LEASE));
     }
 }
 
@@ -88,7 +88,7 @@ fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
     world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
     world.run_for(LEASE / 10);
     assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
-    world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
+    world.elect(Fixture::new().state.start_history(HISTORY).into(), RECOVERY_TERM);
     world.attest(UNLISTED_SET);
     world.request_sessions(0..3);
     world.run_for(MAX_RAISED_LEASE);
@@ -107,7 +107,7 @@ fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
         let installation = Command::Lease(LeaseCommand::InstallSet { id, kind: SetKind::Store, members });
         state.apply(TERM, Some(installation.into())).0.unwrap();
         let position = state.get_position();
-        world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+        world.elect(state.start_history(HISTORY).into(), RECOVERY_TERM);
         world.attest(UNLISTED_SET);
         world.run_for(2 * LEASE);
         let session =
@@ -158,7 +158,7 @@ fn a_relay_does_not_forward_an_oversized_view() {
 fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
     let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
     let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
-    for (link, history) in [(0, 1), (1, 1000)] {
+    for (link, history) in [(0, 1), (1, HISTORY)] {
         relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), Time::ZERO);
         relay.handle_store_message(link, StoreToRelay::Leading { history, term: TERM }, Time::ZERO);
     }
@@ -166,7 +166,7 @@ fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
     let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).collect();
     assert!(actions.iter().any(|action| matches!(action, RelayAction::SendToStore(1, RelayToStore::EarlierStore))));
     assert!(actions.iter().any(|action| {
-        matches!(action, RelayAction::SendToStore(0, RelayToStore::Position(Position { history: 1000, .. })))
+        matches!(action, RelayAction::SendToStore(0, RelayToStore::Position(Position { history: HISTORY, .. })))
     }));
 }
 
@@ -184,7 +184,7 @@ fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
 
 #[test]
 fn a_restore_stops_if_its_revisions_were_issued_before_and_a_newer_restore_may_have_replaced_it() {
-    for (history, revision) in [(2000, 2000), (900, 1000)] {
+    for (history, revision) in [(2 * HISTORY, 2 * HISTORY), (HISTORY - 100, HISTORY)] {
         for is_reelected in [false, true] {
             let (mut world, _) = restore_world();
             world.run_for(if is_reelected { LEASE } else { MAX_RAISED_LEASE });
@@ -200,7 +200,9 @@ fn a_restore_stops_if_its_revisions_were_issued_before_and_a_newer_restore_may_h
 
 #[test]
 fn a_restore_that_is_starting_moves_beyond_revisions_that_were_issued_before() {
-    for (history, revision, is_moved) in [(2000, 2000, true), (900, 1000, true), (2000, u64::MAX, false)] {
+    for (history, revision, is_moved) in
+        [(2 * HISTORY, 2 * HISTORY, true), (HISTORY - 100, HISTORY, true), (2 * HISTORY, u64::MAX, false)]
+    {
         let (mut world, _) = restore_world();
         let backup_revision = world.get_state().restore.as_ref().unwrap().backup_revision;
         world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
@@ -238,7 +240,7 @@ fn an_attestation_restarts_a_stopped_restore_only_if_it_has_never_served() {
         world.run_for(if has_served { 2 * MAX_RAISED_LEASE } else { LEASE });
         assert_eq!(world.is_watch_resolved, has_served);
         world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
-        let position = Position { history: 2000, era: 0, revision: 2500, term: 0 };
+        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 500, term: 0 };
         world.send(RelayToStore::Position(position));
         world.run_for(LEASE);
         // Neither an election nor a recovery ends the stop, or changes the command.

@@ -1,5 +1,7 @@
 //! A surviving log that ends with entries which never committed, and whose revisions a later term has used again.
+//! Only a log without strides has such revisions, so those tests run at feature level 3.
 
+use super::released_skips::start_world_at_level_3;
 use super::*;
 
 const TAIL_LENGTH: usize = 30;
@@ -15,7 +17,7 @@ fn fork_log(world: &mut World) -> State {
 #[test]
 fn a_host_of_a_later_term_gets_no_lease_and_stops_the_history() {
     for is_reported in [false, true] {
-        let mut world = World::start();
+        let mut world = start_world_at_level_3();
         let sessions = [0, 1].map(|host| world.get_state().get_session_id(host).unwrap());
         // A host that has long been silent would be barred at once.
         assert!((0..).zip(sessions).all(|(host, session)| world.renew(
@@ -41,7 +43,7 @@ fn a_host_of_a_later_term_gets_no_lease_and_stops_the_history() {
 
 #[test]
 fn a_witness_of_a_later_term_stops_the_history() {
-    let mut world = World::start();
+    let mut world = start_world_at_level_3();
     let survived = fork_log(&mut world);
     world.run_for(LEASE / 10);
     assert!(world.get_state().revision < survived.revision);
@@ -52,7 +54,7 @@ fn a_witness_of_a_later_term_stops_the_history() {
 
 #[test]
 fn an_entry_of_the_tail_has_another_body_key_than_the_lost_one_at_its_revision() {
-    let common = World::start().get_state().clone();
+    let common = start_world_at_level_3().get_state().clone();
     let [lost_key, tail_key] = [(TERM + 1, TERM + 1), (TERM, RECOVERY_TERM)].map(|(term, last_term)| {
         let mut state = common.clone();
         state.apply(term, Some(put_policy("acme.db", [term.az::<u32>() + 10]).into())).0.unwrap();

@@ -115,7 +115,10 @@ fn revisions_that_a_later_era_reused_hide_no_lost_write() {
 
 #[test]
 fn uncommitted_tail_of_the_source_hides_no_lost_write() {
-    let fleet = Fleet::default().record_history(&apply_commands(TERM + 1, list_lost_commands()));
+    // Only a log without strides gives the lost writes the revisions of the tail.
+    let mut lost = lower_to_level_3(Fixture::new().state);
+    list_lost_commands().into_iter().for_each(|command| _ = lost.apply(TERM + 1, Some(command.into())).0.unwrap());
+    let fleet = Fleet::default().record_history(&lost);
     let fixture = restore_state(&reuse_revisions(TERM), HISTORY);
     assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
     assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
