@@ -66,6 +66,21 @@ A source that is blocked cannot be freed by a repeat, because its main loop nego
 For hooks, a wrapper that stays as the hook's parent would change `$PPID`, and `$$` would no longer lead the session. Hooks and tests use both. So the launcher still replaces itself, and first writes its id to a
 separate watchdog's pipe. The watchdog starts before the hook, so no hook ever runs without one. It also holds a lock, because a repeat would otherwise start its hook while the first one handles SIGTERM.
 
+## Cost
+
+The pause has three more QMP round trips to the target, and one for each vhost-user NIC. The source's links are read during the handoff. These are the milliseconds from the source's
+`completed` to the target's `RESUME`, as median and range of 10 migrations each, with both drivers alternating on one guest. The machine had about twice as many runnable threads as cores,
+and the new driver was a development build against 0.3's release build, so only the direction is reliable.
+
+| NIC | Run | 0.3 | This design |
+|---|---|---|---|
+| vhost-user | 1 | 15 (9 to 40) | 25 (15 to 34) |
+| vhost-user | 2 | 22 (10 to 51) | 34 (19 to 75) |
+| TAP | 1 | 13 (6 to 21) | 16 (10 to 37) |
+| TAP | 2 | 19 (13 to 42) | 34 (13 to 73) |
+
+The gap that a TCP peer sees was 227 and 234 ms in two migrations, still one retransmission timeout.
+
 ## Moving only the gate
 
 `vm migrate --to` without a hook or QEMU cut off a guest that still ran on its source, and reported success. `host evacuate` has required `--firewall-only` for that since 0.3.

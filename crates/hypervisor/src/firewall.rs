@@ -92,12 +92,6 @@ pub struct ClusterFirewall {
 impl ClusterFirewall {
     fn get_placement(&self, vm: &Vm) -> Result<Placement> {
         let Some(MigrationRecord { target, epoch, decision, .. }) = &vm.current_migration else {
-            let is_migrating = vm.migration.is_some() || vm.recovered_migration_epoch.is_some();
-            ensure!(
-                !is_migrating,
-                "the store's leader runs release 0.2; use its command for the migration of {}",
-                vm.id
-            );
             return Ok(Placement::OnSource);
         };
         Ok(match decision {
