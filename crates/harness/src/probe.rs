@@ -81,6 +81,10 @@ impl Prober {
         Ok(Self { socket, addresses, pending, next_tag: AtomicU64::new(0), receiver })
     }
 
+    pub fn has_host(&self, host: &Id) -> bool {
+        self.addresses.contains_key(host)
+    }
+
     /// Probes `vm` on `host` with the first packet of a connection. Fails if no reply arrives within two seconds.
     pub async fn send_packet(
         &self,

@@ -55,7 +55,7 @@ pub const MAX_POLICY_BYTES: usize = 16 << 20;
 /// The largest number of prefixes in one address set.
 pub const MAX_ADDRESSES_PER_SET: usize = 1_000_000;
 /// The largest number of VMs in a group that a rule names.
-pub const MAX_VMS_PER_GROUP: usize = 50_000;
+pub const MAX_VMS_PER_GROUP: usize = 200_000;
 /// The most removed and added rules in a delta that needs no index build; see [`is_delta_patchable`].
 pub const MAX_PATCHED_RULES: usize = 1_024;
 /// The largest number of policies attached to one VM.

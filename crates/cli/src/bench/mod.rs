@@ -12,6 +12,9 @@ pub enum BenchCommand {
     Pipeline(pipeline::PipelineArgs),
     /// Run a workload of rule changes, migrations and faults on real processes, and check every answer
     Fleet(Box<fleet::FleetArgs>),
+    /// Run the simulated hosts of `bench fleet --swarm`, which starts this process itself
+    #[command(hide = true)]
+    Swarm,
 }
 
 pub fn run_command(command: BenchCommand) -> anyhow::Result<()> {
@@ -19,5 +22,6 @@ pub fn run_command(command: BenchCommand) -> anyhow::Result<()> {
         BenchCommand::Pipeline(args) => pipeline::run_benchmark(&args),
         BenchCommand::Classify(args) => classify::run_benchmark(&args),
         BenchCommand::Fleet(args) => fleet::run_benchmark(&args),
+        BenchCommand::Swarm => epochwall_swarm::run_swarm(),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
@@ -18,6 +19,8 @@ use super::BenchConfig;
 use super::faults::Faults;
 use super::fleet::{Fleet, Location};
 use super::history::{History, Operation, Sample, Status, WriteRecord};
+use super::meter::Meter;
+use super::phases::{PhaseRecord, wait_until_idle};
 use super::requests::{Commit, Request, WriteOutcome};
 use super::schedule::{Schedule, Step};
 use super::timer::sleep_precisely;
@@ -29,6 +32,8 @@ const WIDE_PROBE_FACTOR: usize = 16;
 const START_DELAY: Duration = Duration::from_millis(20);
 /// Encoding this many rules takes about 0.1 ms.
 const LARGE_REQUEST_RULE_COUNT: usize = 250;
+/// Between the end of the wait for an idle cluster and an isolated phase.
+const PHASE_PAUSE: Duration = Duration::from_secs(1);
 const HTTP_TOO_MANY_REQUESTS: u16 = 429;
 
 pub struct Driver {
@@ -48,6 +53,8 @@ pub struct Driver {
     probes_per_change: usize,
     pub start_time: Instant,
     pub start_unix_time_ms: u64,
+    /// For how long the schedule's clock has stopped before isolated phases.
+    stopped_ms: AtomicU64,
 }
 
 /// One timed call of an event.
@@ -69,9 +76,11 @@ impl Driver {
         faults: Faults,
         config: &BenchConfig,
     ) -> Result<Self> {
+        let real_hosts = workload.hosts.iter().map(|host| &host.id).filter(|id| prober.has_host(id)).cloned().collect();
         Ok(Self {
             tenant_clients,
-            fleet: Mutex::new(Fleet::new(&workload)),
+            stopped_ms: AtomicU64::new(0),
+            fleet: Mutex::new(Fleet::new(&workload, real_hosts)),
             history: Mutex::default(),
             order_releases: workload.events.iter().map(|_| SetOnce::new()).collect(),
             run_id: rand::random(),
@@ -91,32 +100,62 @@ impl Driver {
     ///
     /// Deliberate overload and large requests run on `background_runtime`, so that the work of encoding and sending them
     /// is not in other events' latencies.
-    pub async fn replay_events(self: Arc<Self>, background_runtime: Handle) -> Result<()> {
-        let mut tasks = JoinSet::new();
+    pub async fn replay_events(self: Arc<Self>, background_runtime: Handle, meter: Meter) -> Result<Vec<PhaseRecord>> {
+        let (mut tasks, mut snapshot_tasks) = (JoinSet::new(), JoinSet::new());
         for (index, event) in self.workload.events.iter().enumerate() {
             if let EventKind::Restart { .. } = event.kind {
                 let driver = self.clone();
-                tasks.spawn(
-                    async move { driver.faults.take_snapshots(&driver.workload, index, driver.start_time).await },
-                );
+                snapshot_tasks.spawn(async move {
+                    driver.faults.take_snapshots(&driver.workload, index, driver.start_time).await
+                });
             }
         }
-        for (index, event) in self.workload.events.iter().enumerate() {
-            sleep_precisely(self.to_instant(event.time_ms)).await?;
-            let task = self.clone().run_event(index);
-            if event.is_overload || event.kind.get_rules().len() >= LARGE_REQUEST_RULE_COUNT {
-                tasks.spawn_on(task, &background_runtime);
-            } else {
-                tasks.spawn(task);
+        let (phases, mut records) = (self.workload.list_phases(), Vec::new());
+        let mut events = self.workload.events.iter().enumerate().peekable();
+        for (phase_index, phase) in phases.iter().enumerate() {
+            let next_phase = phases.get(phase_index + 1);
+            let mut record = PhaseRecord::start(phase, &meter, self.to_instant(phase.start_ms), self.start_time);
+            if !self.workload.phases.is_empty() {
+                tokio::time::sleep_until((self.to_instant(phase.start_ms) - START_DELAY).into()).await;
+                eprintln!("Phase {} of {} for {} ms: {}", phase_index + 1, phases.len(), phase.duration_ms, phase.name);
             }
-            while let Some(result) = tasks.try_join_next() {
-                result??;
+            while let Some((index, event)) =
+                events.next_if(|(_, event)| next_phase.is_none_or(|next| event.time_ms < next.start_ms))
+            {
+                sleep_precisely(self.to_instant(event.time_ms)).await?;
+                let task = self.clone().run_event(index);
+                if event.is_overload || event.kind.count_items() >= LARGE_REQUEST_RULE_COUNT {
+                    tasks.spawn_on(task, &background_runtime);
+                } else {
+                    tasks.spawn(task);
+                }
+                while let Some(result) = tasks.try_join_next().or_else(|| snapshot_tasks.try_join_next()) {
+                    result??;
+                }
             }
+            if next_phase.is_none_or(|next| next.is_isolated) {
+                while let Some(result) = tasks.join_next().await {
+                    result??;
+                }
+            }
+            if !self.workload.phases.is_empty() && next_phase.is_none_or(|next| next.is_isolated) {
+                record.recovery_time = self.stop_clock_until_idle(phase.start_ms + phase.duration_ms).await;
+            }
+            records.push(record);
         }
-        while let Some(result) = tasks.join_next().await {
-            result??;
-        }
-        Ok(())
+        snapshot_tasks.join_all().await.into_iter().collect::<Result<()>>()?;
+        Ok(records)
+    }
+
+    /// Stops the schedule's clock at `time_ms`. Returns how long the cluster then took to be idle, unless that timed out.
+    async fn stop_clock_until_idle(&self, time_ms: u64) -> Option<Duration> {
+        let stop_time = self.to_instant(time_ms);
+        tokio::time::sleep_until(stop_time.into()).await;
+        let healthy_host_count = self.workload.hosts.iter().filter(|host| !self.faults.is_faulty(&host.id)).count();
+        let is_idle = wait_until_idle(&self.operator_client, healthy_host_count).await;
+        let recovery_time = stop_time.elapsed();
+        self.stopped_ms.fetch_add((recovery_time + PHASE_PAUSE).as_millis().saturating_as(), Ordering::Relaxed);
+        is_idle.then_some(recovery_time)
     }
 
     async fn run_event(self: Arc<Self>, event_index: usize) -> Result<()> {
@@ -352,6 +391,6 @@ impl Driver {
     }
 
     fn to_instant(&self, time_ms: u64) -> Instant {
-        self.start_time + Duration::from_millis(time_ms)
+        self.start_time + Duration::from_millis(time_ms + self.stopped_ms.load(Ordering::Relaxed))
     }
 }

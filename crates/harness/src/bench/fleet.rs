@@ -1,6 +1,6 @@
 //! Where the driver knows each VM to be, and which VMs each policy is attached to.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use epochwall_policy::Id;
@@ -31,22 +31,34 @@ pub struct StagedMigration {
 pub struct VmState {
     pub location: Location,
     pub migration: Option<StagedMigration>,
+    /// With the fleet's.
     policies: Vec<Id>,
+    /// A VM stays on hosts of one kind, real or simulated.
+    is_on_real_host: bool,
+}
+
+/// The VMs that have one policy.
+#[derive(Default)]
+struct Attachments {
+    vm_count: usize,
+    /// Those on real hosts, which alone are probed and have faults.
+    real_vms: IndexSet<Id>,
 }
 
 #[derive(Default)]
 pub struct Fleet {
     /// Keeps deleted VMs, so that a reused id continues its generation.
     vms: HashMap<Id, VmState>,
-    vms_by_policy: HashMap<Id, IndexSet<Id>>,
+    attachments: HashMap<Id, Attachments>,
+    real_hosts: HashSet<Id>,
     fleet_policies: Vec<Id>,
     /// The number of VMs that are not deleted.
     pub vm_count: usize,
 }
 
 impl Fleet {
-    pub fn new(workload: &Workload) -> Self {
-        let mut fleet = Self { fleet_policies: workload.fleet_policies.clone(), ..Self::default() };
+    pub fn new(workload: &Workload, real_hosts: HashSet<Id>) -> Self {
+        let mut fleet = Self { fleet_policies: workload.fleet_policies.clone(), real_hosts, ..Self::default() };
         for vm in &workload.vms {
             let generation = fleet.create_vm(&vm.id, &vm.host, &vm.policies);
             fleet.finish_move(&vm.id, generation, &vm.host);
@@ -57,21 +69,16 @@ impl Fleet {
     /// Adds an unsettled VM, and returns the generation for [`Self::finish_move`].
     pub fn create_vm(&mut self, vm: &Id, host: &Id, policies: &[Id]) -> u64 {
         let location = Location { vm: vm.clone(), host: host.clone(), generation: 0, is_settled: false };
-        self.vms.entry(vm.clone()).or_insert(VmState { location, migration: None, policies: Vec::new() });
+        let state = VmState { location, migration: None, policies: Vec::new(), is_on_real_host: false };
+        self.vms.entry(vm.clone()).or_insert(state).is_on_real_host = self.real_hosts.contains(host);
         self.vm_count += 1;
-        for policy in &self.fleet_policies {
-            self.vms_by_policy.entry(policy.clone()).or_default().insert(vm.clone());
-        }
         self.set_policies(vm, policies);
         self.begin_move(vm)
     }
 
     pub fn delete_vm(&mut self, vm: &Id) {
         self.vm_count -= 1;
-        for policy in &self.fleet_policies {
-            self.vms_by_policy.entry(policy.clone()).or_default().swap_remove(vm);
-        }
-        self.set_policies(vm, &[]);
+        self.replace_attachments(vm, Vec::new());
         self.begin_move(vm);
     }
 
@@ -80,13 +87,21 @@ impl Fleet {
     }
 
     pub fn set_policies(&mut self, vm: &Id, policies: &[Id]) {
-        for policy in std::mem::replace(&mut self.get_vm(vm).policies, policies.to_vec()) {
-            if !self.fleet_policies.contains(&policy) {
-                self.vms_by_policy.entry(policy).or_default().swap_remove(vm);
-            }
+        let other_policies = policies.iter().filter(|policy| !self.fleet_policies.contains(policy));
+        self.replace_attachments(vm, self.fleet_policies.iter().chain(other_policies).cloned().collect());
+    }
+
+    fn replace_attachments(&mut self, vm: &Id, policies: Vec<Id>) {
+        let state = self.vms.get_mut(vm).expect("a validated workload creates a VM before it uses it");
+        for policy in std::mem::replace(&mut state.policies, policies) {
+            let attachments = self.attachments.entry(policy).or_default();
+            attachments.vm_count -= 1;
+            attachments.real_vms.swap_remove(vm);
         }
-        for policy in policies {
-            self.vms_by_policy.entry(policy.clone()).or_default().insert(vm.clone());
+        for policy in &state.policies {
+            let attachments = self.attachments.entry(policy.clone()).or_default();
+            attachments.vm_count += 1;
+            attachments.real_vms.extend(state.is_on_real_host.then(|| vm.clone()));
         }
     }
 
@@ -117,15 +132,15 @@ impl Fleet {
     pub fn count_attached_vms(&self, policies: &[Id]) -> usize {
         policies
             .iter()
-            .filter_map(|policy| self.vms_by_policy.get(policy))
-            .map(IndexSet::len)
+            .filter_map(|policy| self.attachments.get(policy))
+            .map(|attachments| attachments.vm_count)
             .sum::<usize>()
             .min(self.vm_count)
     }
 
-    /// Returns the locations of up to `count` random VMs that have `policy`.
+    /// Returns the locations of up to `count` random VMs on real hosts that have `policy`.
     pub fn sample_attached_vms(&self, policy: &Id, count: usize) -> Vec<Location> {
-        let Some(vms) = self.vms_by_policy.get(policy) else { return Vec::new() };
+        let Some(Attachments { real_vms: vms, .. }) = self.attachments.get(policy) else { return Vec::new() };
         let indexes = rand::seq::index::sample(&mut rand::rng(), vms.len(), count.min(vms.len()));
         indexes.into_iter().map(|index| self.vms[&vms[index]].location.clone()).collect()
     }
@@ -136,8 +151,12 @@ impl Fleet {
         [&state.location.host].into_iter().chain(state.migration.as_ref().map(|migration| &migration.target))
     }
 
-    /// Returns, with repeats, the hosts on which a VM with `policy` is placed or staged.
+    /// Returns, with repeats, the real hosts on which a VM with `policy` is placed or staged.
     pub fn iter_policy_hosts(&self, policy: &Id) -> impl Iterator<Item = &Id> + use<'_> {
-        self.vms_by_policy.get(policy).into_iter().flatten().flat_map(|vm| self.iter_vm_hosts(vm))
+        self.attachments
+            .get(policy)
+            .into_iter()
+            .flat_map(|attachments| &attachments.real_vms)
+            .flat_map(|vm| self.iter_vm_hosts(vm))
     }
 }

@@ -18,14 +18,20 @@ use serde::Serialize;
 use super::BenchConfig;
 use super::packets::Packet;
 use super::requests::create_vm_spec;
+use super::swarm::read_unix_time_ms;
 use crate::cluster::Manifest;
 use crate::probe::Prober;
+use crate::swarm::SwarmProcess;
 use crate::workload::{EventKind, FLEET_POLICY, NamedSet, Vm, Workload, format_id, get_tenant};
 
 /// About 2 MiB of JSON each.
 const RULES_PER_REQUEST: usize = 12_000;
 const VMS_PER_REQUEST: usize = 5000;
 const BULK_CONCURRENCY: usize = 8;
+/// On simulated hosts, those of the requests in flight included.
+const MAX_CLOSED_GATE_COUNT: usize = 2 * BULK_CONCURRENCY * VMS_PER_REQUEST;
+const VMS_PER_HOST_AND_PASS: usize = 4;
+const REQUESTS_PER_PROGRESS_LINE: usize = 50;
 const CALL_CONCURRENCY: usize = 32;
 const PROBE_CONCURRENCY: usize = 512;
 const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
@@ -41,36 +47,45 @@ pub type TenantTokens = HashMap<Id, CreatedToken>;
 /// All times count from the first request.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct LoadTimes {
+    pub load_start_unix_time_ms: u64,
     /// Fewer than the workload's if an earlier run left them in the cluster.
     pub loaded_rule_count: usize,
     /// Until every policy was committed.
     pub policy_load_seconds: f64,
     /// Until every VM was acknowledged.
     pub vm_load_seconds: f64,
-    /// Until a probe had found every VM's gate open.
+    /// Until every VM's gate was open: on a real host, as a probe found it.
     pub load_seconds: f64,
 }
 
 pub async fn load_fleet(
     manifest: &Manifest,
     workload: &Arc<Workload>,
+    swarm: Option<&SwarmProcess>,
     config: &BenchConfig,
 ) -> Result<(LoadTimes, TenantTokens)> {
     let client = manifest.create_client()?.with_timeout(LOAD_TIMEOUT);
     let marker_id = compute_marker_id(workload);
-    let start_time = Instant::now();
+    let (start_time, load_start_unix_time_ms) = (Instant::now(), read_unix_time_ms());
     load_address_sets(&client, workload).await.context("cannot load the address sets")?;
     let loaded_rule_count = load_policies(&client, workload, marker_id).await.context("cannot load the policies")?;
     load_fleet_policies(&client, workload).await.context("cannot set the fleet policies")?;
     let policy_load_seconds = start_time.elapsed().as_secs_f64();
+    eprintln!("Placing the VMs after {policy_load_seconds:.1} s");
     let time_vm_load = async {
-        load_vms(&client, workload).await.context("cannot load the VMs")?;
+        load_vms(&client, workload, swarm).await.context("cannot load the VMs")?;
         Ok(start_time.elapsed().as_secs_f64())
     };
     // The probes follow the load through the hosts, so that few are left when the last gate opens.
     let (vm_load_seconds, ()) = tokio::try_join!(time_vm_load, wait_for_open_gates(manifest, workload))?;
+    if let Some(swarm) = swarm {
+        let real_hosts: HashSet<_> = manifest.nodes.iter().map(|node| &node.id).collect();
+        let vm_count = workload.vms.iter().filter(|vm| !real_hosts.contains(&vm.host)).count();
+        swarm.wait_for_count("open gates", vm_count, |thread| thread.open_gate_count, LOAD_TIMEOUT).await?;
+    }
     let load_seconds = start_time.elapsed().as_secs_f64();
-    let times = LoadTimes { loaded_rule_count, policy_load_seconds, vm_load_seconds, load_seconds };
+    let times =
+        LoadTimes { load_start_unix_time_ms, loaded_rule_count, policy_load_seconds, vm_load_seconds, load_seconds };
     Ok((times, prepare_tenants(&client, workload, config).await.context("cannot prepare the tenants")?))
 }
 
@@ -161,7 +176,7 @@ async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> R
     Ok(rule_count)
 }
 
-async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
+async fn load_vms(client: &Client, workload: &Workload, swarm: Option<&SwarmProcess>) -> Result<()> {
     let mut existing: HashMap<_, _> =
         client.list_all_vms(&VmFilter::default()).await?.into_iter().map(|vm| (vm.id.clone(), vm)).collect();
     let (mut puts, mut moves) = (Vec::new(), Vec::new());
@@ -181,11 +196,18 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
         }
     }
     // Groups are complete before any host uses them. Otherwise each request would send edits to every host loaded so far.
-    let new_members = puts.iter().filter(|vm| vm.host.is_some() && vm.addresses.is_some());
+    let references = workload.policies.iter().flat_map(|policy| policy.rules.get_references().iter());
+    let groups: HashSet<_> = references.map(|(_, reference)| reference).collect();
+    let is_member = |vm: &&Vm| vm.policies.iter().any(|policy| groups.contains(&Reference::Group(policy.clone())));
+    let members: HashSet<_> = workload.vms.iter().filter(is_member).map(|vm| &vm.id).collect();
+    let new_members = puts.iter().filter(|vm| vm.host.is_some() && vm.addresses.is_some() && members.contains(&vm.id));
     send_vms(client, &Vec::from_iter(new_members.map(|vm| BulkVm { host: None, ..vm.clone() }))).await?;
     // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
     puts.sort_by_cached_key(|vm| vm.host.as_ref().map(rank_host));
-    send_vms(client, &puts).await?;
+    match swarm {
+        Some(swarm) => send_vms_to_swarm(client, puts, swarm).await?,
+        None => send_vms(client, &puts).await?,
+    }
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
         let client = client.clone();
         async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
@@ -203,6 +225,34 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
 async fn send_vms(client: &Client, vms: &[BulkVm]) -> Result<()> {
     let requests = vms.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
     send_bulk_loads(client, requests.collect()).await
+}
+
+/// Real hosts load their rules in parallel, and simulated ones in turn. So this waits while too many gates are closed.
+/// A host's work grows with the square of the VMs that it loads at once, so it gets [`VMS_PER_HOST_AND_PASS`] at a time.
+async fn send_vms_to_swarm(client: &Client, mut vms: Vec<BulkVm>, swarm: &SwarmProcess) -> Result<()> {
+    let mut vm_counts = HashMap::<_, usize>::new();
+    let passes = vms.iter().map(|vm| {
+        let vm_count = vm_counts.entry(vm.host.clone()).or_default();
+        std::mem::replace(vm_count, *vm_count + 1) / VMS_PER_HOST_AND_PASS
+    });
+    let mut numbered_vms = Vec::from_iter(Vec::from_iter(passes).into_iter().zip(vms));
+    numbered_vms.sort_by_key(|(pass, _)| *pass);
+    vms = numbered_vms.into_iter().map(|(_, vm)| vm).collect();
+    let hosts: HashSet<_> = swarm.plan.threads.iter().flat_map(|thread| &thread.hosts).map(|host| &host.id).collect();
+    let mut gate_count = 0_usize;
+    let requests = vms.chunks(VMS_PER_REQUEST).enumerate().map(|(index, vms)| {
+        gate_count += vms.iter().filter(|vm| vm.host.as_ref().is_some_and(|host| hosts.contains(host))).count();
+        (index, vms, gate_count.saturating_sub(MAX_CLOSED_GATE_COUNT))
+    });
+    let start_request = async |(index, vms, open_gate_count): (usize, &[BulkVm], usize)| {
+        swarm.wait_for_count("open gates", open_gate_count, |thread| thread.open_gate_count, LOAD_TIMEOUT).await?;
+        if index.is_multiple_of(REQUESTS_PER_PROGRESS_LINE) {
+            eprintln!("Placed {} VMs", index * VMS_PER_REQUEST);
+        }
+        let (client, vms) = (client.clone(), vms.to_vec());
+        anyhow::Ok(async move { tokio::spawn(async move { send_vms(&client, &vms).await }).await? })
+    };
+    stream::iter(requests).then(start_request).try_buffer_unordered(BULK_CONCURRENCY).try_collect().await
 }
 
 async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {
@@ -227,7 +277,7 @@ async fn retry_overload<T, Call: Future<Output = Result<T, ClientError>>>(send: 
 async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> Result<()> {
     let prober = Arc::new(Prober::new(manifest).await?);
     let mut vms_by_host = BTreeMap::<u64, Vec<usize>>::new();
-    for (index, vm) in workload.vms.iter().enumerate() {
+    for (index, vm) in workload.vms.iter().enumerate().filter(|(_, vm)| prober.has_host(&vm.host)) {
         vms_by_host.entry(rank_host(&vm.host)).or_default().push(index);
     }
     let deadline = Instant::now() + LOAD_TIMEOUT;

@@ -7,12 +7,16 @@ mod fleet;
 mod history;
 mod hops;
 mod load;
+mod meter;
 mod migration;
 mod packets;
+mod phases;
 mod probing;
 mod report;
 mod requests;
 mod schedule;
+mod spread;
+mod swarm;
 mod timer;
 mod verify;
 
@@ -29,15 +33,20 @@ use self::driver::Driver;
 use self::drops::{Drops, ProbationMonitor, read_drop_counters};
 use self::faults::Faults;
 use self::load::TenantTokens;
+use self::meter::{Measurement, Meter};
+use self::phases::PhaseReports;
 pub use self::report::{LatencySummary, Report};
 use self::schedule::Schedule;
+use self::spread::HostSpread;
 pub use self::timer::sleep_precisely;
-use crate::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role, UsageMeter, wait_until_ready};
+use crate::cluster::{
+    ClusterConfig, LocalCluster, MIN_RELAY_COUNT, Manifest, NodeOptions, Role, UsageMeter, count_default_relays,
+    list_zones, wait_until_ready,
+};
 use crate::probe::Prober;
-use crate::workload::{Workload, get_tenant};
+use crate::swarm::{Command, HostPartition, Statistics, SwarmOptions};
+use crate::workload::{Host, Workload, get_tenant};
 
-const HOSTS_PER_RELAY: usize = 1000;
-const MIN_RELAY_COUNT: usize = 2;
 /// The driver needs about one core at 3,000 events per second. More threads than these would only add wake-ups.
 const EVENTS_PER_SECOND_PER_THREAD: usize = 1000;
 const MIN_THREAD_COUNT: usize = 4;
@@ -45,6 +54,8 @@ const MIN_THREAD_COUNT: usize = 4;
 const CONNECTION_WINDOW_MS: u64 = 50;
 const MIN_CONNECTION_COUNT: usize = 64;
 const MAX_CONNECTION_COUNT: usize = 512;
+/// Bounds the reads after the replay, so that a store that has collapsed is still reported.
+const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(120);
 const READ_BACK_POLICY_COUNT: usize = 200;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -60,11 +71,13 @@ pub struct BenchConfig {
     /// Number of store nodes to start
     #[arg(long, default_value_t = 3)]
     pub stores: u8,
-    /// Number of relays to start [default: one per 1,000 hosts, at least 2]
+    /// Number of relays to start [default: one per 1,000 hosts, at least 2 in each zone]
     #[arg(long)]
     pub relays: Option<u8>,
     #[command(flatten)]
     pub options: NodeOptions,
+    #[command(flatten)]
+    pub swarm: SwarmOptions,
     /// Hosts, racks or machines that get faults from outside, so that their dropped traffic is not counted
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     pub faulty: Vec<String>,
@@ -87,14 +100,24 @@ pub struct BenchConfig {
 }
 
 /// Runs `workload`, printing progress to standard error. `binary` is the `epochwall` executable.
-pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) -> Result<Report> {
+pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig) -> Result<Report> {
     epochwall_transport::reserve_file_descriptors().context("cannot raise the open file limit")?;
+    let partition =
+        config.swarm.has_swarm.then(|| HostPartition::new(&mut workload, config.swarm.real_hosts)).transpose()?;
     let schedule = Schedule::compile(&workload)?;
     let create_file =
         |path: &PathBuf| std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()));
     let samples_file = config.samples.as_ref().map(create_file).transpose()?;
     let start_time = Instant::now();
-    let (manifest, local_cluster) = connect_or_start(binary, &workload, config)?;
+    let real_hosts = partition.as_ref().map_or(&workload.hosts, |partition| &partition.real_hosts);
+    let (manifest, local_cluster) = connect_or_start(binary, &workload, real_hosts, config)?;
+    let start_swarm = |partition| swarm::start_swarm(binary, &manifest, partition, &config.swarm);
+    let (swarm, mut swarm_report) = partition.as_ref().map(start_swarm).transpose()?.unzip();
+    let phase_meter = Meter { nodes: manifest.nodes.clone().into(), swarm: swarm.clone() };
+    let take_swarm_statistics = async || match &swarm {
+        Some(swarm) => swarm.run_command(Command::TakeTimelines).await,
+        None => Ok(Statistics::default()),
+    };
     let start_seconds = start_time.elapsed().as_secs_f64();
     let faults = Faults::new(&workload, &manifest, local_cluster.clone(), &config.faulty)?;
     eprintln!(
@@ -110,11 +133,17 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     let loaded = tokio::runtime::Runtime::new()?.block_on(async {
         let client = manifest.create_client()?;
         let (dropped_before_load, monitor) = (read_drop_counters(&client).await?, ProbationMonitor::start(&client));
-        let loaded = load::load_fleet(&manifest, &workload, config).await?;
-        anyhow::Ok((dropped_before_load, monitor.finish().await, loaded))
+        let first_reading = phase_meter.take_reading().await;
+        let (times, tokens) = load::load_fleet(&manifest, &workload, swarm.as_deref(), config).await?;
+        let usage = Measurement::from_readings(&first_reading, &phase_meter.take_reading().await);
+        if let Some(report) = &mut swarm_report {
+            let openings = take_swarm_statistics().await?.timelines.last_gate_openings;
+            report.last_gate_openings = HostSpread::new(&openings, times.load_start_unix_time_ms);
+        }
+        anyhow::Ok((dropped_before_load, monitor.finish().await, times, usage, tokens))
     });
     check_nodes()?;
-    let (dropped_before_load, load_probation_hosts, (load_times, tokens)) = loaded?;
+    let (dropped_before_load, load_probation_hosts, load_times, load_usage, tokens) = loaded?;
 
     let create_runtime =
         |thread_count| tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build();
@@ -142,10 +171,12 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let driver =
             Arc::new(Driver::new(workload.clone(), schedule, client.clone(), tenant_clients, prober, faults, config)?);
         let cpu_seconds_before = read_own_cpu_seconds();
-        tokio::spawn(driver.clone().replay_events(background_runtime.handle().clone())).await??;
+        let phase_records =
+            tokio::spawn(driver.clone().replay_events(background_runtime.handle().clone(), phase_meter)).await??;
         let cpu_share = (read_own_cpu_seconds() - cpu_seconds_before)
             / driver.start_time.elapsed().max(Duration::from_secs(1)).as_secs_f64();
-        let usage = meter.finish()?;
+        let usage = meter.finish().unwrap_or_default();
+        let swarm_statistics = take_swarm_statistics().await;
 
         let history = std::mem::take(&mut *driver.history.lock());
         if let Some(file) = samples_file {
@@ -156,6 +187,15 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         (report.usage, report.driver_cpu_percent) = (usage, cpu_share * 100.0);
         (report.load_dropped_vm_seconds, report.load_drops) = (load_dropped_seconds, load_drops);
         report.load_probation_host_count = load_probation_hosts.len();
+        let swarm_statistics = swarm_statistics.unwrap_or_else(|error| {
+            report.crashed_node_count += 1;
+            eprintln!("error: {error:#}");
+            Statistics::default()
+        });
+        findings.record_content_mismatches(swarm_statistics.content_mismatch_count);
+        let timelines = &swarm_statistics.timelines;
+        report.phases =
+            PhaseReports::new(phase_records, &history.samples, timelines, driver.start_unix_time_ms).await?;
         // A workload may end with a store outage, and its latencies are still worth reporting.
         let read_final_state = async {
             wait_for_renewals(&client).await?;
@@ -168,7 +208,7 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
             report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
             load::revoke_tokens(&client, &tokens).await
         };
-        if let Err(error) = read_final_state.await {
+        if let Err(error) = async { tokio::time::timeout(FINAL_READ_TIMEOUT, read_final_state).await? }.await {
             eprintln!("warning: the store did not answer after the run: {error:#}");
         }
         report.record_findings(findings);
@@ -178,13 +218,19 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         report.crashed_node_count += 1;
         eprintln!("error: {error:#}");
     }
-    (report.start_seconds, report.load) = (start_seconds, load_times);
+    (report.start_seconds, report.load, report.load_usage) = (start_seconds, load_times, load_usage);
+    if let Some(swarm_report) = &mut swarm_report {
+        let loads = report.phases.phases.iter().filter_map(|phase| phase.measurement.swarm.as_ref());
+        swarm_report.saturated_phase_count = loads.filter(|load| load.is_saturated).count();
+    }
+    report.swarm = swarm_report;
     Ok(report)
 }
 
 fn connect_or_start(
     binary: &Path,
     workload: &Workload,
+    real_hosts: &[Host],
     config: &BenchConfig,
 ) -> Result<(Manifest, Option<Arc<LocalCluster>>)> {
     if let Some(directory) = &config.cluster {
@@ -197,11 +243,14 @@ fn connect_or_start(
         wait_until_ready(&manifest)?;
         return Ok((manifest, None));
     }
-    let default_relay_count = workload.hosts.len().div_ceil(HOSTS_PER_RELAY).max(MIN_RELAY_COUNT);
+    let relay_count = config.relays.map_or(count_default_relays(real_hosts), usize::from);
+    // A real agent would turn to the simulated relays, which it cannot reach.
+    let min_relay_count = if config.swarm.has_swarm { MIN_RELAY_COUNT * list_zones(real_hosts).len() } else { 0 };
+    ensure!(relay_count >= min_relay_count, "--relays {relay_count} is below the {min_relay_count} that --swarm needs");
     let cluster_config = ClusterConfig {
         store_count: config.stores.into(),
-        relay_count: config.relays.map_or(default_relay_count, usize::from),
-        hosts: workload.hosts.clone(),
+        relay_count,
+        hosts: real_hosts.to_vec(),
         options: config.options.clone(),
         has_proxies: workload.has_partitions(),
     };
@@ -209,7 +258,7 @@ fn connect_or_start(
         "Starting {} stores, {} relays and {} agents",
         config.stores,
         cluster_config.relay_count,
-        workload.hosts.len()
+        real_hosts.len()
     );
     let cluster = match &config.directory {
         Some(directory) => LocalCluster::start_in(binary, directory, &cluster_config)?,

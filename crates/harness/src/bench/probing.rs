@@ -17,7 +17,11 @@ impl Driver {
     }
 
     /// Probes the VM of `location` on `host`, which need not be its own, and returns whether the gate was open.
+    /// A simulated host is not probed.
     pub async fn probe_host(&self, event_index: usize, location: &Location, host: &Id) -> bool {
+        if !self.prober.has_host(host) {
+            return false;
+        }
         let (vm, packet) = (&location.vm, self.steps[event_index].packet);
         let send_time = self.start_time.elapsed();
         let result = self.prober.send_packet(host.as_str(), vm.as_str(), packet.direction, &packet.header).await;

@@ -11,6 +11,9 @@ use super::drops::{DropCounters, Drops};
 use super::history::{History, Operation, Sample, Status, to_milliseconds};
 use super::hops::HopSummary;
 use super::load::LoadTimes;
+use super::meter::Measurement;
+use super::phases::PhaseReports;
+use super::swarm::SwarmReport;
 use super::verify::{Findings, ViolationKind};
 use crate::cluster::{Role, RoleUsage};
 use crate::workload::Workload;
@@ -38,7 +41,7 @@ impl LatencySummary {
         Self { count: sorted.len(), p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
 
-    fn from_samples<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Self {
+    pub(super) fn from_samples<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Self {
         let has_latency = |sample: &&Sample| matches!(sample.status, Status::Succeeded | Status::Failed(_));
         Self::from_latencies(samples.into_iter().filter(has_latency).map(|sample| sample.latency))
     }
@@ -55,8 +58,8 @@ impl fmt::Display for LatencySummary {
 pub struct Breakdown {
     /// By operation, such as `narrow_ack_ms`.
     #[serde(flatten)]
-    latencies: BTreeMap<&'static str, LatencySummary>,
-    failed_operations: usize,
+    pub(super) latencies: BTreeMap<&'static str, LatencySummary>,
+    pub(super) failed_operations: usize,
     throttled_operations: usize,
 }
 
@@ -84,6 +87,12 @@ pub struct Report {
     widths: Vec<WidthClass>,
     /// By figure, such as `narrow_ack_ms`.
     hops: BTreeMap<&'static str, HopSummary>,
+    #[serde(flatten)]
+    pub(super) phases: PhaseReports,
+    /// From the first request of the load until the tenants were prepared.
+    pub(super) load_usage: Measurement,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) swarm: Option<SwarmReport>,
     failure_examples: Vec<String>,
     violation_examples: Vec<String>,
     host_count: usize,
@@ -152,7 +161,7 @@ fn get_figure_name(operation: Operation) -> &'static str {
     }
 }
 
-fn get_error(sample: &Sample) -> Option<&str> {
+pub(super) fn get_error(sample: &Sample) -> Option<&str> {
     match &sample.status {
         Status::Refused(error) | Status::Failed(error) => Some(error),
         _ => None,
@@ -168,8 +177,22 @@ fn group_samples<'a, Key: Ord>(
     groups
 }
 
+/// Returns the hops by figure.
+pub(super) fn summarize_hops<'a>(
+    samples: impl Iterator<Item = &'a Sample> + Clone,
+) -> BTreeMap<&'static str, HopSummary> {
+    let summarize = |operation| {
+        let samples = samples.clone().filter(|sample| sample.operation == operation);
+        Some((get_figure_name(operation), HopSummary::from_samples(samples)?))
+    };
+    [Operation::NarrowAck, Operation::WideAck, Operation::Stage, Operation::Cutover]
+        .into_iter()
+        .filter_map(summarize)
+        .collect()
+}
+
 impl Breakdown {
-    fn new(samples: &[&Sample]) -> Self {
+    pub(super) fn new(samples: &[&Sample]) -> Self {
         let groups = group_samples(samples.iter().copied(), |sample| get_figure_name(sample.operation));
         Self {
             latencies: groups.into_iter().map(|(name, group)| (name, LatencySummary::from_samples(group))).collect(),
@@ -209,12 +232,7 @@ impl Report {
                 .into_iter()
                 .map(|(max_vm_count, group)| WidthClass { max_vm_count, ack_ms: LatencySummary::from_samples(group) })
                 .collect(),
-            hops: [Operation::NarrowAck, Operation::WideAck, Operation::Stage, Operation::Cutover]
-                .into_iter()
-                .filter_map(|operation| {
-                    Some((get_figure_name(operation), HopSummary::from_samples(select(operation))?))
-                })
-                .collect(),
+            hops: summarize_hops(iter_samples()),
             failure_examples: failures.clone().take(MAX_FAILURE_EXAMPLE_COUNT).map(describe_failure).collect(),
             host_count: workload.hosts.len(),
             vm_count: workload.vms.len(),
@@ -276,7 +294,7 @@ impl fmt::Display for Report {
         for WidthClass { max_vm_count, ack_ms } in &self.widths {
             writeln!(formatter, "{:<44} {ack_ms}", format!("on up to {max_vm_count} VMs: ack_ms"))?;
         }
-        writeln!(formatter)?;
+        write!(formatter, "{}", self.phases)?;
         let figures = [
             ("narrow_ack_ms", Some(self.narrow_ack_ms)),
             ("unaffected_narrow_ack_ms", self.unaffected_narrow_ack_ms),
@@ -304,6 +322,8 @@ impl fmt::Display for Report {
             self.load.load_seconds,
             self.load_dropped_vm_seconds
         )?;
+        write!(formatter, "{}", self.load_usage)?;
+        self.swarm.iter().try_for_each(|swarm| write!(formatter, "{swarm}"))?;
         for (role, usage) in &self.usage {
             writeln!(formatter, "{role}: {usage}")?;
         }

@@ -16,7 +16,10 @@ const SPIN_MARGIN: Duration = Duration::from_micros(120);
 
 /// Returns at `deadline`, never earlier.
 pub async fn sleep_precisely(deadline: Instant) -> io::Result<()> {
-    sleep_on_timerfd(deadline - SPIN_MARGIN).await?;
+    // The connections to an overloaded store can take every file descriptor.
+    if sleep_on_timerfd(deadline - SPIN_MARGIN).await.is_err() {
+        tokio::time::sleep_until(deadline.into()).await;
+    }
     while Instant::now() < deadline {
         std::hint::spin_loop();
     }

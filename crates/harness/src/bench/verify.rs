@@ -39,6 +39,8 @@ pub enum ViolationKind {
     LostChange,
     /// A change to a policy or set was committed before the change of an earlier event.
     CommitOrder,
+    /// The swarm got an edit that did not fit its base version, or a body that differs from the result of the edits.
+    WrongContent,
 }
 
 #[derive(Default)]
@@ -58,6 +60,10 @@ impl Findings {
         if *count <= MAX_EXAMPLE_COUNT {
             self.examples.push(format!("{kind:?}: {}", describe()));
         }
+    }
+
+    pub fn record_content_mismatches(&mut self, count: u64) {
+        (0..count).for_each(|_| self.record_violation(ViolationKind::WrongContent, || "see standard error".into()));
     }
 
     fn check_probe(&mut self, probe: &ProbeRecord, is_violation: bool, kind: ViolationKind) {

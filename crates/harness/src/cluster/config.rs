@@ -1,14 +1,29 @@
 //! The size and settings of a cluster.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 
 use crate::workload::{Host, generate_hosts};
+
+pub const HOSTS_PER_RELAY: usize = 1000;
+/// For each zone, because a host has two links.
+pub const MIN_RELAY_COUNT: usize = 2;
+
+pub fn list_zones(hosts: &[Host]) -> BTreeSet<&String> {
+    hosts.iter().filter_map(|host| host.zone.as_ref()).collect()
+}
+
+pub fn count_default_relays(hosts: &[Host]) -> usize {
+    let zone_count = list_zones(hosts).len().max(1);
+    zone_count * hosts.len().div_ceil(HOSTS_PER_RELAY * zone_count).max(MIN_RELAY_COUNT)
+}
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
     pub store_count: usize,
     pub relay_count: usize,
-    /// One agent runs for each, with the rack as its failure domain.
+    /// One agent runs for each, with the rack as its failure domain. The nodes of each other role take the hosts' zones in turn.
     pub hosts: Vec<Host>,
     pub options: NodeOptions,
     /// Routes the links between nodes through proxies, which [`super::LocalCluster::partition_nodes`] needs.

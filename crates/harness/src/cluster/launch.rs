@@ -196,7 +196,8 @@ pub(super) fn prepare_nodes(
             ("--advertise", node.get_advertised_address(has_proxies)),
             ("--failure-domain", node.failure_domain.clone()),
         ];
-        flags.extend(options.has_machine_zones.then(|| ("--zone", node.machine.clone())));
+        let zone = options.has_machine_zones.then(|| node.machine.clone()).or(node.zone.clone());
+        flags.extend(zone.map(|zone| ("--zone", zone)));
         flags.extend(node.get_loopback_address().map(|address| ("--source-address", address.to_string())));
         if matches!(node.role, Role::Store | Role::Agent) {
             flags.push(("--data-directory", format_path(&node.data_directory)?));

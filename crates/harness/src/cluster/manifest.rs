@@ -13,7 +13,7 @@ use epochwall_transport::Role;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::{ClusterConfig, NodeOptions};
+use super::{ClusterConfig, NodeOptions, list_zones};
 use crate::workload::format_id;
 
 pub(super) const MANIFEST_FILE: &str = "cluster.json";
@@ -60,6 +60,8 @@ pub struct Node {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<String>,
     pub failure_domain: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// The name or IP address at which other nodes reach this one.
     pub machine: String,
     /// The port of links between nodes.
@@ -82,7 +84,7 @@ impl Manifest {
             .map(|(index, host)| (Role::Agent, index, host.id.clone(), host.rack.clone()));
         let names = name_nodes(Role::Store, config.store_count).chain(name_nodes(Role::Relay, config.relay_count));
         let names = names.chain(name_nodes(Role::Witness, config.options.get_witness_count()));
-        let mut nodes = Vec::new();
+        let (mut nodes, zones) = (Vec::new(), list_zones(&config.hosts));
         for (role, index, id, failure_domain) in names.chain(agents) {
             let (machine, port) = locate_node(role, index)?;
             nodes.push(Node {
@@ -96,6 +98,10 @@ impl Manifest {
                 probe_address: (role == Role::Agent).then(|| format!("{machine}:{}", port + SERVICE_PORT_OFFSET)),
                 metrics_address: (role != Role::Agent).then(|| format!("{machine}:{}", port + METRICS_PORT_OFFSET)),
                 failure_domain,
+                zone: match role {
+                    Role::Agent => config.hosts[index].zone.clone(),
+                    _ => zones.iter().cycle().nth(index).map(ToString::to_string),
+                },
                 machine,
                 port,
             });
@@ -179,7 +185,7 @@ impl Node {
         self.get_bind_address(PROXY_PORT_OFFSET)
     }
 
-    pub(super) fn get_advertised_address(&self, has_proxies: bool) -> String {
+    pub(crate) fn get_advertised_address(&self, has_proxies: bool) -> String {
         format!("{}:{}", self.machine, self.port + if has_proxies { PROXY_PORT_OFFSET } else { 0 })
     }
 

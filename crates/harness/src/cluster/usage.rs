@@ -64,6 +64,32 @@ impl<'a> UsageMeter<'a> {
     }
 }
 
+/// One reading of a process. Unlike that of the proportional set size, it does not lock the process's memory map.
+pub struct ProcessUsage {
+    pub pid: u32,
+    pub time: Instant,
+    pub cpu_seconds: f64,
+    /// Resident memory that no file backs.
+    pub memory_mib: f64,
+}
+
+impl ProcessUsage {
+    pub fn read(pid: u32) -> Option<Self> {
+        let process = Process::new(pid.try_into().ok()?).ok()?;
+        let pages = process.statm().ok()?;
+        let memory_mib = (pages.resident.saturating_sub(pages.shared) * procfs::page_size()) as f64 / BYTES_PER_MIB;
+        Some(Self { pid, time: Instant::now(), cpu_seconds: read_cpu_seconds(process.pid)?, memory_mib })
+    }
+}
+
+/// Covers the nodes that run on this machine and can be read.
+pub fn read_node_usage(nodes: &[Node]) -> Vec<(&Node, ProcessUsage)> {
+    let processes = find_processes(nodes).unwrap_or_default().into_iter();
+    processes
+        .filter_map(|(index, process)| Some((&nodes[index], ProcessUsage::read(process.pid.unsigned_abs())?)))
+        .collect()
+}
+
 /// Reads the process's CPU clock, which counts nanoseconds. `/proc` counts 10 ms ticks, too coarse for an idle agent.
 #[allow(unsafe_code)]
 fn read_cpu_seconds(pid: i32) -> Option<f64> {

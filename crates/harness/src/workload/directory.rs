@@ -17,6 +17,7 @@ const POLICIES_FILE: &str = "policies.jsonl";
 const VMS_FILE: &str = "vms.jsonl";
 const EVENTS_FILE: &str = "events.jsonl";
 const ADDRESS_SETS_FILE: &str = "address_sets.jsonl";
+const PHASES_FILE: &str = "phases.jsonl";
 const FLEET_POLICIES_FILE: &str = "fleet_policies.jsonl";
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +44,7 @@ impl Workload {
             })?,
             vms: read_records(&directory.join(VMS_FILE), Ok)?,
             events: read_records(&directory.join(EVENTS_FILE), Ok)?,
+            phases: read_optional_records(&directory.join(PHASES_FILE), Ok)?,
         };
         workload.validate().with_context(|| format!("invalid workload in {}", directory.display()))?;
         Ok(workload)
@@ -61,6 +63,9 @@ impl Workload {
         if !self.fleet_policies.is_empty() {
             let records = self.fleet_policies.iter().map(|id| FleetPolicyRecord { id: id.clone() });
             write_records(&directory.join(FLEET_POLICIES_FILE), records)?;
+        }
+        if !self.phases.is_empty() {
+            write_records(&directory.join(PHASES_FILE), &self.phases)?;
         }
         write_records(&directory.join(VMS_FILE), &self.vms)?;
         write_records(&directory.join(EVENTS_FILE), &self.events)

@@ -136,6 +136,14 @@ impl EventKind {
         }
     }
 
+    /// Returns the number of rules or prefixes that the event sends.
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::PatchAddressSet { add, remove, .. } => add.len() + remove.len(),
+            _ => self.get_rules().len(),
+        }
+    }
+
     /// Returns the policies that the event attaches to a VM.
     pub fn get_attached_policies(&self) -> &[Id] {
         match self {

@@ -25,10 +25,12 @@ const POLICIES_PER_VM: &[(usize, u32)] = &[(1, 10), (2, 18), (3, 27), (4, 23), (
 pub const MAX_POLICIES_PER_VM: usize = 5;
 /// Weights of the numbers of VMs that a dedicated policy is attached to.
 const DEDICATED_POLICY_WIDTHS: &[(usize, u32)] = &[(1, 8), (2, 4), (3, 2), (4, 2), (6, 1), (8, 1), (12, 1)];
-/// Tenant 0 owns one VM in this many, and attaches policy 0 to all of them.
+/// Tenant 0 attaches policy 0 to one in this many of the fleet's VMs.
 const WIDE_POLICY_DIVISOR: usize = 12;
 pub const WIDE_POLICY_INDEX: usize = 0;
 pub const SECOND_WIDE_POLICY_INDEX: usize = 1;
+/// In [`REGION_FLEET`].
+pub const LARGEST_GROUP_INDEX: usize = 1;
 pub const LARGE_SHARED_POLICY_INDEX: usize = 2;
 /// Initial rules use these priorities.
 pub const INITIAL_PRIORITIES: Range<u32> = 1000..60_000;
@@ -37,6 +39,9 @@ pub const INITIAL_PRIORITIES: Range<u32> = 1000..60_000;
 pub struct FleetProfile {
     /// The first policies of tenant 0, whose widths and sizes do not depend on the seed.
     pub shared_policies: &'static [SharedPolicy],
+    /// Tenant 0 owns one VM in this many.
+    first_tenant_divisor: usize,
+    mean_rules_per_policy: usize,
     max_policies_per_tenant: usize,
     /// The share of a tenant's policies that are attached to only a few VMs.
     dedicated_policy_percent: usize,
@@ -55,6 +60,8 @@ const WIDE_POLICY: SharedPolicy =
 
 pub const STORM_FLEET: FleetProfile = FleetProfile {
     shared_policies: &[WIDE_POLICY],
+    first_tenant_divisor: WIDE_POLICY_DIVISOR,
+    mean_rules_per_policy: MEAN_RULES_PER_POLICY,
     max_policies_per_tenant: usize::MAX - 1,
     dedicated_policy_percent: 0,
     ipv6_percents: &[10],
@@ -67,10 +74,19 @@ pub const PRODUCTION_FLEET: FleetProfile = FleetProfile {
         SharedPolicy { width_divisor: 32, rule_count: MAX_RULES_PER_POLICY },
         SharedPolicy { width_divisor: 48, rule_count: 200 },
     ],
+    first_tenant_divisor: WIDE_POLICY_DIVISOR,
+    mean_rules_per_policy: MEAN_RULES_PER_POLICY,
     // About 1.6 million rules, of a default quota of 2 million.
     max_policies_per_tenant: 2000,
     dedicated_policy_percent: 33,
     ipv6_percents: &[10, 10, 10, 50, 10, 10, 10, 90],
+};
+
+pub const REGION_FLEET: FleetProfile = FleetProfile {
+    shared_policies: &[WIDE_POLICY, SharedPolicy { width_divisor: 20, rule_count: 200 }],
+    first_tenant_divisor: 8,
+    mean_rules_per_policy: 400,
+    ..PRODUCTION_FLEET
 };
 
 pub struct PolicyUsage {
@@ -94,8 +110,8 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
 
     let mut tenant_weights: Vec<f64> =
         (0..policy_count / MEAN_POLICIES_PER_TENANT).map(|rank| (rank.max(1) as f64).powf(-0.7)).collect();
-    tenant_weights[0] = tenant_weights[1..].iter().sum::<f64>() / (WIDE_POLICY_DIVISOR - 1) as f64;
-    let mut tenant_vm_counts = vec![vm_count.div_ceil(WIDE_POLICY_DIVISOR)];
+    tenant_weights[0] = tenant_weights[1..].iter().sum::<f64>() / (profile.first_tenant_divisor - 1) as f64;
+    let mut tenant_vm_counts = vec![vm_count.div_ceil(profile.first_tenant_divisor)];
     tenant_vm_counts.extend(distribute_total(vm_count - tenant_vm_counts[0], &tenant_weights[1..], 0..usize::MAX));
     let tenant_policy_counts =
         distribute_total(policy_count, &tenant_weights, MAX_POLICIES_PER_VM..profile.max_policies_per_tenant + 1);
@@ -153,7 +169,7 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
         }
     }
 
-    let rule_counts = generate_rule_counts(&mut random, policy_count, profile.shared_policies);
+    let rule_counts = generate_rule_counts(&mut random, policy_count, profile);
     let policies = (policy_ids, rule_counts)
         .into_par_iter()
         .enumerate()
@@ -169,8 +185,11 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
 
 pub fn generate_hosts(host_count: usize) -> Vec<Host> {
     let hosts_per_rack = (host_count / 4).clamp(1, MAX_HOSTS_PER_RACK);
-    let create_host =
-        |index| Host { id: format_id(format_args!("host-{index}")), rack: format!("rack-{}", index / hosts_per_rack) };
+    let create_host = |index| Host {
+        id: format_id(format_args!("host-{index}")),
+        rack: format!("rack-{}", index / hosts_per_rack),
+        zone: None,
+    };
     (0..host_count).map(create_host).collect()
 }
 
@@ -188,12 +207,12 @@ fn choose_policies(random: &mut impl Rng, mut indexes: Vec<usize>, candidates: R
     indexes
 }
 
-/// Returns the sizes of `shared_policies`, followed by log-normal sizes that make the mean exact.
-fn generate_rule_counts(random: &mut impl Rng, policy_count: usize, shared_policies: &[SharedPolicy]) -> Vec<usize> {
-    let mut rule_counts: Vec<usize> = shared_policies.iter().map(|policy| policy.rule_count).collect();
+/// Returns the sizes of the shared policies, followed by log-normal sizes that make the mean exact.
+fn generate_rule_counts(random: &mut impl Rng, policy_count: usize, profile: &FleetProfile) -> Vec<usize> {
+    let mut rule_counts: Vec<usize> = profile.shared_policies.iter().map(|policy| policy.rule_count).collect();
     let distribution = LogNormal::new(0.0, 1.3).expect("sigma is finite");
     let weights: Vec<f64> = random.sample_iter(distribution).take(policy_count - rule_counts.len()).collect();
-    let total = policy_count * MEAN_RULES_PER_POLICY - rule_counts.iter().sum::<usize>();
+    let total = policy_count * profile.mean_rules_per_policy - rule_counts.iter().sum::<usize>();
     rule_counts.extend(distribute_total(total, &weights, 1..MAX_RULES_PER_POLICY + 1));
     rule_counts
 }

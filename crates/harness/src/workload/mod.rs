@@ -5,6 +5,7 @@ mod event_generator;
 mod events;
 mod fleet_generator;
 mod production;
+mod region;
 mod rule_generator;
 mod scenario;
 mod validation;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use events::{Disk, Event, EventKind, FaultSelector, FaultTarget, PartitionDirection};
 pub use fleet_generator::generate_hosts;
 pub(crate) use production::FLEET_POLICY;
+pub use region::PhaseArgument;
 pub(crate) use rule_generator::{ICMP_ECHO_REQUEST, ICMPV6_ECHO_REQUEST};
 pub use scenario::{Scenario, ScenarioConfig};
 
@@ -27,6 +29,30 @@ pub struct Host {
     pub id: Id,
     #[serde(deserialize_with = "events::deserialize_name")]
     pub rack: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+}
+
+/// A part of the schedule that is reported by itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Phase {
+    pub name: String,
+    #[serde(default)]
+    pub kind: PhaseKind,
+    pub start_ms: u64,
+    pub duration_ms: u64,
+    /// The schedule's clock stops before this phase until every earlier event has finished and the cluster is idle.
+    #[serde(default)]
+    pub is_isolated: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PhaseKind {
+    Calm,
+    Burst,
+    #[default]
+    Other,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -63,11 +89,21 @@ pub struct Workload {
     pub vms: Vec<Vm>,
     /// Sorted by `time_ms`.
     pub events: Vec<Event>,
+    /// Each starts where the previous one ends. Without any, the whole schedule is one phase.
+    pub phases: Vec<Phase>,
 }
 
 impl Workload {
     pub fn count_rules(&self) -> usize {
         self.policies.iter().map(|policy| policy.rules.len()).sum()
+    }
+
+    pub fn list_phases(&self) -> Vec<Phase> {
+        let duration_ms = self.events.last().map_or(0, |event| event.time_ms) + 1;
+        match self.phases[..] {
+            [] => vec![Phase { name: "all".into(), duration_ms, ..Phase::default() }],
+            _ => self.phases.clone(),
+        }
     }
 
     /// Returns the greatest number of events that are scheduled within `window_ms`.

@@ -1,15 +1,17 @@
 //! The built-in scenarios: event schedules over a generated fleet.
 
 use anyhow::{Result, ensure};
+use az::SaturatingAs;
 
 use super::Workload;
 use super::event_generator::EventGenerator;
 use super::fleet_generator::{PRODUCTION_FLEET, STORM_FLEET, generate_fleet};
 use super::production::{SetPlan, add_production_events, add_sets};
+use super::region::{PhaseArgument, generate_region, plan_phases};
 
 const DEFAULT_CHANGES_PER_SECOND: u32 = 300;
 const DEFAULT_WIDE_SET_INTERVAL_SECONDS: u64 = 5;
-const MAX_EVENT_COUNT: u64 = 20_000_000;
+pub(super) const MAX_EVENT_COUNT: u64 = 20_000_000;
 /// The schedule holds every replacement's rules in memory, about 2 MB per second.
 const MAX_PRODUCTION_SECONDS: u32 = 3600;
 
@@ -21,6 +23,8 @@ pub enum Scenario {
     Storm,
     /// The storm with edits of every size and width, bursts, whole replacements, VM churn, aborts, races and sets.
     Production,
+    /// Three zones with large groups, a fleet-wide block list and VM churn, in calm phases and in bursts.
+    Region,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -28,12 +32,15 @@ pub struct ScenarioConfig {
     /// Number of hosts; the fleet has 20 VMs on each.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(2..=100_000))]
     pub hosts: u32,
-    /// Length of the event schedule, in seconds [default: 100 for production, otherwise 30].
+    /// Length of the event schedule, in seconds [default: 100 for production and region, otherwise 30].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(..=86_400))]
     pub duration: Option<u32>,
-    /// Rate of narrow rule changes, besides the production scenario's bursts and replacements.
-    #[arg(long, default_value_t = DEFAULT_CHANGES_PER_SECOND)]
-    pub changes_per_second: u32,
+    /// Rate of narrow rule changes, besides the production scenario's bursts and replacements [default: 300; for region, 1 per 100 hosts].
+    #[arg(long)]
+    pub changes_per_second: Option<u32>,
+    /// For region: run this phase on an idle cluster, instead of the whole scenario; repeatable. Such as narrow,changes=3000,seconds=20.
+    #[arg(long = "phase", value_name = "PRESET[,SETTING=NUMBER]...")]
+    pub phases: Vec<PhaseArgument>,
     /// Only add and remove rules in the production scenario: no replacements, VM events, migrations or sets.
     #[arg(long = "edits-only", conflicts_with = "migrations_per_hour")]
     pub is_edits_only: bool,
@@ -49,7 +56,7 @@ pub struct ScenarioConfig {
         conflicts_with_all = ["is_edits_only", "is_without_sets"],
     )]
     pub wide_set_interval_seconds: u64,
-    /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts].
+    /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts; for region, 27,000 per 100,000].
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_600_000))]
     pub migrations_per_hour: Option<u32>,
     /// Rate of extra changes from one tenant, which then makes no other changes.
@@ -68,7 +75,8 @@ impl ScenarioConfig {
         Self {
             hosts,
             duration: Some(duration),
-            changes_per_second: DEFAULT_CHANGES_PER_SECOND,
+            changes_per_second: None,
+            phases: Vec::new(),
             is_edits_only: false,
             is_without_sets: false,
             wide_set_interval_seconds: DEFAULT_WIDE_SET_INTERVAL_SECONDS,
@@ -78,12 +86,17 @@ impl ScenarioConfig {
             event_seed: None,
         }
     }
+
+    /// Applies to every scenario but `region`.
+    pub(super) fn get_change_rate(&self) -> u32 {
+        self.changes_per_second.unwrap_or(DEFAULT_CHANGES_PER_SECOND)
+    }
 }
 
 impl Scenario {
     pub fn generate_workload(self, config: &ScenarioConfig) -> Result<Workload> {
         let duration_seconds = config.duration.unwrap_or(if self == Self::Production { 100 } else { 30 });
-        let change_rate = u64::from(config.changes_per_second) + u64::from(config.abusive_changes_per_second);
+        let change_rate = u64::from(config.get_change_rate()) + u64::from(config.abusive_changes_per_second);
         ensure!(
             change_rate * u64::from(duration_seconds) <= MAX_EVENT_COUNT,
             "{change_rate} changes per second for {duration_seconds} s exceed the limit of {MAX_EVENT_COUNT} events"
@@ -94,20 +107,25 @@ impl Scenario {
             self != Self::Production || duration_seconds <= MAX_PRODUCTION_SECONDS,
             "--duration {duration_seconds} exceeds the production scenario's limit of {MAX_PRODUCTION_SECONDS} s"
         );
+        if self == Self::Region {
+            ensure!(config.abusive_changes_per_second == 0, "--scenario region has no --abusive-changes-per-second");
+            return generate_region(config);
+        }
+        ensure!(config.phases.is_empty(), "--phase needs --scenario region");
         let profile = if self == Self::Production { &PRODUCTION_FLEET } else { &STORM_FLEET };
         let (mut workload, layout) = generate_fleet(profile, config.hosts as usize, config.seed);
         let mut generator =
             EventGenerator::new(&workload, layout, config.event_seed.unwrap_or(config.seed), duration_seconds);
         let narrow_policies = generator.list_narrow_policies(config.abusive_changes_per_second > 0)?;
         if self != Self::Production {
-            generator.add_narrow_changes(config.changes_per_second.into(), &narrow_policies)?;
+            generator.add_narrow_changes(config.get_change_rate().into(), &narrow_policies)?;
         }
         generator.add_abusive_changes(config.abusive_changes_per_second.into());
         if !config.is_edits_only {
             generator.add_migrations(config.migrations_per_hour, self != Self::Steady);
         }
         match self {
-            Self::Steady => {}
+            Self::Steady | Self::Region => {}
             Self::Storm => generator.add_wide_changes(),
             Self::Production => add_production_events(&mut generator, &narrow_policies, config)?,
         }
@@ -124,7 +142,11 @@ impl Scenario {
 
     /// Returns the rate quota that the busiest tenant needs, if the default may be too low.
     pub fn get_tenant_rate(self, config: &ScenarioConfig) -> Option<u32> {
-        let is_raised = self == Self::Production && config.changes_per_second > DEFAULT_CHANGES_PER_SECOND;
-        is_raised.then_some(config.changes_per_second)
+        let rate = match self {
+            Self::Production => config.get_change_rate(),
+            Self::Region => plan_phases(config).ok()?.iter().map(|plan| plan.get_tenant_rate()).max()?.saturating_as(),
+            Self::Steady | Self::Storm => return None,
+        };
+        (rate > DEFAULT_CHANGES_PER_SECOND).then_some(rate)
     }
 }

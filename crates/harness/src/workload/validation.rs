@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_policy::{Id, Reference};
 
-use super::{Disk, Event, EventKind, FaultTarget, Workload};
+use super::{Disk, Event, EventKind, FaultTarget, Phase, Workload};
 
 #[derive(Default)]
 struct KnownNames<'a> {
@@ -45,6 +45,12 @@ impl Workload {
         for event in &self.events {
             names.add_event(event, previous_time_ms).with_context(|| format!("event {:?}", event.id))?;
             previous_time_ms = event.time_ms;
+        }
+        let mut end_ms = 0;
+        for Phase { name, start_ms, duration_ms, .. } in &self.phases {
+            ensure!(*start_ms == end_ms, "phase {name:?} has the start_ms {start_ms}, and not {end_ms}");
+            ensure!((1..=u32::MAX.into()).contains(duration_ms), "phase {name:?} has the duration_ms {duration_ms}");
+            end_ms += duration_ms;
         }
         Ok(())
     }

@@ -86,6 +86,27 @@ fn a_short_storm_has_no_violation_and_no_failure() {
 }
 
 #[test]
+fn a_swarm_confirms_every_kind_of_region_event_and_its_real_hosts_are_probed() {
+    let options = "--swarm --real-hosts 3 --swarm-threads 3 --scenario region --hosts 18 \
+        --phase calm,seconds=2,changes=40,vms=5,migrations-per-hour=36000 \
+        --phase narrow,seconds=1,changes=20,wide-changes=2,group-vms=5,refreshes=1";
+    let report = run_clean_benchmark(options, &[]);
+    let swarm = &report["swarm"];
+    assert_eq!([&swarm["simulated_host_count"], &swarm["real_host_count"]], [15, 3], "{report}");
+    assert_eq!([&swarm["first_leases"]["host_count"], &swarm["last_gate_openings"]["host_count"]], [15, 15]);
+    for label in "narrow wide block_list_patch block_list_refresh create_vm create_group_vm delete_vm".split(' ') {
+        assert!(report["labels"][label].is_object(), "{label} in {report}");
+    }
+    assert!(report["cutover_ms"]["count"].as_u64().unwrap() >= 10, "{report}");
+    assert_eq!(report["cutover_gap_ms"]["count"], report["stage_ms"]["count"], "{report}");
+    assert!(report["probe_count"].as_u64().unwrap() > 0, "{report}");
+    let [calm, narrow] = &report["phases"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!(calm["narrow_ack_ms"], report["calm_narrow_ack_ms"], "{report}");
+    assert!(calm["recovery_seconds"].is_number() && narrow["offered_per_second"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(calm["usage"]["swarm"]["memory_mib"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn a_short_production_run_has_no_violation_and_records_revisions() {
     let samples = tempfile::NamedTempFile::new().unwrap();
     let options =

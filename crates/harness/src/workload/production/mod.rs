@@ -9,7 +9,7 @@ mod state;
 
 use anyhow::Result;
 
-pub use self::sets::{FLEET_POLICY, SetPlan, add_sets};
+pub use self::sets::{FLEET_POLICY, SetPlan, add_sets, create_reference_rule, to_vm_address};
 use super::event_generator::EventGenerator;
 use super::fleet_generator::PRODUCTION_FLEET;
 use super::{ScenarioConfig, event_generator};

@@ -76,7 +76,7 @@ pub(super) fn schedule_actions(
         scheduler.schedule_aborts_and_races();
     }
     // Last, so that the actions above do not depend on the rate.
-    scheduler.schedule_edits(config.changes_per_second.into());
+    scheduler.schedule_edits(config.get_change_rate().into());
     scheduler.actions
 }
 

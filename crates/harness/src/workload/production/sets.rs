@@ -9,7 +9,7 @@ use anyhow::Result;
 use az::Az;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::protocol::TCP;
-use epochwall_policy::{Action, Direction, Id, MAX_VMS_PER_GROUP, PortRange, Reference, Rule, RulePatch, RuleSet};
+use epochwall_policy::{Action, Direction, Id, PortRange, Reference, Rule, RulePatch, RuleSet};
 use indexmap::{IndexMap, IndexSet};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -26,6 +26,7 @@ const SELF_REFERENCE_DIVISOR: usize = 4;
 /// One in this many narrow policies is a [`Referrer`].
 const REFERRER_DIVISOR: usize = 16;
 const NARROW_GROUP_SIZES: RangeInclusive<usize> = 2..=1000;
+const WIDE_GROUP_SIZE: usize = 50_000;
 const NARROW_SET_SIZES: RangeInclusive<usize> = 10..=1000;
 const MAX_GROUPS_PER_VM: usize = 3;
 const BLOCK_LIST_SIZE: usize = 10_000;
@@ -137,7 +138,7 @@ pub fn add_sets(workload: &mut Workload, plan: SetPlan, fleet_seed: u64) -> Resu
     Ok(())
 }
 
-fn create_reference_rule(id: &str, port: u16, reference: Reference) -> Rule {
+pub fn create_reference_rule(id: &str, port: u16, reference: Reference) -> Rule {
     Rule {
         protocol: Some(TCP),
         destination_ports: PortRange::single(port),
@@ -148,6 +149,11 @@ fn create_reference_rule(id: &str, port: u16, reference: Reference) -> Rule {
 
 fn to_prefix(address_bits: u32) -> IpNet {
     IpAddr::from(Ipv4Addr::from_bits(address_bits)).into()
+}
+
+/// An odd factor permutes 10.0.0.0/8, so that a group's addresses are distinct and not adjacent.
+pub fn to_vm_address(vm_index: usize) -> IpNet {
+    to_prefix(10 << 24 | (vm_index.az::<u32>() + 1).wrapping_mul(0x9e_3779) & 0xff_ffff)
 }
 
 fn add_prefix(random: &mut impl Rng, prefixes: &mut IndexSet<IpNet>) -> IpNet {
@@ -196,14 +202,13 @@ impl SetGenerator<'_> {
     fn extend_fleet(&mut self, narrow_policies: &[usize]) -> Result<()> {
         let mut vms_by_tenant = HashMap::<Id, Vec<usize>>::new();
         for (index, vm) in self.workload.vms.iter_mut().enumerate() {
-            // An odd factor permutes 10.0.0.0/8, so that a group's addresses are distinct and not adjacent.
-            vm.addresses = vec![to_prefix(10 << 24 | (index.az::<u32>() + 1).wrapping_mul(0x9e_3779) & 0xff_ffff)];
+            vm.addresses = vec![to_vm_address(index)];
             vms_by_tenant.entry(vm.tenant.clone()).or_default().push(index);
         }
         for &index in [WIDE_POLICY_INDEX].iter().chain(narrow_policies.iter().step_by(REFERRER_DIVISOR)) {
             let policy = self.workload.policies[index].id.clone();
             let group_size = match index {
-                WIDE_POLICY_INDEX => MAX_VMS_PER_GROUP,
+                WIDE_POLICY_INDEX => WIDE_GROUP_SIZE,
                 _ => sample_log_uniform(&mut self.random, NARROW_GROUP_SIZES),
             };
             let tenant_vms = &vms_by_tenant[&get_tenant(&policy).expect("generated policies have a tenant")];

@@ -1,0 +1,162 @@
+//! The event loop of one thread. It works in short turns, so that a wide change delays neither leases nor other changes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::convert::Infallible;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use az::SaturatingAs;
+use epochwall_clock::read_lease_clock;
+use epochwall_harness::swarm::{Command, ThreadPlan, ThreadStatistics, Timelines, WideChangeTimeline};
+use epochwall_protocol::{LinkId, Revision, Time};
+use epochwall_transport::Timer;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::oneshot;
+
+use crate::Swarm;
+use crate::handoffs::PeerMessage;
+use crate::hosts::SimulatedHost;
+use crate::relays::{SimulatedRelay, StoreLinkEvent};
+
+/// The hosts' timers and datagrams are handled at this interval, so that one wake-up serves many.
+const TICK_INTERVAL: Duration = Duration::from_millis(2);
+/// After this long at one kind of work, the thread reads its sockets and turns to the others.
+pub(crate) const TURN_DURATION: Duration = Duration::from_micros(250);
+const LAG_RESOLUTION_US: u64 = 100;
+const EVENT_BATCH_SIZE: usize = 1024;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+pub(crate) enum Event {
+    Command(Command, oneshot::Sender<(ThreadStatistics, Timelines)>),
+    StoreLink { relay_index: usize, link: LinkId, event: StoreLinkEvent },
+    UplinkClosed { host_index: usize, link: LinkId },
+    Peer { host_index: usize, link: LinkId, message: PeerMessage },
+}
+
+pub(crate) struct Worker {
+    pub swarm: Arc<Swarm>,
+    pub thread_index: usize,
+    pub relays: Vec<SimulatedRelay>,
+    /// The relay that has the next turn.
+    pub next_relay_index: usize,
+    /// The hosts of the plan that have started.
+    pub hosts: Vec<SimulatedHost>,
+    /// When the first host was to start.
+    pub start_time: Option<Time>,
+    /// Deadlines with their host indexes. An entry is void unless it has the host's `timer_deadline`.
+    pub timers: BinaryHeap<Reverse<(Time, usize)>>,
+    /// One socket serves all hosts.
+    pub lease_socket: UdpSocket,
+    /// The index in `hosts` for each number that the store has given to a host.
+    pub hosts_by_number: HashMap<u32, usize>,
+    pub wide_changes: BTreeMap<Revision, WideChangeTimeline>,
+    pub statistics: ThreadStatistics,
+}
+
+impl Worker {
+    pub fn new(swarm: Arc<Swarm>, thread_index: usize) -> Result<Self> {
+        let lease_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        lease_socket.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&lease_socket, SOCKET_BUFFER_BYTES)?;
+        let plan = &swarm.plan.threads[thread_index];
+        let relays = (0..plan.relays.len()).map(|index| SimulatedRelay::start(&swarm, thread_index, index));
+        Ok(Self {
+            thread_index,
+            relays: relays.collect::<Result<_>>()?,
+            next_relay_index: 0,
+            hosts: Vec::with_capacity(plan.hosts.len()),
+            start_time: None,
+            timers: BinaryHeap::new(),
+            lease_socket,
+            hosts_by_number: HashMap::new(),
+            wide_changes: BTreeMap::new(),
+            statistics: ThreadStatistics::default(),
+            swarm,
+        })
+    }
+
+    pub fn get_plan(&self) -> &ThreadPlan {
+        &self.swarm.plan.threads[self.thread_index]
+    }
+
+    pub async fn run(mut self, mut receiver: UnboundedReceiver<Event>) -> Result<Infallible> {
+        let (timer, mut timer_deadline, mut events) = (Timer::new()?, None, Vec::new());
+        let (mut tick_at, mut accounted_until) = (read_lease_clock(), read_lease_clock());
+        loop {
+            events.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(EVENT_BATCH_SIZE));
+            events.drain(..).for_each(|event| self.handle_event(event, read_lease_clock()));
+            let now = read_lease_clock();
+            if now >= tick_at && self.run_tick(now) {
+                let lag_us: u64 = (read_lease_clock() - tick_at).as_micros().saturating_as();
+                self.statistics.lags_us.add_value(lag_us.next_multiple_of(LAG_RESOLUTION_US));
+                tick_at = now + TICK_INTERVAL;
+            }
+            let has_relay_work = self.run_relays();
+            let now = read_lease_clock();
+            self.statistics.busy_time += now - std::mem::replace(&mut accounted_until, now);
+            let relay_deadlines = self.relays.iter().filter_map(|relay| relay.relay.get_next_deadline());
+            let deadline = relay_deadlines.fold(tick_at, Time::min);
+            if has_relay_work || deadline <= now {
+                // The runtime reads the ready links before it resumes this task.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            timer.advance_deadline(&mut timer_deadline, deadline, now);
+            tokio::select! {
+                _ = receiver.recv_many(&mut events, EVENT_BATCH_SIZE) => {}
+                _ = timer.wait_for_expiry() => timer_deadline = None,
+            }
+            // A thread that wakes after its deadline has been waiting for a core, and not for work.
+            accounted_until = read_lease_clock().min(deadline);
+        }
+    }
+
+    /// Returns false if due work is left for the next turn.
+    fn run_tick(&mut self, now: Time) -> bool {
+        self.read_datagrams();
+        self.start_due_hosts(now);
+        while let Some(&Reverse((deadline, host_index))) = self.timers.peek().filter(|entry| entry.0.0 <= now) {
+            let host_time = read_lease_clock();
+            if host_time >= now + 4 * TURN_DURATION {
+                return false;
+            }
+            self.timers.pop();
+            if self.hosts[host_index].timer_deadline.take_if(|armed| *armed == deadline).is_some() {
+                self.update_host(host_index, host_time, |agent| agent.handle_timeout(host_time));
+            }
+        }
+        true
+    }
+
+    fn handle_event(&mut self, event: Event, now: Time) {
+        match event {
+            Event::Command(command, sender) => drop(sender.send(self.run_command(command, now))),
+            Event::StoreLink { relay_index, link, event } => {
+                self.handle_store_link_event(relay_index, link, event, now)
+            }
+            Event::UplinkClosed { host_index, link } => {
+                self.close_uplink(host_index, link, now);
+                self.update_host(host_index, now, |agent| agent.handle_link_closed(link, now));
+            }
+            Event::Peer { host_index, link, message } => self.handle_peer_message(host_index, link, message, now),
+        }
+    }
+
+    fn run_command(&mut self, command: Command, now: Time) -> (ThreadStatistics, Timelines) {
+        let mut timelines = Timelines::default();
+        match command {
+            Command::StartHosts => self.start_time = Some(now),
+            Command::ReadStatistics => {}
+            Command::TakeTimelines => timelines = self.take_timelines(),
+        }
+        let statistics = ThreadStatistics {
+            leased_host_count: self.hosts.iter().filter(|host| host.agent.has_lease(now)).count(),
+            open_gate_count: self.hosts.iter().map(|host| host.open_gates.len()).sum(),
+            ..self.statistics.clone()
+        };
+        (statistics, timelines)
+    }
+}
