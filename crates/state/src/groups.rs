@@ -13,6 +13,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, MAX_VMS_PER_GROUP, Reference};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ use serde::{Deserialize, Serialize};
 use super::versions::RecordField;
 use super::{Detachment, State, Tables, Versioned, Vm};
 use crate::command::Refusal;
+
+/// A log of level 3 or below must replay with the limit that it was written under.
+const LEVEL_3_MAX_VMS_PER_GROUP: usize = 50_000;
 
 /// A policy and a tenant.
 pub type GroupKey = (Id, Id);
@@ -87,9 +91,9 @@ impl GroupSize {
         self.address_count -= spec.list_addresses().count();
     }
 
-    pub fn check_limits(self, policy: &Id, tenant: &Id) -> Result<(), Refusal> {
-        let limits =
-            [("VMs", self.vm_count, MAX_VMS_PER_GROUP), ("addresses", self.address_count, MAX_ADDRESSES_PER_SET)];
+    pub fn check_limits(self, policy: &Id, tenant: &Id, level: FeatureLevel) -> Result<(), Refusal> {
+        let max_vm_count = if level >= LEVEL_4 { MAX_VMS_PER_GROUP } else { LEVEL_3_MAX_VMS_PER_GROUP };
+        let limits = [("VMs", self.vm_count, max_vm_count), ("addresses", self.address_count, MAX_ADDRESSES_PER_SET)];
         match limits.into_iter().find(|(_, count, limit)| count > limit) {
             Some((resource, count, limit)) => {
                 Err(Refusal::GroupTooLarge { policy: policy.clone(), tenant: tenant.clone(), resource, count, limit })
@@ -152,7 +156,7 @@ impl State {
             let removed = changes.iter().filter(|(_, change)| **change < 0);
             self.effects.detachments.extend(removed.map(|(&address, _)| Detachment::Address(address)));
             // A group that a rule names cannot have exceeded its limits.
-            if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant).is_err() {
+            if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant, self.feature_level).is_err() {
                 self.stop_tracking_groups(&policy);
             }
             self.edit_group(policy, tenant, &changes);

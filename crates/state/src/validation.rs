@@ -105,7 +105,7 @@ impl State {
                 }
             }
         }
-        sizes.into_iter().try_for_each(|((policy, tenant), size)| size.check_limits(policy, tenant))
+        sizes.into_iter().try_for_each(|((policy, tenant), size)| size.check_limits(policy, tenant, self.feature_level))
     }
 
     /// A policy that only its own rules name can be deleted.

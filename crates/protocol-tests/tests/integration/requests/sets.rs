@@ -123,6 +123,13 @@ fn group_has_a_limit_only_while_a_rule_names_it() {
 }
 
 #[test]
+fn group_keeps_the_limit_of_release_0_3_below_level_4() {
+    let mut fixture = Fixture::with_level(epochwall_protocol::feature_level::LEVEL_3);
+    fixture.accept(put_referrer("acme.web", [reference_group("acme.db")]));
+    assert!(matches!(fixture.refuse(load_members(50_001, 1)), Refusal::GroupTooLarge { limit: 50_000, .. }));
+}
+
+#[test]
 fn vm_version_follows_its_sets_groups_and_fleet_policies() {
     let mut fixture = Fixture::new();
     fixture.accept(put_set("acme.a", []));
