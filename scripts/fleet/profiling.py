@@ -17,7 +17,11 @@ RUNNING_ACTIVITIES = {
     "wake-ups and locks": r"futex|epoll|eventfd|timerfd|sched_yield|lock_slow",
     "allocating": r"^(malloc|c?free|realloc|_int_\w+|malloc_\w+)$|page_fault|madvise|mprotect|munmap",
 }
-WAITING_ACTIVITIES = {"waiting for a lock": r"RawMutex.*lock_slow|RawRwLock", "waiting for disk": r"fsync|fdatasync"}
+# The C library has no frame pointers, so a stack lacks the function that called `futex`.
+WAITING_ACTIVITIES = {
+    "waiting for a lock": r"lock_slow|futex[\s\S]*epochwall_(store|api)::",
+    "waiting for disk": r"fsync|fdatasync",
+}
 EVENT_HEADER = re.compile(r"\s*(\S.*?) +(\d+) +(\d+\.\d+): *(.*)")
 
 
