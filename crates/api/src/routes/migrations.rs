@@ -52,9 +52,8 @@ fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option
     let (id, target) = (id.clone(), target.clone());
     let Some(expected_epoch) = expected_epoch else { return Command::PrepareMigration { id, target } };
     // A staging that has survived a recovery may never have been answered, and its caller waits for it this way.
-    if expected_epoch < state.lineage.get_first_revision()
-        && state.find_open_staging(&id, &target, expected_epoch).is_some()
-    {
+    let is_recovered = expected_epoch < state.lineage.get_first_revision() && expected_epoch != state.history;
+    if is_recovered && state.find_open_staging(&id, &target, expected_epoch).is_some() {
         return Command::RepeatStaging { id, target, epoch: expected_epoch };
     }
     match state.get_vm(id.as_str()).and_then(|vm| vm.get_recovered_migration()) {
