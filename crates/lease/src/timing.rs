@@ -71,6 +71,8 @@ pub(super) const PROBATION_DELAY_LIMIT: Duration = Duration::from_secs(3);
 pub(super) const PROBATION_WINDOW: Duration = Duration::from_secs(30);
 /// Probation ends once the host has been prompt for this long.
 pub(super) const QUIET_PERIOD: Duration = Duration::from_secs(60);
+/// A host's further delays are logged at most this often, so the next leader's count is off by at most this much.
+pub(super) const PROBATION_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// When no more hosts may go on probation, one that has been prompt for this long makes room.
 pub(super) const EVICTION_QUIET_PERIOD: Duration = Duration::from_secs(10);
 

@@ -23,11 +23,13 @@ pub(crate) use self::host_states::HostStateBuilder;
 pub use self::reach::Reach;
 pub use self::relay_links::RelayLinks;
 pub(crate) use self::views::may_state_exceed;
-use epochwall_lease::{LeaseTable, STATUS_TIMEOUT, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore};
+use epochwall_lease::{
+    LeaseCommand, LeaseTable, STATUS_TIMEOUT, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
+};
 use epochwall_protocol::lineage::{Era, get_era};
 use epochwall_protocol::messages::{BodyKey, Member, RelayToStore, SetKind, SetStatus, StoreToRelay, encode_refusal};
 use epochwall_protocol::timing::{APPLY_WAIT_TIMEOUT, RELAY_PING_INTERVAL};
-use epochwall_protocol::{LinkId, Revision, Term, Time};
+use epochwall_protocol::{HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{Garbage, State};
 
@@ -116,6 +118,8 @@ pub struct StoreNode {
     has_stored_entries: bool,
     /// When this node last applied an entry from before the history's first witness registration.
     history_started_at: Option<Time>,
+    /// When this node applied the entry that last began or renewed each host's probation, since its last snapshot.
+    probation_times: BTreeMap<HostIndex, Time>,
     /// The term in which Raft has elected this node, while it has.
     elected_term: Option<Term>,
     voters: Vec<Id>,
@@ -141,6 +145,7 @@ impl StoreNode {
             committed_revision: 0,
             has_stored_entries: false,
             history_started_at: None,
+            probation_times: BTreeMap::new(),
             elected_term: None,
             voters: Vec::new(),
             relays: RelayLinks::default(),
@@ -237,6 +242,7 @@ impl StoreNode {
     /// Replaces the state, and returns the previous replica, which can take long to drop.
     pub fn restore_state(&mut self, state: State) -> Option<Replica> {
         self.stop_leading();
+        self.probation_times.clear();
         if !state.is_skip_due() {
             self.committed_revision = state.revision;
         }
@@ -264,6 +270,9 @@ impl StoreNode {
         let (history, lease_revision) = (replica.state.history, replica.state.leases.get_revision());
         if !self.has_stored_entries && !replica.state.leases.has_registrations() {
             self.history_started_at = Some(now);
+        }
+        if let Some(Command::Lease(LeaseCommand::SetProbation { host, .. })) = request.as_ref().map(|it| &it.command) {
+            self.probation_times.insert(*host, now);
         }
         let acknowledged_revision = match request.as_ref().map(|request| &request.command) {
             Some(&Command::Acknowledge { through, .. }) => through,
@@ -414,6 +423,7 @@ impl StoreNode {
         if self.elected_term == Some(self.applied_term) {
             let leader = self.leader.insert(Leader::new(self.config, self.applied_term, &replica.state, now));
             leader.verification.history_started_at = self.history_started_at;
+            leader.inherit_probations(&self.probation_times);
             self.relays.list_links().for_each(|link| leader.announce_leadership(&replica.state, link));
         }
     }

@@ -203,6 +203,11 @@ impl Fencer {
         }
     }
 
+    /// Continues each probation from `renewed_at`, when this node applied its last [`LeaseCommand::SetProbation`].
+    pub fn inherit_probations(&mut self, renewed_at: &BTreeMap<HostIndex, Time>) {
+        self.probation.inherit_renewals(renewed_at);
+    }
+
     /// Call this every 10 to 20 ms, and after a lease command is applied.
     pub fn handle_tick(&mut self, table: &LeaseTable, input: &FencerInput, now: Time) {
         let mut blame = self.blame.unwrap_or(Blame { since: now, steady_since: now });

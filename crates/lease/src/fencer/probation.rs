@@ -11,8 +11,8 @@ use super::round_trips::RoundTrips;
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::table::LeaseCommand;
 use crate::timing::{
-    EVICTION_QUIET_PERIOD, MAX_COUNTED_DELAY, MIN_COUNTED_DELAY, PROBATION_DELAY_LIMIT, PROBATION_WINDOW, QUIET_PERIOD,
-    ROUND_TRIPS_PER_LEASE,
+    EVICTION_QUIET_PERIOD, MAX_COUNTED_DELAY, MIN_COUNTED_DELAY, PROBATION_DELAY_LIMIT, PROBATION_RENEWAL_INTERVAL,
+    PROBATION_WINDOW, QUIET_PERIOD, ROUND_TRIPS_PER_LEASE,
 };
 
 /// Returns how many hosts may be on probation: 1% of a large fleet, and up to three of a small one.
@@ -61,14 +61,20 @@ pub(super) struct Probation {
     delays: BTreeMap<HostIndex, Vec<Delay>>,
     /// The delays for which this leader has put each host on probation.
     admission_delays: BTreeMap<HostIndex, Vec<Delay>>,
-    /// Since when each host on probation has been prompt, in this term.
+    /// Since when each host on probation has been prompt.
     quiet_since: BTreeMap<HostIndex, Time>,
+    /// When the log last began or renewed each probation. The next leader counts from there.
+    renewed_at: BTreeMap<HostIndex, Time>,
     proposals: BTreeMap<HostIndex, Time>,
     /// The last time that too many hosts were late.
     overloaded_at: Time,
 }
 
 impl Probation {
+    pub fn inherit_renewals(&mut self, renewed_at: &BTreeMap<HostIndex, Time>) {
+        (self.quiet_since, self.renewed_at) = (renewed_at.clone(), renewed_at.clone());
+    }
+
     pub fn update_hosts(
         &mut self,
         context: &mut Context,
@@ -93,6 +99,7 @@ impl Probation {
             return;
         }
         self.release_distant_hosts(context, round_trips);
+        self.renew_probations(context, lease);
         for host in self.record_delays(context, input, blame, congestion, round_trips) {
             let admission_count = self.proposals.keys().filter(|&&host| !table.is_on_probation(host)).count();
             if self.proposals.contains_key(&host) {
@@ -122,11 +129,25 @@ impl Probation {
         }
     }
 
+    /// Logs the probation again for each host that has had a delay since its last such entry.
+    fn renew_probations(&mut self, context: &mut Context, lease: Option<Duration>) {
+        for (&host, renewed_at) in &mut self.renewed_at {
+            let is_due =
+                self.quiet_since[&host] > *renewed_at && context.now >= *renewed_at + PROBATION_RENEWAL_INTERVAL;
+            if is_due && !self.proposals.contains_key(&host) {
+                *renewed_at = context.now;
+                context.propose(LeaseCommand::SetProbation { host, lease });
+            }
+        }
+    }
+
     fn update_quiet_hosts(&mut self, context: &Context) {
         let Context { table, now, .. } = *context;
         self.quiet_since.retain(|&host, _| table.is_on_probation(host));
+        self.renewed_at.retain(|&host, _| table.is_on_probation(host));
         for host in table.list_probation_hosts() {
             self.quiet_since.entry(host).or_insert(now);
+            self.renewed_at.entry(host).or_insert(now);
         }
     }
 

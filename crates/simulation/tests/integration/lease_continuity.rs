@@ -213,3 +213,30 @@ fn probation_of_a_distant_host_ends_and_that_of_a_stalling_host_does_not() {
         });
     }
 }
+
+#[test]
+fn elections_neither_prolong_the_probation_of_a_prompt_host_nor_end_that_of_a_stalling_one() {
+    for is_stalling in [false, true] {
+        run_scenario_once(Config::default(), 0, |scenario| {
+            let source = scenario.source;
+            let change_policy = |scenario: &mut Scenario, is_stalled: bool| {
+                if is_stalled {
+                    scenario.inject_for(Fault::Paused(source), millis(1_000));
+                }
+                scenario.change_policy("web", Edit::Patch);
+                scenario.wait(millis(1_200));
+            };
+            (0..8).for_each(|_| change_policy(scenario, true));
+            assert_eq!(count_probation_hosts(scenario), 1);
+            for round in 0..16 {
+                // A single stall in each term could not start another probation.
+                scenario.elect_leader(round % 3);
+                scenario.wait(LEASE / 2);
+                change_policy(scenario, is_stalling);
+                scenario.wait(LEASE / 2);
+                assert!(count_probation_hosts(scenario) == 1 || !is_stalling && round >= 8, "round {round}");
+            }
+            assert_eq!(count_probation_hosts(scenario), usize::from(is_stalling));
+        });
+    }
+}

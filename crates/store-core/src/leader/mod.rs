@@ -178,6 +178,10 @@ impl Leader {
         self.watches.remove_watch(watch, condition);
     }
 
+    pub(crate) fn inherit_probations(&mut self, renewed_at: &std::collections::BTreeMap<HostIndex, Time>) {
+        self.fencing.fencer.inherit_probations(renewed_at);
+    }
+
     /// Returns whether `revision` is applied and nothing that it changed is still awaited.
     pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
         revision <= state.revision && !self.acknowledgements.is_pending(revision) && self.get_suspension().is_none()
