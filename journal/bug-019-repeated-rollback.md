@@ -37,3 +37,9 @@ or after the token's own manual revert, and up to two reads for each version. A 
 If the first run never committed, the store and the other machine are in the very state of a new rollback, so no rule that accepts the bare command can refuse that repeat.
 It is then the command's only effect, at its own time, and replaces a write in between as a repeated `apply` does. **Rejected:** requiring a flag that names the version to undo.
 That was built and closes this too, but breaks every script that follows the tutorial of 0.2.
+
+**After 32 edits.** A dropped version could be the first run, so every bare rollback of a busy block list was refused, as it was after the token had added and removed one entry.
+The store now keeps each token's last 32 rollbacks of each policy and address set, until that is deleted. If this machine saw the last one and every retained one enforced, no version is a first run.
+Keeping only the last one failed `repeated_rollback_does_not_restore_the_mistake`, whose confirmed `--to` follows an unconfirmed run.
+Test: `rollback_after_many_edits_is_refused_only_if_*`. Cost: a request field and a snapshot record; a rollback from before feature level 4 is unknown, so it must be settled before the upgrade.
+**Rejected:** asking the audit trail, which on a busy cluster has always dropped records; and a time limit for repeats, which trusts wall clocks.

@@ -19,7 +19,8 @@ use crate::write::{Attempt, LogResult};
 
 impl Call {
     pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
-        let attempt = self.begin_attempt().await?;
+        let mut attempt = self.begin_attempt().await?;
+        attempt.is_rollback = matches!(write, Write::Rollback(_));
         let repeated_result = attempt.find_repeated_result()?;
         // A repeat may stem from before the restore.
         let is_replacement =

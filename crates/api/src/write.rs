@@ -9,6 +9,7 @@ use az::SaturatingAs;
 use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
+use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
@@ -49,6 +50,7 @@ pub struct Attempt<'a> {
     idempotency: Option<Idempotency>,
     predecessor: Option<u128>,
     slot: Option<Slot<'a>>,
+    pub is_rollback: bool,
 }
 
 impl Attempt<'_> {
@@ -101,6 +103,7 @@ impl Attempt<'_> {
         Request {
             idempotency: self.idempotency,
             predecessor: self.predecessor,
+            is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0),
             ..self.call.build_bare_request(command)
@@ -267,7 +270,7 @@ impl Call {
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot };
+        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false };
         let is_busy = self.admission.as_ref().is_some_and(|admission| !admission.acquire_guaranteed_write());
         if is_busy && is_backlog_full.unwrap_or(false) {
             attempt.refuse_unless_repeated()?;

@@ -30,6 +30,7 @@ define_tags! {
     SAVED_ENFORCEMENT = 37,
 
     // Revisions, from 50.
+    IS_ROLLBACK = 50,
 
     // Witnesses, from 60.
 

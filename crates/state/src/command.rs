@@ -55,6 +55,8 @@ pub struct Request {
     /// The request is refused unless every host's agent has this level. Once it is accepted, no agent or relay of a lower
     /// one is served.
     pub required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
+    /// Marks a rollback, which is an upload if it is large.
+    pub is_rollback: Extension<bool, { tags::IS_ROLLBACK }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -123,6 +125,7 @@ impl From<Command> for Request {
             audit: None,
             origin: None,
             required_level: Extension::NONE,
+            is_rollback: Extension::NONE,
         }
     }
 }

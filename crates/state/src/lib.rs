@@ -35,6 +35,7 @@ mod requests;
 mod restore;
 mod restore_review;
 mod revocations;
+mod rollbacks;
 mod rule_writes;
 mod sessions;
 mod skipped_revisions;
@@ -180,6 +181,9 @@ pub struct Tables {
     skip_start: Option<skipped_revisions::SkipStart>,
     #[serde(skip)]
     strides: term_strides::TermStrides,
+    /// The versions that each token's last rollbacks wrote, newest first.
+    #[serde(skip)]
+    last_rollbacks: OrdMap<DependencyId, OrdMap<Id, Vec<Revision>>>,
 }
 
 impl Tables {
@@ -228,6 +232,7 @@ impl Tables {
             inherited_skipped_revisions: Vector::new(),
             skip_start: None,
             strides: Default::default(),
+            last_rollbacks: OrdMap::new(),
         }
     }
 
@@ -383,6 +388,7 @@ impl State {
         }
         let subjects = self.list_subjects(&request.command);
         let placed_vm = request.command.find_placed_vm();
+        let written_id = request.command.get_dependency_id();
         let outcome = match request.command {
             Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
             Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
@@ -479,6 +485,9 @@ impl State {
         }?;
         self.record_answers(subjects);
         self.track_placement(placed_vm, outcome);
+        if let Some(id) = written_id {
+            self.track_rollback(id, author.filter(|_| *request.is_rollback == Some(true)).map(|author| &author.name));
+        }
         self.update_groups();
         self.record_change();
         Ok(outcome)

@@ -73,6 +73,7 @@ pub(crate) enum Record {
     StrideGap(std::ops::Range<Revision>),
     UnconfirmedStrides,
     SkipStart(super::skipped_revisions::SkipStart),
+    LastRollbacks(DependencyId, imbl::OrdMap<Id, Vec<Revision>>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -130,6 +131,7 @@ impl Tables {
             .chain(self.strides.gaps.iter().cloned().map(Record::StrideGap))
             .chain(self.strides.is_unconfirmed.then_some(Record::UnconfirmedStrides))
             .chain(self.skip_start.map(Record::SkipStart))
+            .chain(self.last_rollbacks.iter().map(|(id, versions)| Record::LastRollbacks(id.clone(), versions.clone())))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -221,6 +223,7 @@ impl Tables {
                 Record::StrideGap(range) => self.strides.gaps.push_back(range),
                 Record::UnconfirmedStrides => self.strides.is_unconfirmed = true,
                 Record::SkipStart(start) => self.skip_start = Some(start),
+                Record::LastRollbacks(id, versions) => _ = self.last_rollbacks.insert(id, versions),
                 Record::Header(_) | Record::End => {}
             }
         }

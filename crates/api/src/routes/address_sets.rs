@@ -77,7 +77,8 @@ pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId)
 #[utoipa::path(get, path = "/v1/address-sets/{id}/history", tag = "address-sets", params(PathId),
     responses((status = 200, description = "The history.", body = AddressSetHistory)))]
 pub async fn get_address_set_history(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let versions = list_versions::<AddressSet>(&call, &id).await?.into_iter().map(|row| AddressSetVersion {
+    let (rows, rollback_versions) = list_versions::<AddressSet>(&call, &id).await?;
+    let versions = rows.into_iter().map(|row| AddressSetVersion {
         version: row.version,
         author: row.author,
         unix_time_ms: row.unix_time_ms,
@@ -85,7 +86,7 @@ pub async fn get_address_set_history(Extension(call): CallExtension, PathId(id):
         added_address_count: row.added_count,
         removed_address_count: row.removed_count,
     });
-    Ok(encode_json(&AddressSetHistory { versions: versions.collect() }))
+    Ok(encode_json(&AddressSetHistory { versions: versions.collect(), rollback_versions }))
 }
 
 /// Lists address sets in id order, without their addresses.

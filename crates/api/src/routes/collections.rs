@@ -48,10 +48,12 @@ pub async fn read_version<C: Collection, T>(
     Ok((version, call.run_blocking(move || Ok(record.reconstruct(&id, version)?)).await?, usage))
 }
 
-/// Returns the newest version first.
-pub async fn list_versions<C: Collection>(call: &Call, id: &Id) -> Result<Vec<VersionRow>> {
+/// Returns the newest version first, and the caller's [rollbacks](Tables::list_rollbacks).
+pub async fn list_versions<C: Collection>(call: &Call, id: &Id) -> Result<(Vec<VersionRow>, Option<Vec<Revision>>)> {
     call.caller.require_policy_access(id)?;
-    let record = call.read_state(|state| find_record::<C>(state, id)).await?;
+    let list_rollbacks = |state: &State| state.list_rollbacks(&C::qualify_id(id.clone()), &call.caller.token.id);
+    let (record, rollbacks) =
+        call.read_state(|state| Ok((find_record::<C>(state, id)?, list_rollbacks(state)))).await?;
     let create_row = |version, author: Option<&Author>, item_count, (removed_count, added_count)| VersionRow {
         version,
         author: author.map(|author| author.name.clone()),
@@ -71,7 +73,7 @@ pub async fn list_versions<C: Collection>(call: &Call, id: &Id) -> Result<Vec<Ve
     if let Some(edit) = record.history[0].edit.as_ref().filter(|_| rows.len() < HISTORY_LIMIT) {
         rows.push(create_row(edit.base, None, item_count, (0, item_count)));
     }
-    Ok(rows)
+    Ok((rows, rollbacks))
 }
 
 /// Answers with one page of the records that the caller reaches. `count_users` runs under the apply lock, and its result

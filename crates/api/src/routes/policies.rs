@@ -74,7 +74,8 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
 #[utoipa::path(get, path = "/v1/policies/{id}/history", tag = "policies", params(PathId),
     responses((status = 200, description = "The history.", body = PolicyHistory)))]
 pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let versions = list_versions::<RuleSet>(&call, &id).await?.into_iter().map(|row| PolicyVersion {
+    let (rows, rollback_versions) = list_versions::<RuleSet>(&call, &id).await?;
+    let versions = rows.into_iter().map(|row| PolicyVersion {
         version: row.version,
         author: row.author,
         unix_time_ms: row.unix_time_ms,
@@ -82,7 +83,7 @@ pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): Path
         added_rule_count: row.added_count,
         removed_rule_count: row.removed_count,
     });
-    Ok(encode_json(&PolicyHistory { versions: versions.collect() }))
+    Ok(encode_json(&PolicyHistory { versions: versions.collect(), rollback_versions }))
 }
 
 /// Lists policies in id order, without their rules.

@@ -151,8 +151,9 @@ impl Content for AddressSet {
         Ok(Snapshot { version, user_count: policy_count, host_count, content: addresses })
     }
 
-    async fn list_versions(client: &Client, id: &Id) -> Result<Vec<VersionRow>, ClientError> {
-        Ok(client.get_address_set_history(id).await?.versions.iter().map(VersionRow::from).collect())
+    async fn list_versions(client: &Client, id: &Id) -> Result<(Vec<VersionRow>, Option<Vec<u64>>), ClientError> {
+        let history = client.get_address_set_history(id).await?;
+        Ok((history.versions.iter().map(VersionRow::from).collect(), history.rollback_versions))
     }
 
     fn plan_change(&self, id: &Id, current: &Snapshot<Self>) -> AddressSetPlan {

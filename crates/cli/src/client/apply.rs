@@ -47,7 +47,8 @@ pub trait Content: Default + Send + Sized + 'static {
     fn read_file(path: &Path) -> Result<Self>;
     async fn fetch(client: &Client, id: &Id, version: Option<u64>) -> Result<Snapshot<Self>, ClientError>;
     /// Returns the newest version first.
-    async fn list_versions(client: &Client, id: &Id) -> Result<Vec<VersionRow>, ClientError>;
+    /// Also returns the history's `rollback_versions`.
+    async fn list_versions(client: &Client, id: &Id) -> Result<(Vec<VersionRow>, Option<Vec<u64>>), ClientError>;
     fn plan_change(&self, id: &Id, current: &Snapshot<Self>) -> Self::Plan;
     /// Returns up to `limit` lines for removed and added items, and the number of all such lines.
     fn format_diff(plan: &Self::Plan, limit: usize) -> (Vec<String>, usize);
@@ -236,21 +237,30 @@ async fn find_previous_version<C: Content>(
     current: &Snapshot<C>,
     record: &RollbackRecord,
 ) -> Result<u64> {
-    let mut rows = retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
+    let (mut rows, rollbacks) =
+        retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
     rows.retain(|row| row.version <= current.version);
     let (name, previous) = (C::NAME, rows.get(1).with_context(|| format!("{} {id} has no earlier version", C::NAME))?);
     let (current, previous) = (current.version, previous.version);
     // A version without a time is not the first: the history has dropped the one before it.
     let is_truncated = rows.len() >= HISTORY_LIMIT || rows.last().is_some_and(|row| row.unix_time_ms.is_none());
     let confirmed_versions = record.read_confirmed_versions();
+    // A later rollback of the token settles one that the history has dropped.
+    let may_have_run = rollbacks.is_none_or(|versions| {
+        let retained = versions.iter().filter(|&&version| rows.iter().any(|row| row.version == version));
+        versions.first().into_iter().chain(retained).any(|version| !confirmed_versions.contains(version))
+    });
     if !confirmed_versions.contains(&current)
-        && let Some(relation) = describe_undo::<C>(context, id, &rows, is_truncated).await?
+        && let Some(relation) = describe_undo::<C>(context, id, &rows, is_truncated && may_have_run).await?
     {
         return Err(UsageError(format!(
             "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits \
              until it is enforced, and `--to {previous}` restores version {previous} all the same"
         ))
         .into());
+    }
+    if !may_have_run {
+        return Ok(previous);
     }
     let token = retry_while_limited(context, async || context.client.get_identity().await).await?.id;
     let reason = match rows.iter().position(|row| row.author.as_ref() == Some(&token)) {

@@ -129,6 +129,28 @@ fn repeated_rollback_does_not_undo_the_write_of_another_token() {
 }
 
 #[test]
+fn rollback_after_many_edits_is_refused_only_if_an_earlier_one_was_not_confirmed() {
+    let tenant = SHARED.create_tenant("block-list");
+    // Each edit but the last is undone by the next. With `base_count`, a rollback is an upload.
+    for (set, base_count) in [("block-list.small", 0), ("block-list.large", 20_000)] {
+        let put_addresses = |count: u32| {
+            let addresses = Vec::from_iter((0..count).map(|index| std::net::Ipv4Addr::from(0x0a00_0000 + 2 * index)));
+            tenant.send(&format!("PUT /v1/address-sets/{set}"), json!({"addresses": addresses})).expect(200);
+        };
+        let edit_set = || (0..34).map(|index| 1 + index % 2).chain([base_count + 3, 4]).for_each(put_addresses);
+        let rollback = format!("address-set rollback {set}");
+        for flags in ["", "--no-wait"] {
+            edit_set();
+            tenant.run(format!("{rollback} {flags}").trim_end()).expect(0, "");
+            let members = tenant.get(&format!("/v1/address-sets/{set}"))["addresses"].clone();
+            assert_eq!(members.as_array().unwrap().len(), base_count as usize + 3);
+        }
+        edit_set();
+        tenant.run(&rollback).expect(2, "may be a repeat");
+    }
+}
+
+#[test]
 fn rollback_that_was_not_confirmed_on_this_machine_does_not_take_effect_twice() {
     let tenant = SHARED.create_tenant("elsewhere");
     for (policy, is_confirmed_here) in [("elsewhere.a", true), ("elsewhere.b", false)] {
