@@ -152,6 +152,10 @@ impl Cluster {
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
             self.oracle.record_result(self.raft.issued.record_entry(&self.raft.state, entry.term));
+            if !self.raft.state.has_unique_revisions() {
+                // Revocation records begin with the same upgrade.
+                self.oracle.unrecorded_revision = self.oracle.unrecorded_revision.max(self.raft.state.revision);
+            }
             self.raft.committed.insert(self.raft.state.revision, entry);
             if let Some(request) = request {
                 if matches!(request.command, Command::VerifyHistory { .. }) && result.is_ok() {

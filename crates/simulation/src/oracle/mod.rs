@@ -66,7 +66,7 @@ pub struct Oracle {
     acknowledged: BTreeMap<Subject, u64>,
     truncations: Truncations,
     /// A restore has lost what was revoked through this revision.
-    unrecorded_revision: Revision,
+    pub(crate) unrecorded_revision: Revision,
     /// The greatest revision through which an agent has taken every change for acknowledged.
     reported_revision: Revision,
     /// The greatest version and epoch that each VM has forwarded under.
