@@ -145,6 +145,10 @@ impl Load {
                 pending.is_superseded = problem.status == 409;
                 (problem.revision.unwrap_or_default(), problem.epoch)
             }
+            // The injector approves the token of a restored store.
+            Err(Some(problem)) if problem.get_code() == "token-suspended" => {
+                return tokio::time::sleep(RETRY_DELAY).await;
+            }
             Err(Some(problem)) if problem.status < 500 && problem.status != 429 && problem.state.is_none() => {
                 write.refusal = Some(problem.get_code().to_owned());
                 return;
