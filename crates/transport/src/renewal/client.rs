@@ -160,7 +160,7 @@ pub(super) async fn contact_leader(
     Err(last_error)
 }
 
-/// A restore loses the revocations after its source. Servers report at least once within the time for which it opens no session.
+/// A restore loses the revocations after its source. It opens no session for 30 s, which is [`SERVER_REPORT_INTERVAL`].
 async fn report_revocations(endpoint: &Endpoint, leader_address: &str) -> Result<()> {
     let serials = endpoint.list_revoked_serials();
     if !serials.is_empty() {

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs;
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_transport::{Endpoint, TransportConfig, TransportError, services};
 use serde_json::{Value, json};
 
 use super::fixture::{RUNTIME, TestCluster, User, approve_tokens, list_fields, wait_until};
@@ -101,6 +102,29 @@ fn restored_store_commits_the_revocations_that_a_relay_remembers() {
     let operator = restore_backup(&cluster, &[]);
     cluster.restart_node("relay-0", RestartDisk::Current).unwrap();
     wait_until("the certificate is revoked again", || list_revoked_serials(&operator) == [serial.clone()]);
+}
+
+#[test]
+fn reported_revocations_count_only_from_a_server_and_after_a_loss() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 1, 1));
+    let store = cluster.get_manifest().find_node("store-0").unwrap();
+    let report_serial = |node| {
+        let config = TransportConfig::from_directory(&cluster.get_directory().join("certificates"), node);
+        RUNTIME.block_on(async {
+            let address = format!("{}:{}", store.machine, store.port);
+            let mut link =
+                Endpoint::new(&config)?.connect(&address, services::REVOCATIONS, services::ANY_RELAY).await?;
+            link.sender.send(&vec!["abcdef0123456789"]);
+            // The store closes the link once it has handled the report.
+            assert!(link.receiver.receive::<()>().await.is_err());
+            Ok::<_, TransportError>(())
+        })
+    };
+    assert!(matches!(report_serial("host-0"), Err(TransportError::RoleRefused(_))));
+    report_serial("relay-0").unwrap();
+    let serial = revoke_new_certificate(&cluster, "stolen", "certificates/store-0");
+    let saved_serials = fs::read_to_string(cluster.get_directory().join("certificates/store-0.pem.revoked")).unwrap();
+    assert_eq!(saved_serials.trim(), serial);
 }
 
 #[test]
