@@ -1021,6 +1021,8 @@ class Judge:
             if (
                 item["author"].split("-")[0] in ("tenant", "operator", "orchestrator")
                 and "-" in item["author"]
+                # The driver uses the token that a restore issues.
+                and all(item["author"] != f"operator-{restore['history']}" for restore in self.record["restores"])
                 and (item["revision"] not in audit or item["body"])
             ):
                 audit[item["revision"]] = item

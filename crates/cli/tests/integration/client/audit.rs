@@ -128,6 +128,10 @@ fn each_documented_write_leaves_a_record() {
         // The revocation below would end the session by itself, and leave the fence nothing to change.
         ("POST /v1/hosts/{id}/fence", "hosts/host-2", json!({"session": session})),
         ("POST /v1/tokens", "tokens", json!({"id": "scheduler", "role": "orchestrator"})),
+        ("POST /v1/tokens/{id}/approve", "tokens/scheduler", Value::Null),
+        ("POST /v1/suspended-tokens/approve", "suspended-tokens/approve", Value::Null),
+        ("DELETE /v1/suspended-tokens", "suspended-tokens", Value::Null),
+        ("POST /v1/cluster/release-sessions", "cluster/release-sessions", Value::Null),
         ("DELETE /v1/tokens/{id}", "tokens/scheduler", Value::Null),
         ("POST /v1/revoked-certificates", "revoked-certificates", json!({"serial": "0badcafe"})),
         ("PUT /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
@@ -143,7 +147,7 @@ fn each_documented_write_leaves_a_record() {
     // These need a restore, so the tests in reconciliation.rs and released_data.rs check their records.
     assert_eq!(
         Vec::from_iter(untested_operations),
-        ["POST /v1/cluster/witness-sets/{id}/fence", "POST /v1/reconciliation"]
+        ["POST /v1/cluster/witness-sets/{id}/fence", "POST /v1/reconciliation", "POST /v1/reconciliation/accept"]
     );
 }
 
