@@ -31,6 +31,7 @@ pub struct Host {
     pub state: HostState,
     /// The revision that opened the live session.
     pub session: Option<u64>,
+    /// Its primary relay, or its other one while it has none.
     pub relay: Option<Id>,
     /// The host enforces every change through this revision. 0 without a session, and null if the leader does not know.
     pub applied_revision: Option<u64>,

@@ -241,6 +241,12 @@ impl Routes {
         self.candidates.get(host as usize).into_iter().flatten().map(|candidate| candidate.route)
     }
 
+    /// Returns another route if the host has no primary one.
+    pub fn find_primary_route(&self, host: HostIndex) -> Option<Route> {
+        let candidates = self.candidates.get(host as usize)?.iter();
+        candidates.max_by_key(|candidate| (candidate.is_primary, candidate.session)).map(|candidate| candidate.route)
+    }
+
     /// Returns the route that the host's last effects took.
     pub fn get_selected_route(&self, host: HostIndex) -> Option<Route> {
         Some(self.selections.get(host as usize).copied()??.route)

@@ -14,7 +14,7 @@ use crate::Replica;
 
 #[derive(Clone, Debug)]
 pub struct HostStatus {
-    /// The relay that the host's effects go through.
+    /// The host's primary relay, or its other one while it has none.
     pub relay: Option<Id>,
     /// The host enforces every change through this revision. `None` if this leader does not know how far it is.
     pub applied_revision: Option<Revision>,
@@ -65,7 +65,7 @@ impl Leader {
     pub fn get_host_status(&self, replica: &Replica, host: HostIndex, now: Time) -> HostStatus {
         let state = &replica.state;
         let report = self.reports.find_live_report(state, host);
-        let route = self.routes.get_selected_route(host).or_else(|| self.routes.list_routes(host).next());
+        let route = self.routes.find_primary_route(host);
         let link = report.and(route).map(|route| self.routes.get_link(route.relay));
         HostStatus {
             relay: self
