@@ -96,13 +96,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Host {{ $labels.host }} keeps delaying changes. It gets short leases, so its VMs lose traffic in each stall."
-      - alert: EpochwallSilentHosts
-        # The range bridges a leader change, after which a silence is counted anew.
-        expr: max(max_over_time(epochwall_leader_silent_hosts[1m])) > 0
-        for: 3m
-        labels: {severity: warning}
+      - alert: EpochwallHostSilent
+        # The range bridges a leader change, after which a silence is counted anew. The wait exceeds it, so that a restart
+        # of an agent raises no alert.
+        expr: max by (host) (max_over_time(epochwall_leader_host_silent[1m]))
+        for: 90s
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} hosts do not renew their leases; `epochwall cluster status` names them. Repair or remove them."
+          summary: "Host {{ $labels.host }} does not renew its lease, so its VMs have no traffic. Repair or remove it."
       - alert: EpochwallCertificateNotRenewed
         expr: epochwall_certificate_renewal_overdue == 1
         labels: {severity: warning}
