@@ -38,6 +38,13 @@ impl DependencyId {
         }
     }
 
+    pub fn count_id_bytes(&self) -> usize {
+        match self {
+            Self::Policy(id) | Self::Set(id) => id.as_str().len(),
+            Self::Group { policy, tenant } => policy.as_str().len() + tenant.as_str().len(),
+        }
+    }
+
     /// Returns how a rule names this, or `None` for a policy.
     pub fn to_reference(&self) -> Option<Reference> {
         match self {

@@ -222,7 +222,7 @@ impl BodyCache {
     fn insert_body(&mut self, key: BodyKey, message: Encoded) {
         self.remove_body(&key);
         self.use_count += 1;
-        self.size_bytes += message.len();
+        self.size_bytes += estimate_entry_bytes(&key, &message);
         self.keys_by_use.insert(self.use_count, key.clone());
         self.bodies.insert(key, (message, self.use_count));
         while self.size_bytes > self.limit_bytes
@@ -235,9 +235,16 @@ impl BodyCache {
     fn remove_body(&mut self, key: &BodyKey) -> Option<Encoded> {
         let (message, use_number) = self.bodies.remove(key)?;
         self.keys_by_use.remove(&use_number);
-        self.size_bytes -= message.len();
+        self.size_bytes -= estimate_entry_bytes(key, &message);
         Some(message)
     }
+}
+
+/// A small body takes less memory than its entries in the two maps, whose nodes may be half empty.
+fn estimate_entry_bytes(key: &BodyKey, message: &Encoded) -> usize {
+    const ALLOCATION_OVERHEAD_BYTES: usize = 64;
+    let map_bytes = 2 * (size_of::<(BodyKey, (Encoded, u64))>() + size_of::<(u64, BodyKey)>());
+    map_bytes + key.id.count_id_bytes() + message.len() + ALLOCATION_OVERHEAD_BYTES
 }
 
 /// Returns whether an encoded [`RelayToAgent::Body`] has content, without decoding that.

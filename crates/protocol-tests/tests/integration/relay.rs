@@ -389,6 +389,14 @@ fn queue_of_a_link_is_bounded_by_bytes() {
 }
 
 #[test]
+fn cache_counts_the_keys_of_a_small_body() {
+    let mut fixture = RelayFixture::new(1);
+    fixture.fetch(0, 1);
+    fixture.answer_fetch(FOLLOWER, 1, 10);
+    assert!(fixture.relay.get_cached_bytes() > 10 + 2 * size_of_val(&create_key(POLICY, 1)));
+}
+
+#[test]
 fn cache_evicts_the_least_recently_used_body() {
     let mut fixture = RelayFixture::new(1);
     for revision in [1, 2, 1, 3, 1, 2] {

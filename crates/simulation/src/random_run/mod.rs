@@ -124,7 +124,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         relay_capacity,
         embedded_relay_capacity,
         effect_log_limit_bytes: choose(random, &[0, 2_000, defaults.effect_log_limit_bytes]),
-        body_cache_limit_bytes: choose(random, &[0, 100, defaults.body_cache_limit_bytes]),
+        body_cache_limit_bytes: choose(random, &[0, 1000, defaults.body_cache_limit_bytes]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
         latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),
         ..defaults
