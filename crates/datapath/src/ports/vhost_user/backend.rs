@@ -22,6 +22,8 @@ pub(super) const RECEIVE_QUEUE: usize = 0;
 pub(super) const TRANSMIT_QUEUE: usize = 1;
 /// Keeps one front end from using up [`super::memory::MAX_MAPPED_BYTES`].
 const MAX_SHARED_BYTES: u64 = 8 << 40;
+/// Each descriptor's address is searched in the regions one after the other.
+const MAX_REGION_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Backend {
@@ -155,6 +157,11 @@ fn map_file(file: File, extent: Extent) -> Result<SharedMapping> {
     SharedMapping::new(adopt_file(file)?, extent).map_err(Error::ReqHandlerError)
 }
 
+fn map_region(region: &VhostUserMemoryRegion, file: File) -> Result<(RegionAddresses, SharedMapping)> {
+    let addresses = RegionAddresses { guest: region.guest_phys_addr, front_end: region.user_addr };
+    Ok((addresses, map_file(file, Extent { offset: region.mmap_offset, size: region.memory_size })?))
+}
+
 fn check_shared_size(size: u64) -> Result<()> {
     let describe_error = || create_error(format!("{size} bytes of shared memory exceed {MAX_SHARED_BYTES}"));
     (size <= MAX_SHARED_BYTES).then_some(()).ok_or_else(describe_error)
@@ -193,7 +200,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
     }
 
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
-        Ok(VhostUserProtocolFeatures::LOG_SHMFD)
+        Ok(VhostUserProtocolFeatures::LOG_SHMFD | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS)
     }
 
     fn set_protocol_features(&mut self, bits: u64) -> Result<()> {
@@ -208,13 +215,42 @@ impl VhostUserBackendReqHandlerMut for Backend {
         _: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
         check_shared_size(regions.iter().fold(0, |sum, region| region.memory_size.saturating_add(sum)))?;
-        let map_region = |(region, file): (&VhostUserMemoryRegion, File)| {
-            let addresses = RegionAddresses { guest: region.guest_phys_addr, front_end: region.user_addr };
-            Ok((addresses, map_file(file, Extent { offset: region.mmap_offset, size: region.memory_size })?))
-        };
-        let regions = regions.iter().zip(files).map(map_region).collect::<Result<_>>()?;
+        let regions =
+            regions.iter().zip(files).map(|(region, file)| map_region(region, file)).collect::<Result<_>>()?;
         release_mappings(std::mem::replace(&mut self.memory.regions, regions).into_iter().map(|(_, mapping)| mapping));
         Ok(None)
+    }
+
+    fn get_max_mem_slots(&mut self) -> Result<u64> {
+        Ok(MAX_REGION_COUNT as u64)
+    }
+
+    fn add_mem_region(
+        &mut self,
+        region: &VhostUserSingleMemoryRegion,
+        file: File,
+        _: Option<bool>,
+    ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        let regions = &mut self.memory.regions;
+        if regions.len() >= MAX_REGION_COUNT {
+            return Err(create_error(format!("a front end may share at most {MAX_REGION_COUNT} memory regions")));
+        }
+        check_shared_size(
+            regions.iter().fold(region.memory_size, |sum, (_, other)| other.extent.size.saturating_add(sum)),
+        )?;
+        regions.push(map_region(region, file)?);
+        Ok(None)
+    }
+
+    /// The specification identifies a region by its two addresses and its size.
+    fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
+        let key @ [address, _, size] = [region.guest_phys_addr, region.user_addr, region.memory_size];
+        let regions = &mut self.memory.regions;
+        let index =
+            regions.iter().position(|(start, mapping)| [start.guest, start.front_end, mapping.extent.size] == key);
+        let index = index.ok_or_else(|| create_error(format!("no memory region has {size} bytes at {address:#x}")))?;
+        release_mappings([regions.remove(index).1]);
+        Ok(())
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
@@ -292,9 +328,6 @@ impl VhostUserBackendReqHandlerMut for Backend {
         fn get_shared_object(&mut Self, VhostUserSharedMsg) -> File;
         fn get_inflight_fd(&mut Self, &VhostUserInflight) -> (VhostUserInflight, File);
         fn set_inflight_fd(&mut Self, &VhostUserInflight, File) -> ();
-        fn get_max_mem_slots(&mut Self) -> u64;
-        fn add_mem_region(&mut Self, &VhostUserSingleMemoryRegion, File, Option<bool>) -> Option<VhostUserMemoryRegionBase>;
-        fn remove_mem_region(&mut Self, &VhostUserSingleMemoryRegion) -> ();
         fn set_device_state_fd(&mut Self, VhostTransferStateDirection, VhostTransferStatePhase, File) -> Option<File>;
         fn check_device_state(&mut Self) -> ();
         fn get_shmem_config(&mut Self) -> VhostUserShMemConfig;

@@ -124,7 +124,7 @@ impl Connection {
     /// Call this only after [`Self::has_request`].
     pub fn handle_request(&mut self) -> io::Result<()> {
         let mut descriptors = Vec::new();
-        // After a success, each is an eventfd, or a file that the backend keeps.
+        // After a success, each is an eventfd, or a file in memory.
         self.serve_request(&mut descriptors).inspect_err(|_| self.descriptors.add_refused_descriptors(descriptors))
     }
 
@@ -134,7 +134,10 @@ impl Connection {
         self.receive_bytes(bytemuck::bytes_of_mut(&mut header), descriptors)?;
         let mut payload = vec![0; (header[2] as usize).min(MAX_MSG_SIZE)];
         self.receive_bytes(&mut payload, descriptors)?;
-        let has_memory = [FrontendReq::SET_MEM_TABLE, FrontendReq::SET_LOG_BASE].map(u32::from).contains(&header[0]);
+        // Earlier versions of QEMU also send the file of a region that they remove.
+        let memory_requests =
+            [FrontendReq::SET_MEM_TABLE, FrontendReq::ADD_MEM_REG, FrontendReq::REM_MEM_REG, FrontendReq::SET_LOG_BASE];
+        let has_memory = memory_requests.map(u32::from).contains(&header[0]);
         descriptors.iter().try_for_each(if has_memory { check_memory_file } else { check_eventfd })?;
         let result = self.call_handler(&[bytemuck::bytes_of(&header), &payload].concat(), descriptors, &mut reply);
         let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;

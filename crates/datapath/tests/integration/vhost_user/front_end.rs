@@ -29,6 +29,9 @@ pub mod request {
     pub const SET_VRING_CALL: u32 = 13;
     pub const SET_PROTOCOL_FEATURES: u32 = 16;
     pub const SET_VRING_ENABLE: u32 = 18;
+    pub const GET_MAX_MEM_SLOTS: u32 = 36;
+    pub const ADD_MEM_REG: u32 = 37;
+    pub const REM_MEM_REG: u32 = 38;
 }
 
 /// `VERSION_1`, `PROTOCOL_FEATURES` and `INDIRECT_DESC`.
@@ -46,7 +49,7 @@ pub const QUEUE_SIZE: u16 = 512;
 /// Two adjacent regions of half this size. A guest-physical address is an offset in the file.
 pub const MEMORY_SIZE: u64 = 4 << 20;
 pub const PAGE_SIZE: u64 = 4096;
-const FRONT_END_BASE: u64 = 0x7f00_0000_0000;
+pub const FRONT_END_BASE: u64 = 0x7f00_0000_0000;
 const FIRST_BUFFER_ADDRESS: u64 = 1 << 20;
 
 /// The address, length, flags and next index.

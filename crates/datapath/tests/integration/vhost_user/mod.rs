@@ -4,6 +4,7 @@ mod backlogs;
 mod closing;
 mod front_end;
 mod invalid_input;
+mod regions;
 
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
