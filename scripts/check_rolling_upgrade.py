@@ -128,6 +128,14 @@ def send_keyed_write(cluster: UpgradingCluster) -> int:
     return int(reply["revision"])
 
 
+def check_long_ids(cluster: UpgradingCluster, expected_statuses: set[int]) -> None:
+    """A node of release 0.3 cannot decode an id of over 63 characters, in a path, a body or an upload."""
+    long_rules = [{**RULES[0], "id": f"{index:x<64}"} for index in range(2000)]
+    for path, rules in (("p" * 64, RULES), ("long-rule", long_rules[:1]), ("long-upload", long_rules)):
+        status, reply = cluster.send_request("PUT", f"policies/{path}", {"rules": rules})
+        check_condition(status in expected_statuses, f"a write with a long id returned {status}: {reply}")
+
+
 def check_new_commands(cluster: UpgradingCluster, binary: Path) -> None:
     """The new commands read a store of either release."""
     vm, host = next(iter(VM_HOSTS.items()))
@@ -188,6 +196,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     restart_node(cluster, "store-0", binary)
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
+        check_long_ids(cluster, {400, 409})
         check_step(f"{leader} leads a mixed store")
         check_condition(read_feature_level(cluster) == 3, "the feature level rose beside nodes of release 0.3")
         check_new_commands(cluster, binary)
@@ -207,6 +216,12 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         restart_node(cluster, node, binary)
         check_step(f"{node} upgraded")
     check_condition(set(read_host_levels(cluster)) == {3}, "an agent of release 0.3 has feature level 4")
+    check_long_ids(cluster, {409})
+    check_condition(
+        cluster.send_request("GET", "vms/vm-3/ports")[0] == 502, "an agent of release 0.3 described its ports"
+    )
+    traffic = cluster.call_api("GET", "vms/vm-3/drops")
+    check_condition(traffic["is_forwarding"] and traffic["ports"] is None, f"an agent of release 0.3 gave {traffic}")
     cluster.install_binary(binary)
     for host in HOSTS:
         if host != RESTARTED_HOST:
@@ -224,6 +239,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     cluster.install_binary(released_binary)
     result = cluster.try_local_command(HOSTS[0], "local", "restart")
     check_condition(result.returncode != 0, "an agent of release 0.3 took over a session of feature level 4")
+    check_long_ids(cluster, {200})
     check_step("downgrade refused")
     # A cutover has a gap, so these flows pause for it.
     migration_cleanup.close()

@@ -5,12 +5,22 @@
 
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 
-use epochwall_datapath::{DeviceKind, KernelDevice, PortDevice, PortDevices, PortId};
+use epochwall_datapath::{DeviceKind, KernelDevice, PortDevice, PortDevices, PortId, compute_stable_hash};
 use sd_notify::NotifyState;
+
+/// systemd ignores a longer name (`sd_notify(3)`), as that of a port with two ids of 128 characters is.
+const MAX_NAME_LENGTH: usize = 255;
+
+fn shorten_name(port: &str) -> String {
+    if port.len() <= MAX_NAME_LENGTH {
+        return port.to_owned();
+    }
+    format!("{port:.*}#{:016x}", MAX_NAME_LENGTH - 17, compute_stable_hash(port.as_bytes()))
+}
 
 /// Replaces the stored sockets of `port`. A TAP is not stored, because the next process could not open it then.
 pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortDevices) {
-    let name = port.to_string();
+    let name = shorten_name(&port.to_string());
     remove_sockets(&name);
     let sockets = [guest, uplink].into_iter().filter_map(|device| match device {
         PortDevice::Kernel(KernelDevice { kind: DeviceKind::PacketSocket, descriptor, .. }) => Some(descriptor.as_fd()),
@@ -27,7 +37,7 @@ pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortD
 }
 
 pub(crate) fn remove_sockets(port: &str) {
-    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(port)]) {
+    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(&shorten_name(port))]) {
         tracing::warn!(port, %error, "cannot remove the port's sockets from systemd");
     }
 }
@@ -54,5 +64,17 @@ pub(crate) fn discard_inherited_sockets() {
 pub(crate) fn close_on_thread(descriptors: Vec<OwnedFd>) {
     if !descriptors.is_empty() {
         let _ = std::thread::Builder::new().name("socket-closer".into()).spawn(move || drop(descriptors));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_ports_have_distinct_names_that_systemd_accepts() {
+        let [first, second] = ["a", "b"].map(|nic| shorten_name(&format!("{:v<128}/{nic:n>128}", "")));
+        assert_ne!(first, second);
+        assert_eq!((first.len(), &first), (MAX_NAME_LENGTH, &shorten_name(&first)));
     }
 }

@@ -1,12 +1,13 @@
 //! An accepted request, and the ways in which a handler reads its input and the state.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::http::header::{CONTENT_TYPE, ETAG};
 use axum::http::{HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use epochwall_policy::Id;
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::{Condition, Resolution};
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub struct Call {
     pub body: Bytes,
     pub body_digest: tokio::sync::OnceCell<[u8; 32]>,
     pub has_run_job: AtomicBool,
+    /// Whether the path, or the body once it is parsed, has an id that release 0.3 cannot decode.
+    pub has_long_id: AtomicBool,
 }
 
 impl Drop for Call {
@@ -82,11 +85,14 @@ impl Call {
     }
 
     pub async fn process_body<T: Send + 'static>(&self, process: fn(&[u8]) -> T) -> Result<T> {
-        if self.body.len() <= INLINE_BODY_BYTES {
-            return Ok(process(&self.body));
-        }
-        let body = self.body.clone();
-        self.run_blocking(move || Ok(process(&body))).await
+        let (result, has_long_id) = if self.body.len() <= INLINE_BODY_BYTES {
+            Id::detect_long_ids(|| process(&self.body))
+        } else {
+            let body = self.body.clone();
+            self.run_blocking(move || Ok(Id::detect_long_ids(|| process(&body)))).await?
+        };
+        self.has_long_id.fetch_or(has_long_id, Ordering::Relaxed);
+        Ok(result)
     }
 
     /// Returns whether `condition` was met, or `None` at the deadline.

@@ -1,6 +1,7 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
@@ -11,6 +12,7 @@ use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
 use epochwall_state::{PlacementWrite, Tables};
@@ -283,8 +285,33 @@ impl Call {
                 format!("token {} has used more idempotency keys in 30 minutes than the store can hold", author.name);
             return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
+        attempt.run_until_deadline(self.require_level_for_long_ids()).await??;
         attempt.wait_for_predecessor().await?;
         Ok(attempt)
+    }
+
+    /// A node of release 0.3 cannot decode a long id. Uploads and staging reach the log and the hosts before their write
+    /// does, so an entry that changes nothing else first bars such nodes.
+    async fn require_level_for_long_ids(&self) -> Result<()> {
+        if !self.has_long_id.load(Ordering::Relaxed)
+            || self.read_local_state(|state| Ok(state.get_required_level()))? >= LEVEL_4
+        {
+            return Ok(());
+        }
+        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        match self
+            .api
+            .store
+            .submit(Request { required_level: Extension::new(LEVEL_4), ..no_change.into() }, || ())
+            .await
+        {
+            Err(StoreError::Refused(refusal)) => {
+                let mut error = ApiError::from(refusal);
+                error.0.detail += &format!("; the request has an id of over {} characters", Id::MAX_SHORT_LENGTH);
+                Err(error)
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 
     /// Commits a deletion. If its subject is already deleted, but that is not yet enforced, the request repeats that change:

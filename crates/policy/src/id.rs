@@ -1,6 +1,6 @@
 //! Validated identifiers of rules, policies, VMs, tenants and nodes.
 
-use std::{borrow::Borrow, fmt, str::FromStr};
+use std::{borrow::Borrow, cell::Cell, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
@@ -8,9 +8,9 @@ use smol_str::SmolStr;
 use crate::error::quote;
 
 pub(crate) const ID_SYNTAX: &str =
-    "use 1 to 63 characters from a-z, 0-9, '.', '_' and '-', starting with a letter or digit";
+    "use 1 to 128 characters from a-z, 0-9, '.', '_' and '-', starting with a letter or digit";
 
-/// An identifier matching `[a-z0-9][a-z0-9._-]{0,62}`. Cloning is O(1).
+/// An identifier matching `[a-z0-9][a-z0-9._-]{0,127}`. Cloning is O(1).
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(SmolStr);
 
@@ -30,12 +30,30 @@ const IS_ID_BYTE: [bool; 256] = {
     table
 };
 
+thread_local! {
+    static HAS_CREATED_LONG_ID: Cell<bool> = const { Cell::new(false) };
+}
+
 impl Id {
     /// The maximum length in bytes.
-    pub const MAX_LENGTH: usize = 63;
+    pub const MAX_LENGTH: usize = 128;
+    /// The maximum length of a node's id, and of every id that release 0.3 decodes. A longer id is called long.
+    pub const MAX_SHORT_LENGTH: usize = 63;
 
     pub fn new(text: &str) -> Result<Self, IdError> {
-        if Self::is_valid(text.as_bytes()) { Ok(Self(SmolStr::new(text))) } else { Err(IdError(quote(text))) }
+        if !Self::is_valid(text.as_bytes()) {
+            return Err(IdError(quote(text)));
+        }
+        if text.len() > Self::MAX_SHORT_LENGTH {
+            HAS_CREATED_LONG_ID.set(true);
+        }
+        Ok(Self(SmolStr::new(text)))
+    }
+
+    /// Returns the result of `parse`, and whether it created a long id from text, in a field of any type.
+    pub fn detect_long_ids<T>(parse: impl FnOnce() -> T) -> (T, bool) {
+        HAS_CREATED_LONG_ID.set(false);
+        (parse(), HAS_CREATED_LONG_ID.get())
     }
 
     pub fn as_str(&self) -> &str {

@@ -10,7 +10,7 @@
 //! | 0-1 | protocol |
 //! | 0-17, twice | prefix length, then the address bytes that it covers |
 //! | 0, 2 or 4, twice | any port, one port, or first and last port, big-endian |
-//! | 0 or more | the [`extension`], then zeros up to the record's length |
+//! | 0 or more | any [`extension`], then zeros up to the record's length |
 
 mod extension;
 
@@ -29,7 +29,7 @@ const HAS_SOURCE: u8 = 1 << 4;
 const HAS_DESTINATION: u8 = 1 << 5;
 const IPV6: u8 = 1 << 6;
 const HAS_EXTENSION: u8 = 1 << 7;
-/// From this length on, a record is padded to a multiple of [`LENGTH_UNIT`]. Only an extension makes it so long.
+/// From this length on, a record is padded to a multiple of [`LENGTH_UNIT`]. Only an extension or a long id makes it so long.
 const MIN_PADDED_LENGTH: usize = 128;
 const LENGTH_UNIT: usize = 16;
 /// The most bytes of a record between its id and its extension.
@@ -314,13 +314,13 @@ fn check_record(mut bytes: &[u8]) -> Option<()> {
     }
     check_ports(input, sizes & 0b11)?;
     check_ports(input, sizes >> 2 & 0b11)?;
-    if flags & HAS_EXTENSION != 0 {
-        let is_valid = Extension::take(input)?.is_valid([flags & HAS_SOURCE != 0, flags & HAS_DESTINATION != 0]);
-        let is_padding_canonical =
-            encode_length(length - input.len()) == length_byte && input.iter().all(|&byte| byte == 0);
-        return (is_valid && is_padding_canonical && Id::is_valid(id)).then_some(());
+    let has_prefix = [flags & HAS_SOURCE != 0, flags & HAS_DESTINATION != 0];
+    if flags & HAS_EXTENSION != 0 && !Extension::take(input)?.is_valid(has_prefix) {
+        return None;
     }
-    (input.is_empty() && Id::is_valid(id)).then_some(())
+    let is_padding_canonical =
+        input.is_empty() || (encode_length(length - input.len()) == length_byte && input.iter().all(|&byte| byte == 0));
+    (is_padding_canonical && Id::is_valid(id)).then_some(())
 }
 
 #[inline(always)]

@@ -33,7 +33,7 @@ fn create_string() -> ObjectBuilder {
 }
 
 fn create_id() -> ObjectBuilder {
-    create_string().pattern(Some("^[a-z0-9][a-z0-9._-]{0,62}$"))
+    create_string().pattern(Some("^[a-z0-9][a-z0-9._-]{0,127}$"))
 }
 
 fn create_integer(maximum: u32, description: &str) -> ObjectBuilder {

@@ -62,7 +62,7 @@ impl Identity {
             })
             .collect();
         let parse_name = |name: &str| {
-            let (role, id) = name.split_once('/')?;
+            let (role, id) = name.split_once('/').filter(|(_, id)| id.len() <= Id::MAX_SHORT_LENGTH)?;
             Some((Role::from_str(role, false).ok()?, id.parse().ok()?))
         };
         let parsed = if let [name] = names[..] { parse_name(name) } else { None };

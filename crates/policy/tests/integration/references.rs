@@ -49,7 +49,7 @@ fn check_round_trips(rules: &RuleSet) {
 fn edits_keep_the_references_and_their_numbers() {
     let mut generator = RuleGenerator::new(5);
     generator.actions = &Action::ALL;
-    let ids = (1..=63).map(|length| parse_id(&"a".repeat(length)));
+    let ids = (1..=Id::MAX_LENGTH).map(|length| parse_id(&"a".repeat(length)));
     generator.references = ids.flat_map(|id| [Reference::Set(id.clone()), Reference::Group(id)]).collect();
     for rule_count in [0, 3, 300] {
         let mut rules = generator.generate_rule_set(rule_count);
@@ -72,7 +72,7 @@ fn edits_keep_the_references_and_their_numbers() {
 fn descriptions_of_every_length_survive() {
     let create_described_rule = |length: usize| Rule {
         description: Description::parse(&"\n".repeat(length)).unwrap(),
-        destination_reference: Some(Reference::Group(parse_id(&"g".repeat(63)))),
+        destination_reference: Some(Reference::Group(parse_id(&"g".repeat(Id::MAX_LENGTH)))),
         ..create_set_rule(10_000 + length)
     };
     let rules = Vec::from_iter((0..=Description::MAX_BYTES).map(create_described_rule));
@@ -131,7 +131,7 @@ fn ambiguous_references_are_refused() {
         (r#""source": "10.0.0.1", "source_set": "a""#, r#"source_set "a": cannot be combined with source"#),
         (r#""destination_set": "a", "destination_group": "b""#, "cannot be combined with destination_set"),
         (r#""source_group": null"#, "source_group null: give a value"),
-        (r#""source_set": """#, "use 1 to 63 characters"),
+        (r#""source_set": """#, "use 1 to 128 characters"),
         (&format!(r#""description": "{}""#, "é".repeat(513)), "1026 bytes exceed the limit of 1024"),
     ] {
         let error = parse_rule(&format!(r#""action": "allow", {fields}"#)).unwrap_err();

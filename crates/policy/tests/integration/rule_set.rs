@@ -132,3 +132,15 @@ fn decoded_fields_equal_those_of_the_encoded_rules() {
     assert_eq!(fields, Vec::from_iter(rules.iter().map(|rule| RuleFields::from_rule(rule, &Default::default()))));
     assert_eq!(Vec::from_iter(set.iter()), rules);
 }
+
+#[test]
+fn an_id_of_every_length_survives_the_binary_form_and_a_long_one_is_detected() {
+    for length in 1..=Id::MAX_LENGTH {
+        let json =
+            format!(r#"[{{"id": "{}", "priority": 1, "direction": "egress", "action": "deny"}}]"#, "a".repeat(length));
+        let (rules, has_long_id) =
+            Id::detect_long_ids(|| epochwall_policy::rule_array::parse_json(json.as_bytes()).unwrap());
+        assert_eq!(has_long_id, length > Id::MAX_SHORT_LENGTH);
+        assert_eq!(postcard::from_bytes::<RuleSet>(&postcard::to_stdvec(&rules).unwrap()).unwrap(), rules);
+    }
+}

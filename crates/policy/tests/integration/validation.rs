@@ -40,7 +40,7 @@ fn a_refusal_names_the_rule_field_value_and_fix() {
 fn required_fields_and_ids_are_checked() {
     let rule = r#"{"id": "a", "priority": 4294967295, "direction": "egress", "action": "deny"}"#;
     let parse_rules = |rules: String| parse_json(format!("[{rules}]").as_bytes()).map_err(|error| error.to_string());
-    assert_eq!(parse_rules(rule.replace("\"a\"", &format!("{:?}", "a".repeat(63)))).unwrap().len(), 1);
+    assert_eq!(parse_rules(rule.replace("\"a\"", &format!("{:?}", "a".repeat(128)))).unwrap().len(), 1);
     for (rules, expected) in [
         (format!("{rule}, {rule}"), "rule \"a\": id \"a\": duplicate id"),
         (rule.replace("4294967295", "4294967296"), "priority 4294967296"),
@@ -48,7 +48,7 @@ fn required_fields_and_ids_are_checked() {
         (rule.replace(", \"action\": \"deny\"", ""), "action: missing field"),
         (rule.replace("\"a\"", "\"-a\""), "rule at index 0: id \"-a\""),
         (rule.replace("\"a\"", "\"a\\n\""), "id \"a\\n\""),
-        (rule.replace("\"a\"", &format!("{:?}", "a".repeat(64))), "1 to 63 characters"),
+        (rule.replace("\"a\"", &format!("{:?}", "a".repeat(129))), "1 to 128 characters"),
     ] {
         assert_contains(&parse_rules(rules).unwrap_err(), &[expected]);
     }

@@ -2,7 +2,7 @@
 
 use epochwall_policy::{Id, NicIdentity, RevocationRecord, VmIdentity};
 
-use super::{ContentSource, Effect, EffectKind, RuleChanges};
+use super::{BodyKey, ContentSource, Effect, EffectKind, RuleChanges};
 use crate::content::Difference;
 
 /// No link carries a larger effect. A message may also hold a few smaller ones.
@@ -26,14 +26,15 @@ impl EffectKind {
                 witness_bytes + estimate_changes_bytes(&state.rules)
             }
             Self::Witnesses(view) => view.count_bytes(),
-            Self::Prepare(keys) => ITEM_BYTES * keys.len(),
+            Self::Prepare(keys) => keys.iter().map(estimate_key_bytes).sum(),
         }
     }
 }
 
 fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
     let RuleChanges { vms, removed_vms, fleet, references, dependencies, acknowledged_ages } = changes;
-    let mut size_bytes = ITEM_BYTES * dependencies.len() + acknowledged_ages.as_deref().map_or(0, size_of_val);
+    let mut size_bytes: usize = dependencies.iter().map(|announcement| estimate_key_bytes(&announcement.body)).sum();
+    size_bytes += acknowledged_ages.as_deref().map_or(0, size_of_val);
     let list_records =
         vms.iter().flat_map(|(_, view)| &*view.revocations).chain(fleet.iter().flat_map(|fleet| &*fleet.revocations));
     size_bytes += list_records.map(RevocationRecord::get_size_bytes).sum::<usize>();
@@ -54,6 +55,11 @@ fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
         }
     }
     size_bytes
+}
+
+/// A group's two ids can together exceed [`ITEM_BYTES`].
+fn estimate_key_bytes(key: &BodyKey) -> usize {
+    ITEM_BYTES.max(ITEM_BYTES / 2 + key.id.count_id_bytes())
 }
 
 fn estimate_ids_bytes<'a>(ids: impl IntoIterator<Item = &'a Id>) -> usize {

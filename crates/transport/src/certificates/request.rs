@@ -38,6 +38,9 @@ impl CertificateRequest {
 
     pub fn create_parameters(&self) -> Result<CertificateParams> {
         let Self { role, id, names, validity } = self;
+        // RFC 5280 limits the organizational unit to 64 characters.
+        let limit = Id::MAX_SHORT_LENGTH;
+        ensure!(id.as_str().len() <= limit, "id \"{id}\" exceeds the limit of {limit} characters for a node");
         ensure!(id.as_str() != AUTHORITY_NAME, "id \"{id}\" is reserved for the authority's files");
         ensure!(
             *role == Role::Store || names.is_empty(),
