@@ -23,7 +23,17 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_DIRECTORY = Path("crates")
-TESTED_CRATES = ["simulation", "protocol-tests", "protocol", "lease", "state", "store-core", "relay-core", "agent-core"]
+TESTED_CRATES = [
+    "simulation",
+    "protocol-tests",
+    "protocol",
+    "lease",
+    "state",
+    "store-core",
+    "relay-core",
+    "agent-core",
+    "datapath",
+]
 CHECK_TIMEOUT_SECONDS = 900
 # The number of seeds that run before the scripted tests.
 FIRST_SEED_COUNT = 500

@@ -35,11 +35,6 @@ impl<I: RuleIndex> HostedVm<I> {
 }
 
 impl<I: RuleIndex> Agent<I> {
-    /// Whether no other host has entries that the table of `vm` lacks.
-    pub fn has_complete_table(&self, vm: &Id) -> bool {
-        self.vms.get(vm).is_some_and(|vm| vm.grants.predecessors.get_delivery_deadline().is_none())
-    }
-
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = self.vms.list_outdated().next().map(|_| now);
         let closing_deadline = self.update_closing_deadline(now);

@@ -271,6 +271,18 @@ impl<I: RuleIndex> Agent<I> {
         TransferAdmission::Accepted
     }
 
+    /// `sender` has stopped forwarding for good without a handoff, and this host has merged its whole table, which lacks no
+    /// late entries.
+    pub fn handle_final_copy(&mut self, sender: &Id, history: HistoryId, id: &Id, epoch: Epoch, now: Time) {
+        if self.admit_sender(sender, history, id, epoch, now) == TransferAdmission::Accepted
+            && let Some(vm) = self.vms.get_mut(id).filter(|vm| vm.grants.predecessors.epoch == epoch)
+        {
+            vm.grants.predecessors.hosts.remove(sender);
+            self.update_table_label(id);
+            self.reconcile(now);
+        }
+    }
+
     pub fn handle_peer_contacted(&mut self, vm: &Id, epoch: Epoch, now: Time) {
         self.set_contact(vm, epoch, true, now);
     }
@@ -368,9 +380,6 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(GrantView { epoch, peer: None, .. }) = successor {
             // No other host has forwarded in between, so an aborted target has no table to deliver.
             grants.predecessors.epoch = *epoch;
-            if let Some(record) = self.table_records.get_mut(id) {
-                record.record_consecutive_epochs(released_epoch, *epoch);
-            }
         }
         match successor {
             None => {}

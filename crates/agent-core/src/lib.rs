@@ -197,6 +197,8 @@ pub enum AgentAction<I> {
     },
     /// Tell the source on this link that the gate is open.
     ConfirmHandoff(LinkId),
+    /// The VM may have flows that its table lacks, and that no host will deliver.
+    RecordLoss(Id),
 }
 
 #[derive(Clone, Debug)]
@@ -224,6 +226,8 @@ pub struct Agent<I> {
     /// The VMs outside the view whose tables show that no earlier session has released them, each with its table's epoch.
     unreleased_orphans: Vec<(Id, Epoch)>,
     completed_releases: CompletedReleases,
+    /// The guests of the grants through this revision have ended with the host's previous boot.
+    previous_boot_revision: Revision,
     /// The earliest time at which a table may become unused.
     table_deadline: Option<Time>,
     outage: report::OutageMeter,
@@ -268,6 +272,7 @@ impl<I: RuleIndex> Agent<I> {
             table_records: BTreeMap::new(),
             unreleased_orphans: Vec::new(),
             completed_releases: CompletedReleases::default(),
+            previous_boot_revision: 0,
             table_deadline: None,
             outage: report::OutageMeter::new(now),
             vm_deadline: None,

@@ -34,7 +34,10 @@ impl Predecessors {
         target.iter().for_each(|(host, _)| add_host(host, Some(now + TABLE_DELIVERY_TIMEOUT)));
         let mut late_epoch = None;
         if earlier.staged_epoch.is_some() {
-            for (host, deadline) in earlier.hosts.iter().filter(|(host, _)| earlier.is_awaited(host, now)) {
+            let is_missing = |(host, deadline): &(&Id, &Option<Time>)| {
+                earlier.is_awaited(host, now) || deadline.is_none() && !is_staged
+            };
+            for (host, deadline) in earlier.hosts.iter().filter(is_missing) {
                 add_host(host, *deadline);
                 late_epoch = earlier.staged_epoch;
             }

@@ -251,6 +251,7 @@ mod tests {
         let id: Id = "vm".parse().unwrap();
         let source = Peer { host: "source".parse().unwrap(), handoff_address: String::new() };
         let view = VmView {
+            arrival: Default::default(),
             modified: 4,
             spec_version: 3,
             tenant: id.clone(),

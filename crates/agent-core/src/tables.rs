@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Era;
-use epochwall_protocol::messages::{GrantState, GrantView, Handoff, Peer, VmView};
+use epochwall_protocol::messages::{Arrival, GrantState, GrantView, Handoff, Peer, SessionKey, VmView};
 use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,6 @@ pub struct TableLabel {
     source: Option<Peer>,
     /// The handoff of a table that lacked late entries. Its receiver gets them if they arrive before its deadline.
     relay: Option<Delivery>,
-    /// The last epoch that this process has released to its own next one, and that next epoch.
-    #[serde(skip)]
-    consecutive_epochs: Option<[Epoch; 2]>,
 }
 
 impl TableLabel {
@@ -47,24 +44,15 @@ impl TableLabel {
         Self { history, epoch, ..Self::default() }
     }
 
-    /// Returns a label with only the fields that [`Agent::may_be_same_vm`] reads.
-    pub fn to_identity(&self) -> Self {
-        Self { tenant: self.tenant.clone(), spec_version: self.spec_version, ..Self::new(self.history, self.epoch) }
-    }
-
     fn is_same_vm(&self, view: &VmView) -> bool {
         let existed_since = view.modified.min(view.spec_version);
         self.spec_version.is_some_and(|version| existed_since <= version.max(self.epoch))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
+    /// After a cold move the guest has no connection to continue.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
-        self.predecessors.get_delivery_deadline()
-    }
-
-    /// Whether the right to forward has passed from `earlier_epoch` to `self.epoch` without leaving this host.
-    pub fn continues_epoch(&self, earlier_epoch: Epoch) -> bool {
-        self.consecutive_epochs == Some([earlier_epoch, self.epoch])
+        self.predecessors.staged_epoch.and(self.predecessors.get_delivery_deadline())
     }
 
     /// Whether this host may still deliver the table to one that forwards without it.
@@ -122,8 +110,22 @@ impl ConnectionTableRecord {
     fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
-        [0, history].contains(&label.history)
-            && (view.find_own_grant(self.epoch).is_some() || is_only_copy && label.is_same_vm(view))
+        !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
+            || is_only_copy && label.is_same_vm(view) && !self.has_other_restored_tenant(history, view)
+    }
+
+    fn is_from_other_history(&self, history: HistoryId) -> bool {
+        ![0, history].contains(&self.state.label.history)
+    }
+
+    /// The entries that a restore has lost may have given the VM's id to another tenant.
+    fn has_other_restored_tenant(&self, history: HistoryId, view: &VmView) -> bool {
+        self.is_from_other_history(history) && self.state.label.tenant.as_ref() != Some(&view.tenant)
+    }
+
+    /// A reconciliation can still give this host the VM of a table from before a restore.
+    fn get_orphan_retention(&self, history: HistoryId) -> Duration {
+        if self.is_from_other_history(history) { TABLE_DELIVERY_TIMEOUT } else { ORPHAN_RETENTION }
     }
 
     fn list_deadlines(&self) -> impl Iterator<Item = Time> {
@@ -141,11 +143,6 @@ impl ConnectionTableRecord {
             && label.predecessors.undecided_target.is_none()
     }
 
-    /// Call this before the label gets `next_epoch`.
-    pub fn record_consecutive_epochs(&mut self, released_epoch: Epoch, next_epoch: Epoch) {
-        self.state.label.consecutive_epochs = Some([released_epoch, next_epoch]);
-    }
-
     pub fn has_relay(&self) -> bool {
         self.state.label.relay.is_some()
     }
@@ -154,24 +151,22 @@ impl ConnectionTableRecord {
 impl<I: RuleIndex> Agent<I> {
     /// Takes a table that an earlier process left. The caller has given it to `vm`, which had none.
     pub fn inherit_table(&mut self, vm: Id, label: TableLabel, now: Time) {
-        let (epoch, orphan_deadline) = (label.epoch, self.has_session().then_some(now + ORPHAN_RETENTION));
-        let state = TableState { label, is_orphan: true, orphan_deadline };
-        self.table_records.insert(vm.clone(), ConnectionTableRecord { epoch, is_running: false, state });
+        let mut record = ConnectionTableRecord::new(label.epoch, false);
+        record.state = TableState { label, is_orphan: true, orphan_deadline: None };
+        record.state.orphan_deadline = self.get_session_key().map(|key| now + record.get_orphan_retention(key.history));
+        self.table_records.insert(vm.clone(), record);
         self.resume_table(&vm, now);
         self.update_unreleased_orphans();
         self.reconcile(now);
     }
 
-    pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
-        self.table_records.get(vm).map(|record| &record.state.label)
+    /// Says that this is the first process since the host's boot. Call it after [`Self::inherit_position`].
+    pub fn record_reboot(&mut self) {
+        self.previous_boot_revision = self.abandoned_session.as_ref().map_or(0, |session| session.position.revision);
     }
 
-    /// Whether `label` may be that of the VM that now has the id `vm`. Within one tenant, a view does not distinguish a
-    /// recreated VM from one whose specification and grant have both changed.
-    pub fn may_be_same_vm(&self, vm: &Id, label: &TableLabel) -> bool {
-        self.vms.get(vm).zip(label.tenant.as_ref()).is_none_or(|(vm, tenant)| {
-            vm.view.tenant == *tenant || self.get_current_history() == Some(label.history) && label.is_same_vm(&vm.view)
-        })
+    pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
+        self.table_records.get(vm).map(|record| &record.state.label)
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
@@ -197,7 +192,9 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when a view has changed.
     pub(super) fn update_table_records(&mut self, now: Time) {
-        let Some((history, era)) = self.session.as_ref().map(|session| (session.key.history, session.era)) else {
+        let Some((SessionKey { history, id: session_id }, era)) =
+            self.session.as_ref().map(|session| (session.key, session.era))
+        else {
             return;
         };
         let (mut obsolete_deliveries, mut returns) = (Vec::new(), Vec::new());
@@ -206,7 +203,8 @@ impl<I: RuleIndex> Agent<I> {
             if own.is_none() {
                 record.is_running = false;
                 if record.state.is_orphan {
-                    record.state.orphan_deadline.get_or_insert(now + ORPHAN_RETENTION);
+                    let deadline = now + record.get_orphan_retention(history);
+                    record.state.orphan_deadline.get_or_insert(deadline);
                     let label = &mut record.state.label;
                     if let Some(source) =
                         label.source.take().filter(|_| label.history == history && label.delivery.is_none())
@@ -239,10 +237,24 @@ impl<I: RuleIndex> Agent<I> {
             let Some(own) = vm.view.get_newest_own_grant() else { continue };
             match self.table_records.get_mut(id) {
                 Some(record) if record.belongs_to(history, &vm.view, own) => {
-                    record.epoch = own.epoch;
+                    // This host has missed the staging, or the source has forwarded since.
+                    let is_unstaged = own.state != GrantState::Staged && *vm.view.arrival == Some(Arrival::Migration);
+                    if std::mem::replace(&mut record.epoch, own.epoch) != own.epoch && is_unstaged {
+                        self.actions.push_back(AgentAction::RecordLoss(id.clone()));
+                    }
                     (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
                 }
                 record => {
+                    // Only a placement that no earlier session of this boot can have seen starts a guest without flows.
+                    let has_loss = match own.state {
+                        GrantState::Staged => vm.view.list_predecessors(own.epoch).next().is_none(),
+                        _ if own.epoch <= self.previous_boot_revision => false,
+                        _ => {
+                            vm.view.arrival.is_some()
+                                || own.epoch < session_id
+                                || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
+                        }
+                    };
                     let old_label = record.map(|record| &record.state.label);
                     if old_label.is_some_and(|label| label.delivery.is_some()) {
                         self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
@@ -258,6 +270,7 @@ impl<I: RuleIndex> Agent<I> {
                     }
                     self.table_records.insert(id.clone(), new_record);
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
+                    self.actions.extend(has_loss.then(|| AgentAction::RecordLoss(id.clone())));
                 }
             }
         }
@@ -289,7 +302,6 @@ impl<I: RuleIndex> Agent<I> {
             spec_version: Some(vm.view.spec_version),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
-            consecutive_epochs: record.state.label.consecutive_epochs,
             // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.
             relay: record
                 .state

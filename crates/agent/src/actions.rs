@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use epochwall_agent_core::{Agent, AgentAction, Gate, GateIndex, IndexReplacement, RuleIndex};
+use epochwall_agent_core::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
-use epochwall_datapath::{ConnectionTable, RuleVersion, read_clock};
-use epochwall_policy::{Id, PortBlocks};
+use epochwall_policy::Id;
 use epochwall_protocol::Time;
-use epochwall_protocol::messages::GrantState;
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
@@ -28,10 +26,6 @@ impl AgentNode {
         self.release_file.set_releases(core.agent.get_completed_releases());
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
-        }
-        // Before the first view, a VM whose file is lost has no table, although another VM may have a restored one.
-        if core.agent.has_session() && !core.tables.is_empty() {
-            core.table_files.clear_directory_loss();
         }
         let deadline = core.agent.get_next_deadline();
         if core.deadline.replace(deadline) != Some(deadline) {
@@ -61,45 +55,27 @@ impl AgentNode {
                 self.lease_socket.set_view(&view);
                 self.record_file.set_view(&view);
             }
-            // A stopping agent opens no session with a new secret, and a changed file would outdate the saved tables.
-            AgentAction::StoreSecrets(_) if core.table_files.is_saved => {}
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules, base, priority } => {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
-            AgentAction::CreateTable(vm) => {
-                core.remove_rules_of_other_vms(&vm);
-                core.start_vm_state(&self.datapath, vm);
-            }
+            AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
+            AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
-            AgentAction::AddEarlierRules { vm, gate } => {
-                save_rules(&core.tables[&vm], &gate);
-                core.tables[&vm].add_earlier_rules(core.convert_gate(vm.clone(), gate));
-            }
-            AgentAction::SaveRules { vm, gate } => {
-                core.tables.get(&vm).into_iter().for_each(|table| save_rules(table, &gate))
-            }
-            AgentAction::RecordChanges { vm, start, summary } => {
-                if let Some(table) = core.tables.get(&vm) {
-                    start.into_iter().for_each(|start| table.resume_changes(start.version, start.fence_revision));
-                    table.record_changes(*summary);
-                }
+            AgentAction::AddEarlierRules { .. } | AgentAction::SaveRules { .. } | AgentAction::RecordChanges { .. } => {
             }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
-                core.gate_rules.set_gates(&gates, &core.agent, &core.rule_files);
-                // A handoff's label follows its gate, and no packet in between may count as one of a missing version.
-                let opened_vms = gates.iter().filter(|(vm, gate)| gate.is_some() && core.agent.has_complete_table(vm));
-                opened_vms.for_each(|(vm, _)| core.tables[vm].clear_saved_rules());
+                // A label's action follows its gate, and the first packet needs the late gap.
+                gates.iter().filter(|(_, gate)| gate.is_some()).for_each(|(vm, _)| core.apply_table_label(vm));
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
             }
             AgentAction::ReplaceIndexes(replacements) => {
-                core.gate_rules.replace_indexes(&replacements, &core.rule_files);
                 self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
             }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
@@ -128,6 +104,7 @@ impl AgentNode {
                     }
                 };
                 let vm = handoff.vm.clone();
+                core.tables[&vm].record_gate_version(handoff.version);
                 transfer.finish(handoff, core.traffic.hash_tenant(&vm));
                 transfer.set_traffic(self.sample_traffic(core, &vm, false));
                 core.traffic.mark_handed_off(vm.clone());
@@ -142,18 +119,6 @@ impl AgentNode {
     }
 }
 
-fn save_rules(table: &ConnectionTable, Gate { version, policies, tiers, sets, .. }: &Gate<Index>) {
-    let tiers = epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count };
-    let ports = policies
-        .iter()
-        .map(|(_, index)| index.get_allowed_ports())
-        .fold(PortBlocks::default(), PortBlocks::merge_ports);
-    let policies = policies.iter().enumerate();
-    let policies: Option<_> =
-        policies.map(|(position, (_, index))| Some((tiers.get_tier(position), index.1.clone()?))).collect();
-    table.save_rules(*version, ports, policies.map(|policies| RuleVersion { policies, sets: sets.clone() }));
-}
-
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
     let IndexReplacement { vm, version, position, index, record } = replacement;
     let index = match index {
@@ -164,36 +129,14 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 }
 
 impl AgentCore {
-    /// Removes the recorded versions of earlier VMs with the id `vm`. Call this before `vm` gets a new table.
-    fn remove_rules_of_other_vms(&mut self, vm: &Id) {
-        let is_other_vm = |label: &_| !self.agent.may_be_same_vm(vm, label);
-        let paths = self.rule_files.remove_matching_records(vm, is_other_vm);
-        if self.table_files.get_label(vm).is_some_and(is_other_vm) {
-            self.rule_files.remove_versions(vm);
-        }
-        if !paths.is_empty() {
-            tokio::task::spawn_blocking(|| paths.into_iter().for_each(|path| drop(std::fs::remove_file(path))));
-        }
-    }
-
     pub(crate) fn start_vm_state(&mut self, datapath: &epochwall_datapath::Datapath, vm: Id) {
-        // A table of another history is not inherited, although its guest may still run.
-        let loss_time = self.tables.contains_key(&vm).then(read_clock).or(self.table_files.losses.take_loss_time(&vm));
-        let table = self.create_table(datapath, &vm);
-        // The source of a staged VM has its connections.
-        if let Some(time) = loss_time.filter(|_| self.agent.get_grant_state(&vm) != Some(GrantState::Staged)) {
-            table.record_loss(time);
-        }
+        self.create_table(datapath, &vm);
         self.traffic.start_history(vm.clone());
         self.follow_tenant(&vm);
     }
 
     pub(crate) fn remove_vm_state(&mut self, vm: &Id) {
         self.traffic.remove_history(vm);
-        self.rule_files.remove_versions(vm);
-        if let Some(session) = self.agent.get_session_key() {
-            self.table_files.record_drop(vm, session.history);
-        }
         self.drop_table(vm);
     }
 

@@ -1,10 +1,9 @@
 //! Builds policy indexes, never on a packet worker.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use epochwall_agent_core::{BuildPriority, EditJob, RuleIndex};
 use epochwall_classifier::PolicyIndex;
-use epochwall_datapath::{MAX_SAVED_ITEM_COUNT, RuleVersion};
 use epochwall_policy::{Action, AddressDelta, PortBlocks, Reference, RuleDelta, RuleSet};
 use tokio::sync::oneshot;
 
@@ -17,10 +16,9 @@ const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
 const REBUILD_NICE_INCREMENT: i32 = 10;
 
-/// The index, and what a late table saves of it: its rules if they are few enough, and supersets of their ports.
-/// The last field caches [`Self::get_flow_rules`] for all VMs that share the index.
+/// The index, and supersets of its rules' ports.
 #[derive(Clone)]
-pub struct Index(pub Arc<PolicyIndex>, pub(crate) Option<RuleSet>, RulePorts, Arc<OnceLock<Option<RuleSet>>>);
+pub struct Index(pub Arc<PolicyIndex>, RulePorts);
 
 #[derive(Clone, Copy, Default)]
 struct RulePorts {
@@ -48,31 +46,13 @@ impl Index {
             let delta = base_rules.compute_delta(rules);
             (delta.added.len() <= rules.len() / 2).then(|| index.0.apply_large_delta(&delta))?
         });
-        let saved_rules = (rules.len() <= MAX_SAVED_ITEM_COUNT).then(|| rules.clone());
-        Self(
-            Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))),
-            saved_rules,
-            RulePorts::default().add_rules(rules),
-            Arc::default(),
-        )
-    }
-
-    /// Returns the rules other than TCP's, or `None` if the index has not kept its rules.
-    pub(crate) fn get_flow_rules(&self) -> Option<RuleSet> {
-        self.3.get_or_init(|| RuleVersion::select_flow_rules(self.1.as_ref()?)).clone()
+        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))), RulePorts::default().add_rules(rules))
     }
 }
 
 impl RuleIndex for Index {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        let index = self.0.apply_delta(delta)?;
-        let rules = self.1.as_ref().and_then(|rules| rules.apply_delta(delta).ok());
-        Some(Self(
-            Arc::new(index),
-            rules.filter(|rules| rules.len() <= MAX_SAVED_ITEM_COUNT),
-            self.2.add_rules(&delta.added),
-            Arc::default(),
-        ))
+        Some(Self(Arc::new(self.0.apply_delta(delta)?), self.1.add_rules(&delta.added)))
     }
 
     fn needs_rebuild(&self) -> bool {
@@ -80,7 +60,7 @@ impl RuleIndex for Index {
     }
 
     fn get_allowed_ports(&self) -> PortBlocks {
-        self.2.allowed
+        self.1.allowed
     }
 
     fn find_revocable_ports(&self, reference: &Reference, delta: &AddressDelta) -> PortBlocks {
@@ -89,7 +69,7 @@ impl RuleIndex for Index {
             Action::Deny | Action::AllowStateless => !delta.added.is_empty(),
             Action::Pass => true,
         });
-        if can_revoke { self.2.referencing } else { PortBlocks::default() }
+        if can_revoke { self.1.referencing } else { PortBlocks::default() }
     }
 }
 

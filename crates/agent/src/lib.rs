@@ -6,7 +6,6 @@ mod actions;
 mod checked_file;
 mod descriptor_store;
 mod final_view_file;
-mod gate_rules;
 mod indexing;
 mod lease_socket;
 mod local;
@@ -18,10 +17,8 @@ mod position_file;
 mod queries;
 mod relay_links;
 mod release_file;
-mod rule_files;
 mod saved_tables;
 mod table_files;
-mod table_losses;
 mod takeover;
 #[cfg(all(test, debug_assertions))]
 mod tests;
@@ -53,7 +50,6 @@ use tokio::sync::{Notify, OnceCell};
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
-use self::rule_files::RuleFiles;
 use self::table_files::TableFiles;
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
@@ -140,28 +136,15 @@ struct AgentCore {
     /// The migrations that are staged on other hosts, or whose handoff is unconfirmed.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     table_files: TableFiles,
-    rule_files: RuleFiles,
-    gate_rules: gate_rules::GateRules,
     traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
 }
 
 impl AgentCore {
-    fn new(agent: Agent<Index>, table_files: TableFiles, rule_files: RuleFiles) -> Self {
-        let (tables, relay_links, source_links, transfers, gate_rules, traffic) = Default::default();
-        Self {
-            agent,
-            tables,
-            relay_links,
-            source_links,
-            transfers,
-            table_files,
-            rule_files,
-            gate_rules,
-            traffic,
-            deadline: None,
-        }
+    fn new(agent: Agent<Index>, table_files: TableFiles) -> Self {
+        let (tables, relay_links, source_links, transfers, traffic) = Default::default();
+        Self { agent, tables, relay_links, source_links, transfers, table_files, traffic, deadline: None }
     }
 }
 
@@ -185,7 +168,6 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
-        node.core.lock().table_files.remove_outdated_tables();
         node.update(|_, _| ());
         node.restore_tables();
         descriptor_store::discard_inherited_sockets();
@@ -204,9 +186,7 @@ impl AgentNode {
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
         let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
-        let table_files =
-            TableFiles::open(runtime_directory, &config.data_directory, boot_id, agent.get_session_key().is_some());
-        let rule_files = RuleFiles::open(&config.data_directory, boot_id, datapath.get_longest_flow_lifetime());
+        let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
@@ -215,6 +195,9 @@ impl AgentNode {
         let session_history = position_file.get_position().map(|position| position.history);
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);
+        }
+        if resources.lock.is_from_earlier_boot() {
+            agent.record_reboot();
         }
         let release_file = release_file::ReleaseFile::open(&config.data_directory);
         agent.inherit_completed_releases(release_file.get_releases());
@@ -232,7 +215,7 @@ impl AgentNode {
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(AgentCore::new(agent, table_files, rule_files)),
+            core: Mutex::new(AgentCore::new(agent, table_files)),
             timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),
@@ -246,7 +229,6 @@ impl AgentNode {
         tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.release_file.write_releases());
-        tokio::spawn(self.core.lock().rule_files.write_changes());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());

@@ -71,6 +71,14 @@ impl DirectoryLock {
         self.file.metadata().is_ok_and(|metadata| metadata.len() > 0)
     }
 
+    /// Returns whether the last agent in this directory ran in another boot. This process must not have written yet.
+    pub(crate) fn is_from_earlier_boot(&self) -> bool {
+        let mut bytes = [0; 128];
+        let length = self.file.read_at(&mut bytes, 0).unwrap_or(0);
+        let identity = postcard::from_bytes::<LockIdentity>(&bytes[..length]);
+        identity.is_ok_and(|identity| identity.boot_id != self.identity.boot_id)
+    }
+
     /// Returns the secrets that an earlier holder of this very lock wrote.
     pub(crate) fn read_secrets(&self) -> Vec<SessionSecret> {
         let mut bytes = Vec::new();

@@ -32,7 +32,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-pub(crate) fn create_agent() -> Agent<Index> {
+fn create_agent() -> Agent<Index> {
     let config = AgentConfig {
         host: "host".parse().unwrap(),
         failure_domain: String::new(),
@@ -45,11 +45,7 @@ pub(crate) fn create_agent() -> Agent<Index> {
 }
 
 fn create_core(directory: &std::path::Path) -> AgentCore {
-    AgentCore::new(
-        create_agent(),
-        TableFiles::open(Some(directory), directory, "boot", false),
-        RuleFiles::open(directory, "boot", Duration::ZERO),
-    )
+    AgentCore::new(create_agent(), TableFiles::open(Some(directory), directory, "boot"))
 }
 
 #[test]
@@ -61,23 +57,8 @@ fn dropped_tables_leave_no_memory_for_their_vm_ids() {
             core.start_vm_state(&datapath, vm.clone());
             core.label_table(vm.clone(), TableLabel::new(1, 1));
             core.remove_vm_state(&vm);
-            core.rule_files.flush_changes().unwrap();
         }
         LIVE_BYTES.get()
     });
     assert!(live_bytes[1] - live_bytes[0] < 1000, "1,000 VMs changed the live bytes: {live_bytes:?}");
-}
-
-#[test]
-fn dropped_table_of_another_history_counts_as_lost_when_its_vm_returns() {
-    let (directory, datapath) = (tempfile::tempdir().unwrap(), Datapath::start(&DatapathConfig::default()).unwrap());
-    let (mut core, vm) = (create_core(directory.path()), "vm".parse::<Id>().unwrap());
-    core.start_vm_state(&datapath, vm.clone());
-    for (history, is_lost) in [(1, false), (2, true)] {
-        core.label_table(vm.clone(), TableLabel::new(1, 1));
-        core.table_files.record_drop(&vm, history);
-        core.remove_vm_state(&vm);
-        core.start_vm_state(&datapath, vm.clone());
-        assert_eq!(!core.tables[&vm].export_all().is_empty(), is_lost);
-    }
 }

@@ -69,9 +69,10 @@ impl AgentNode {
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
-                let table = status.and_then(|_| core.tables.get(&vm).cloned());
-                let version = self.datapath.get_gate(vm.as_str()).map_or(0, |gate| gate.version);
-                Box::new(move || encode(&table.map(|table| table.has_connection(origin, &header, is_revoked, version))))
+                let gate = status.and_then(|_| self.datapath.get_gate(vm.as_str()));
+                Box::new(move || {
+                    encode(&gate.map(|gate| gate.connections.has_connection(&gate, origin, &header, is_revoked)))
+                })
             }
         }
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,8 @@ use epochwall_protocol::{Epoch, Time};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::{AgentCore, AgentNode};
+use crate::AgentNode;
+use crate::table_files::TableFile;
 
 /// Where releases 0.1 and 0.2 saved their tables at a stop, as a series of [`Record`]s.
 const RELEASED_FILE_NAME: &str = "connections";
@@ -38,7 +38,7 @@ struct Record<'a> {
 /// A copy of a table.
 enum Source<'a> {
     Chunks(Vec<&'a [u8]>),
-    File(PathBuf),
+    File(TableFile),
 }
 
 impl Source<'_> {
@@ -47,7 +47,13 @@ impl Source<'_> {
             Self::Chunks(chunks) => {
                 chunks.iter().map(|chunk| table.import(chunk)).fold(Ok(()), Result::and).map_err(io::Error::other)
             }
-            Self::File(path) => table.import_file(File::open(path)?),
+            Self::File(TableFile { path, is_complete }) => {
+                let file = File::open(path);
+                if file.is_err() || !is_complete {
+                    table.record_loss();
+                }
+                table.import_file(file?)
+            }
         }
     }
 }
@@ -67,11 +73,9 @@ impl AgentNode {
             released_tables.map(|((vm, epoch), chunks)| (vm, TableLabel::new(0, epoch), Source::Chunks(chunks)));
         let mut core = self.core.lock();
         let file_copies =
-            core.table_files.list_table_files().into_iter().map(|(vm, label, path)| (vm, label, Source::File(path)));
+            core.table_files.list_table_files().into_iter().map(|(vm, label, file)| (vm, label, Source::File(file)));
         let newest_copies =
             select_newest_copies(released_copies.chain(file_copies).filter(|(vm, ..)| !core.tables.contains_key(vm)));
-        let loss_time = core.table_files.detected_loss_time;
-        core.inherit_rule_files(|vm| loss_time.is_none() && newest_copies.contains_key(vm));
         let imports: Vec<_> = newest_copies
             .iter()
             .map(|(vm, (label, sources))| {
@@ -81,31 +85,14 @@ impl AgentNode {
             })
             .collect();
         drop(core);
-        run_imports(imports.clone());
-        if let Some(time) = loss_time {
-            imports.into_iter().for_each(|(_, table, _)| table.record_loss(time));
-        }
+        run_imports(imports);
         for (vm, (label, _)) in newest_copies {
             self.update(|agent, now| agent.inherit_table(vm, label, now));
         }
-        let mut core = self.core.lock();
-        core.write_table_marker();
+        let core = self.core.lock();
         core.table_files.replace_earlier_directories(&self.data_directory);
         core.remove_unused_table_files();
         let _ = fs::remove_file(released_path);
-    }
-}
-
-impl AgentCore {
-    /// Call this before the restored tables are created. A VM whose table is lost may be absent from the first view, as the source
-    /// of a staged migration is, so its loss must outlast that of the directory.
-    fn inherit_rule_files(&mut self, has_complete_copy: impl Fn(&Id) -> bool) {
-        let Self { rule_files, table_files, tables, .. } = self;
-        let has_table = |vm: &Id| tables.contains_key(vm) || has_complete_copy(vm);
-        rule_files.inherit_files(table_files.losses.get_directory_loss_time(), has_table);
-        for (vm, time) in rule_files.list_losses().filter(|(vm, _)| !has_table(vm)) {
-            table_files.losses.add_loss(Some(vm.clone()), time);
-        }
     }
 }
 

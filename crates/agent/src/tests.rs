@@ -15,6 +15,7 @@ fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
     table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
     let (terms, witnesses) = (table.get_session_terms(0, 2).unwrap(), table.get_witness_view());
     let view = VmView {
+        arrival: Default::default(),
         modified: 3,
         spec_version: 3,
         tenant: "acme".parse().unwrap(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
-use epochwall_datapath::{ConnectionTable, encode_notice};
+use epochwall_datapath::{ConnectionTable, convert_to_released_chunk, encode_released_notice};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Handoff, Peer, TableCaveats};
 use epochwall_protocol::{Epoch, HistoryId, Revision};
@@ -63,6 +63,10 @@ pub(crate) enum SourceMessage {
     },
     /// Follows the confirmation of the handoff, so that it adds nothing to the gap.
     Traffic(Box<VmTraffic>),
+    /// Applies to the chunks that follow.
+    Notice(TableCaveats, TenantHash),
+    /// As [`Self::CopyComplete`], from a stopping source whose table lacks no late entries.
+    FinalCopyComplete,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,11 +83,27 @@ pub(crate) enum TargetMessage {
 /// A hash of the tenant that a released table's unmarked entries count for. Its encoding is all zeros if that is unknown.
 pub(crate) type TenantHash = Option<[u8; 4]>;
 
-/// Returns the chunk that precedes a table with `caveats`.
-fn encode_caveats(caveats: TableCaveats, tenant_hash: TenantHash) -> Bytes {
-    let mut payload = [0; 32];
-    postcard::to_slice(&(caveats, tenant_hash), &mut payload).expect("the caveats take at most 27 bytes");
-    encode_notice(payload).into()
+impl SourceMessage {
+    /// Returns what an agent of release 0.3 reads instead.
+    fn into_released(self) -> Self {
+        match self {
+            Self::Chunk(chunk) => Self::Chunk(to_released_chunk(chunk)),
+            Self::Handoff { last_chunk, handoff } => {
+                Self::Handoff { last_chunk: last_chunk.map(to_released_chunk), handoff }
+            }
+            Self::Notice(caveats, tenant_hash) => {
+                let mut payload = [0; 32];
+                postcard::to_slice(&(caveats, tenant_hash), &mut payload).expect("the caveats take at most 27 bytes");
+                Self::Chunk(encode_released_notice(payload).into())
+            }
+            Self::FinalCopyComplete => Self::CopyComplete,
+            Self::CopyComplete | Self::Traffic(_) => self,
+        }
+    }
+}
+
+fn to_released_chunk(chunk: Bytes) -> Bytes {
+    convert_to_released_chunk(&chunk).expect("a table of this process has exported the chunk").into()
 }
 
 pub(crate) struct Transfer {
@@ -123,7 +143,7 @@ impl LinkState {
         while self.sender.get_queued_bytes() < QUEUE_LIMIT_BYTES
             && let Some(message) = self.backlog.pop_front()
         {
-            self.sender.send(&message);
+            self.sender.send(&if self.sender.carries_extensions() { message } else { message.into_released() });
         }
         !self.backlog.is_empty()
     }
@@ -134,8 +154,17 @@ impl AgentNode {
     pub(crate) async fn flush_transfers(&self) {
         let channels: Vec<_> = self.core.lock().transfers.values().map(|transfer| transfer.channel.clone()).collect();
         for channel in channels.iter().filter(|channel| !channel.is_released()) {
+            let is_late = self.read(|agent, now| {
+                let label = agent.get_table_label(&channel.destination.vm);
+                label.and_then(|label| label.get_delivery_deadline()).is_some_and(|deadline| now < deadline)
+            });
+            channel.record_gate_version(self);
             channel.send_table(ConnectionTable::export_changes);
-            channel.request_confirmation();
+            channel.request_confirmation(if is_late {
+                SourceMessage::CopyComplete
+            } else {
+                SourceMessage::FinalCopyComplete
+            });
         }
         let is_unanswered =
             |channel: &Arc<Channel>| channel.state.lock().link.as_ref().is_some_and(|link| link.unanswered_count > 0);
@@ -207,14 +236,14 @@ impl Channel {
         if self.state.lock().handoff.as_ref().is_some_and(|(_, time)| time.elapsed() >= EAGER_DELIVERY_PERIOD) {
             while !matches!(receiver.receive().await?, TargetMessage::Version(Some(_))) {}
         }
-        // Release 0.2 sends no notice, so this one tells the target that the figures restart at a change of tenant.
-        sender.send(&SourceMessage::Chunk(encode_caveats(TableCaveats::default(), None)));
-        self.state.lock().link =
-            Some(LinkState { sender: sender.clone(), backlog: VecDeque::new(), unanswered_count: 0 });
+        // An agent of release 0.3 takes the first notice as the sign that the figures restart at a change of tenant.
+        let backlog = VecDeque::from([SourceMessage::Notice(TableCaveats::default(), None)]);
+        self.state.lock().link = Some(LinkState { sender: sender.clone(), backlog, unanswered_count: 0 });
+        self.record_gate_version(node);
         self.send_table(ConnectionTable::export_all);
         // Staging waits for the answer, so a cutover finds the connections there and does not queue behind them.
         if !self.is_released() {
-            self.request_confirmation();
+            self.request_confirmation(SourceMessage::CopyComplete);
         }
         let wait_for_confirmation = async {
             loop {
@@ -237,7 +266,7 @@ impl Channel {
         };
         tokio::select! {
             result = wait_for_confirmation => result?,
-            never = self.copy_changes(&sender) => match never {},
+            never = self.copy_changes(node, &sender) => match never {},
             never = self.drain_backlog(&sender) => match never {},
         }
         node.update(|agent, now| agent.handle_handoff_confirmed(vm, *epoch, now));
@@ -253,7 +282,7 @@ impl Channel {
     }
 
     /// Keeps the target's copy of the table current until the VM is released or the link fails.
-    async fn copy_changes(&self, sender: &Sender) -> Infallible {
+    async fn copy_changes(&self, node: &AgentNode, sender: &Sender) -> Infallible {
         loop {
             sleep(MIN_COPY_INTERVAL).await;
             let _ = timeout(MAX_COPY_INTERVAL, self.table.wait_for_backlog()).await;
@@ -261,6 +290,7 @@ impl Channel {
                 return std::future::pending().await;
             }
             if self.state.lock().link.as_ref().is_some_and(|link| link.backlog.is_empty()) {
+                self.record_gate_version(node);
                 self.send_table(ConnectionTable::export_changes);
             }
         }
@@ -282,10 +312,16 @@ impl Channel {
         self.state.lock().handoff.is_some()
     }
 
-    fn request_confirmation(&self) {
+    /// Call this before an export.
+    fn record_gate_version(&self, node: &AgentNode) {
+        let gate = node.datapath.get_gate(self.destination.vm.as_str());
+        gate.into_iter().for_each(|gate| gate.connections.record_gate_version(gate.version));
+    }
+
+    fn request_confirmation(&self, request: SourceMessage) {
         if let Some(link) = &mut self.state.lock().link {
             link.unanswered_count += 1;
-            self.send_messages(link, [SourceMessage::CopyComplete]);
+            self.send_messages(link, [request]);
         }
     }
 
@@ -300,8 +336,8 @@ impl Channel {
     fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
         let ChannelState { link: Some(link), handoff, tenant_hash } = &mut *self.state.lock() else { return };
         let mut chunks = export(&self.table);
-        let notice = handoff.as_ref().map(|(handoff, _)| encode_caveats(handoff.caveats, *tenant_hash));
+        let notice = handoff.as_ref().map(|(handoff, _)| SourceMessage::Notice(handoff.caveats, *tenant_hash));
         let handoff = handoff.clone().map(|(handoff, _)| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
-        self.send_messages(link, notice.into_iter().chain(chunks).map(SourceMessage::Chunk).chain(handoff));
+        self.send_messages(link, notice.into_iter().chain(chunks.into_iter().map(SourceMessage::Chunk)).chain(handoff));
     }
 }

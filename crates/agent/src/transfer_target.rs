@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use epochwall_agent_core::TransferAdmission;
-use epochwall_datapath::{ConnectionTable, decode_notice};
+use epochwall_datapath::{ConnectionTable, decode_released_notice};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Handoff, TableCaveats};
 use epochwall_protocol::{LinkId, Time};
@@ -78,23 +78,25 @@ impl AgentNode {
         let Destination { history, vm, epoch } = destination;
         let (mut is_copy_whole, mut caveats) = (true, TableCaveats::default());
         let (mut is_copy_confirmed, mut handoff_version) = (false, None);
-        let (mut has_notice, mut tenant_hash) = (false, None);
+        let mut tenant_hash = None;
         loop {
             let message = match receiver.receive().await? {
                 // The source's grant may be removed by now, so its handoff admits this.
                 SourceMessage::Traffic(traffic) if handoff_version.is_some() => {
                     let mut core = self.core.lock();
                     if core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch) {
-                        // Release 0.2 sends no notice.
-                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version.filter(|_| has_notice));
+                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version);
                     }
                     continue;
                 }
-                SourceMessage::Chunk(chunk) => match decode_notice(&chunk) {
+                SourceMessage::Notice(next_caveats, next_hash) => {
+                    (caveats, tenant_hash) = (next_caveats, next_hash);
+                    continue;
+                }
+                SourceMessage::Chunk(chunk) => match decode_released_notice(&chunk) {
                     Some(payload) => {
                         (caveats, tenant_hash) =
                             postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
-                        has_notice = true;
                         continue;
                     }
                     None => SourceMessage::Chunk(chunk),
@@ -122,7 +124,13 @@ impl AgentNode {
                     is_copy_confirmed = true;
                     sender.send(&TargetMessage::Merged);
                 }
-                SourceMessage::CopyComplete => sender.send(&TargetMessage::MergeFailed),
+                SourceMessage::FinalCopyComplete if is_copy_whole => {
+                    self.update(|agent, now| agent.handle_final_copy(source, *history, vm, *epoch, now));
+                    sender.send(&TargetMessage::Merged);
+                }
+                SourceMessage::CopyComplete | SourceMessage::FinalCopyComplete => {
+                    sender.send(&TargetMessage::MergeFailed)
+                }
                 SourceMessage::Handoff { last_chunk, handoff } => {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
@@ -138,6 +146,7 @@ impl AgentNode {
                     handoff_version = Some(handoff.version);
                 }
                 SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),
+                SourceMessage::Notice(..) => unreachable!("a notice needs no admission"),
             }
         }
     }

@@ -13,3 +13,18 @@ pub fn read_clock() -> Duration {
 pub(crate) fn to_milliseconds(time: Duration) -> u64 {
     time.as_secs() * 1000 + u64::from(time.subsec_millis())
 }
+
+#[cfg(test)]
+thread_local! {
+    /// Replaces the clock in [`read_table_time`].
+    pub(crate) static TEST_TIME: std::cell::Cell<Option<Duration>> = const { std::cell::Cell::new(None) };
+}
+
+/// Returns the milliseconds of the clock, for the work on a table between batches.
+pub(crate) fn read_table_time() -> u64 {
+    #[cfg(test)]
+    if let Some(time) = TEST_TIME.get() {
+        return to_milliseconds(time);
+    }
+    to_milliseconds(read_clock())
+}

@@ -1,7 +1,5 @@
 //! The datapath's command-line options.
 
-use std::time::Duration;
-
 use clap::{Args, Command, FromArgMatches, value_parser};
 
 /// Thirty days. The transfer format stores a remaining time as 32 bits of milliseconds.
@@ -41,7 +39,7 @@ pub struct DatapathConfig {
 /// The limit and the idle timeouts of each VM's connection table.
 #[derive(Args, Clone, Copy, Debug)]
 pub struct ConnectionConfig {
-    /// Most tracked connections per VM; each uses about 90 bytes
+    /// Most tracked connections per VM; each uses about 115 bytes
     #[arg(long, env = "EPOCHWALL_MAX_CONNECTIONS", default_value_t = 262_144,
         value_parser = value_parser!(u32).range(1..=1 << 24))]
     pub max_connections: u32,
@@ -73,15 +71,6 @@ pub struct ConnectionConfig {
     #[arg(long, env = "EPOCHWALL_OTHER_TIMEOUT_SECONDS", default_value_t = 600,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
     pub other_timeout_seconds: u32,
-}
-
-impl ConnectionConfig {
-    /// Returns the longest time for which [`crate::ConnectionTable::record_loss`] has an effect.
-    pub fn get_longest_flow_lifetime(&self) -> Duration {
-        let seconds = self.udp_timeout_seconds.max(self.udp_answered_timeout_seconds).max(self.other_timeout_seconds);
-        // An entry can expire one second late.
-        Duration::from_secs(u64::from(seconds) + 1)
-    }
 }
 
 impl Default for DatapathConfig {

@@ -44,6 +44,8 @@ pub struct Descriptors {
 #[derive(Default)]
 struct Ports {
     real: BTreeMap<PortId, (Arc<Mutex<VmPort>>, Registration)>,
+    /// Set by [`Datapath::stop_ports`].
+    is_stopped: bool,
     #[cfg(feature = "test-tools")]
     test: test_ports::TestPorts,
 }
@@ -142,11 +144,6 @@ impl Datapath {
         Arc::new(ConnectionTable::new(self.config.connections))
     }
 
-    /// See [`crate::ConnectionConfig::get_longest_flow_lifetime`].
-    pub fn get_longest_flow_lifetime(&self) -> Duration {
-        self.config.connections.get_longest_flow_lifetime()
-    }
-
     /// Returns the published gate of `vm`, whether or not the lease is valid.
     pub fn get_gate(&self, vm: &str) -> Option<Gate> {
         self.publisher.lock().inspect(|_, gates| gates.find(vm).cloned())
@@ -175,6 +172,9 @@ impl Datapath {
 
     fn resume_port(&self, id: PortId, devices: PortDevices, backlogs: PortBacklogs) -> io::Result<()> {
         let mut ports = self.ports.lock();
+        if ports.is_stopped {
+            return Err(io::Error::other("the agent is stopping"));
+        }
         if ports.real.contains_key(&id) {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {id} already has a port")));
         }
@@ -246,6 +246,12 @@ impl Datapath {
             descriptors.backlogs.insert(id, std::mem::take(&mut port.lock().backlogs));
         }
         descriptors
+    }
+
+    /// As [`Self::suspend`], and refuses every later port, so that the connection tables are final.
+    pub fn stop_ports(&self) -> Descriptors {
+        self.ports.lock().is_stopped = true;
+        self.suspend()
     }
 
     /// Gives the result of [`Self::suspend`], possibly another process's, to the workers. Publish the gates first:

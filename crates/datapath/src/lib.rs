@@ -29,15 +29,14 @@ mod worker;
 
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
-pub use connections::lost_rules::LostVersion;
 pub use connections::{
-    ConnectionTable, ImportError, TABLE_FILE_VERSION, TABLE_MARKER_NAME, decode_notice, encode_notice,
+    ConnectionTable, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk, decode_released_notice,
+    encode_released_notice,
 };
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use filter::{
-    Decision, MAX_SAVED_ITEM_COUNT, Prediction, RuleVersion, SavedFilterState, is_configuration_message,
-    is_identity_declared, predict_verdict,
+    Decision, Prediction, SavedFilterState, is_configuration_message, is_identity_declared, predict_verdict,
 };
 pub use flow::{compute_stable_hash, has_distinct_tag};
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};

@@ -18,6 +18,8 @@ define_tags! {
     REQUIRED_LEVEL = 2,
 
     // Connection tables, from 10.
+    VM_ARRIVAL = 10,
+    MIGRATION_REVERTED_EPOCH = 11,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,

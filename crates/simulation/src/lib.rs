@@ -3,12 +3,14 @@
 #![forbid(unsafe_code)]
 
 pub mod cluster;
+pub mod gap_model;
 pub mod grant_model;
 pub mod lease_model;
 pub mod oracle;
 pub mod random_run;
 pub mod recovery_model;
 pub mod restore_model;
+pub mod reversal_model;
 pub mod review_model;
 pub mod rollback_model;
 pub mod stride_model;

@@ -1,7 +1,8 @@
 //! Grants: placement, migration and fencing.
 
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
+use epochwall_protocol::messages::Arrival;
 use epochwall_protocol::messages::GrantState::{Active, Pending, Revoked, Staged};
 use epochwall_protocol::messages::HandoffResult;
 use epochwall_protocol::{Epoch, HostIndex, Revision};
@@ -39,6 +40,15 @@ impl Vm {
             };
             self.get_placement().is_some_and(is_granted_by_decision)
         })
+    }
+
+    /// Returns `None` if the newest grant of `host` is from a placement.
+    pub fn find_arrival(&self, host: HostIndex) -> Option<Arrival> {
+        match self.get_current_migration() {
+            Some(migration) if host == migration.target => Some(Arrival::Migration),
+            Some(migration) => (host == migration.source).then_some(Arrival::Return),
+            None => (*self.migration.as_ref()?.reverted_epoch == Some(self.latest_epoch)).then_some(Arrival::Migration),
+        }
     }
 
     /// Lists the revisions of the placement and migration writes that this record still shows. It may repeat one.
@@ -175,7 +185,14 @@ impl State {
         let epoch = self.revision;
         vm.latest_epoch = epoch;
         vm.grants.push(Grant { host, epoch, state: Staged, since: epoch });
-        vm.migration = Some(Box::new(Migration { source, target: host, epoch, result: None, handoff: None }));
+        vm.migration = Some(Box::new(Migration {
+            source,
+            target: host,
+            epoch,
+            result: None,
+            handoff: None,
+            reverted_epoch: Default::default(),
+        }));
         self.store_vm(id, vm);
         Ok(Outcome { revision: epoch, epoch: Some(epoch) })
     }
@@ -202,10 +219,13 @@ impl State {
 
     /// The VM still runs on the source, so a cordon does not refuse this.
     pub(super) fn revert_migration(&mut self, id: Id, epoch: Epoch) -> Result<Outcome, Refusal> {
-        let vm = self.copy_vm(&id)?;
+        let mut vm = self.copy_vm(&id)?;
         match vm.get_current_migration().filter(|migration| migration.epoch == epoch) {
             Some(&Migration { source, result: Some((Decision::Cutover, _)), .. }) => {
                 let source = self.require_host(&self.get_host(source).id)?;
+                if let Some(migration) = vm.migration.as_mut().filter(|_| self.feature_level >= LEVEL_4) {
+                    *migration.reverted_epoch = Some(self.revision);
+                }
                 Ok(self.move_vm(id, vm, source))
             }
             _ => match vm.migration.as_deref().zip(vm.get_placement()) {

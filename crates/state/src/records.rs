@@ -69,6 +69,8 @@ pub struct Migration {
     pub result: Option<(Decision, Revision)>,
     /// Set when the source's grant is retired after a handoff to the target.
     pub handoff: Option<HandoffResult>,
+    /// The epoch that has returned the VM to the source after the cutover.
+    pub reverted_epoch: epochwall_encoding::Extension<Epoch, { epochwall_encoding::tags::MIGRATION_REVERTED_EPOCH }>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

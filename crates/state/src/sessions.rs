@@ -180,6 +180,10 @@ impl State {
         self.tables.released_witness_sets.clear();
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.
         for (id, vm) in self.tables.vms.clone() {
+            // A host keeps the connection table of a VM that existed when it labeled the table.
+            if !vm.is_deleted {
+                self.tables.first_spec_versions.entry(id.clone()).or_insert(vm.spec_version);
+            }
             let mut vm = Vm { spec_version: history, modified: history, ..Vm::clone(&vm) };
             for (age, grant) in (0..).zip(vm.grants.iter_mut().rev()) {
                 (grant.epoch, grant.since, vm.latest_epoch) = (history - age, history, history);

@@ -213,7 +213,7 @@ pub(super) async fn connect_sides(datapath: &Datapath, id: &PortId, sides: &Port
 /// Closes every port's devices at once, and keeps their records. Closing a packet socket waits for an RCU grace period,
 /// and an exiting process would wait for one after the other.
 pub(crate) fn close_ports(datapath: &Datapath) {
-    for device in datapath.suspend().ports.into_iter().flat_map(|(_, devices)| [devices.guest, devices.uplink]) {
+    for device in datapath.stop_ports().ports.into_iter().flat_map(|(_, devices)| [devices.guest, devices.uplink]) {
         if let PortDevice::Kernel(device) = device {
             close_on_thread(vec![device.descriptor]);
         }

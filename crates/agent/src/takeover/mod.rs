@@ -39,7 +39,9 @@ pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 /// The environment variable of `epochwall agent --take-over`.
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
 /// Raise this with any change to the base encoding of the messages below, [`SavedAgent`] and table chunks included.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// That of release 0.3, which differs only in its table chunks. That release cannot take over from this one.
+const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
 /// Follows the descriptors of [`Remainder`], and precedes that of the backlogs' file.

@@ -20,10 +20,10 @@ use epochwall_transport::Endpoint;
 use super::channel::Channel;
 use super::preload::PreloadedPolicies;
 use super::{
-    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks,
+    Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, Remainder, Request, SOCKET_NAME,
+    Snapshot, TableChunks,
 };
 use crate::lock::DirectoryLock;
-use crate::table_files::apply_label;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 
 /// The predecessor applies the timeout that protects its lease. This one only guards against a stopped predecessor.
@@ -51,7 +51,7 @@ impl AgentNode {
         };
         let mut channel = Channel::new(stream, PREDECESSOR_TIMEOUT)?;
         let request = Request {
-            oldest_format_version: FORMAT_VERSION,
+            oldest_format_version: PREVIOUS_FORMAT_VERSION,
             fixed_settings: config.fixed_settings.clone(),
             newest_format_version: FORMAT_VERSION,
             feature_level: AgentLevel::new(FEATURE_LEVEL),
@@ -62,7 +62,9 @@ impl AgentNode {
             result => result.context("the running agent did not answer")?,
         };
         let snapshot = match answer {
-            Answer::Accepted { format_version: FORMAT_VERSION } => receive_snapshot(&mut channel),
+            Answer::Accepted { format_version: PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION } => {
+                receive_snapshot(&mut channel)
+            }
             Answer::Accepted { format_version } => bail!("the running agent chose the unknown format {format_version}"),
             Answer::AcceptedInFirstFormat => bail!("the running agent is of release 0.1; upgrade it to 0.3 first"),
             Answer::ShuttingDown => {
@@ -120,7 +122,6 @@ impl AgentNode {
         }
         {
             let mut core = node.core.lock();
-            core.table_files.remove_outdated_tables();
             deferred_actions.into_iter().for_each(|action| node.perform_action(&mut core, action));
         }
         let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
@@ -144,16 +145,8 @@ impl AgentNode {
                     let index = preloaded.unwrap_or_else(|| Index::build(&rules, base.as_ref()));
                     core.agent.handle_index_built(build, index, now);
                 }
-                AgentAction::AddEarlierRules { .. }
-                | AgentAction::SaveRules { .. }
-                | AgentAction::RecordChanges { .. }
-                | AgentAction::SetGates { .. }
-                | AgentAction::ReplaceIndexes(_)
-                | AgentAction::ExtendLease(_) => self.perform_action(&mut core, action),
-                // The workers resume before the label's file is written.
-                AgentAction::LabelTable { ref vm, ref label } if label.get_delivery_deadline().is_some() => {
-                    core.tables.get(vm).into_iter().for_each(|table| apply_label(table, label));
-                    deferred_actions.push(action);
+                AgentAction::SetGates { .. } | AgentAction::ReplaceIndexes(_) | AgentAction::ExtendLease(_) => {
+                    self.perform_action(&mut core, action)
                 }
                 AgentAction::StartTransfer { ref vm, .. } => {
                     core.tables.get(vm).into_iter().for_each(|table| table.mark_all_exported());

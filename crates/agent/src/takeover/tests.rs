@@ -41,7 +41,7 @@ fn first_exchange_never_changes() {
 
 #[test]
 fn takeover_messages_match_their_version() {
-    assert_eq!(FORMAT_VERSION, 3);
+    assert_eq!(FORMAT_VERSION, 4);
     let agent = Agent::<Index>::new(create_config(), Vec::new(), Time::ZERO).save();
     let expected = [&encode(&agent)[..], b"\x01\x02vm\x01\x05chunk\x00\x7f\x00\x00\x01\x50\x04host"].concat();
     let tables = TableChunks::from([(parse_id("vm"), vec!["chunk".into()])]);

@@ -20,7 +20,7 @@ pub(super) const LOCAL_FIN: u8 = 0x08;
 pub(super) const REMOTE_FIN: u8 = 0x10;
 pub(super) const RESET: u8 = 0x20;
 /// Not for TCP: the originator has sent another packet after a reply.
-const REPEATED: u8 = LOCAL_FIN;
+pub(super) const REPEATED: u8 = LOCAL_FIN;
 /// The flags that move with the connection.
 pub(super) const STATE_FLAGS: u8 = 0x3f;
 /// Another table may have a copy of this entry.
@@ -32,14 +32,14 @@ pub(super) const HAS_NIC: u8 = 0x80;
 pub(super) const IDLE_BEFORE_RESET: u8 = 0x40;
 /// The VM has sent a segment since the last reset.
 pub(super) const SENT_AFTER_RESET: u8 = 0x80;
-/// Bits of `timeout_class`. They matter only right after a reset, and do not move with the connection.
+/// Bits of `attributes`. They matter only right after a reset, and do not move with the connection.
 pub(super) const RESET_HINTS: u8 = IDLE_BEFORE_RESET | SENT_AFTER_RESET;
-/// A bit of `timeout_class`: another host or process has had the connection, and may have seen its end.
-pub(super) const MOVED: u8 = 0x20;
-/// A bit of `timeout_class`: the connection is from before the VM's last change of tenant.
+/// A bit of `attributes`: the connection is from before the VM's last change of tenant.
 pub(super) const FORMER_TENANT: u8 = 0x10;
-/// A bit of `timeout_class`: [`Entry::is_locally_opened`] holds although [`MOVED`] is set.
-pub(super) const LOCALLY_OPENED: u8 = 0x08;
+/// The bits of `attributes` that hold the [`Origins`].
+const ORIGINS: u8 = Origins::Provisional as u8;
+/// The attributes that move with the connection.
+pub(super) const MOVING_ATTRIBUTES: u8 = FORMER_TENANT | ORIGINS;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
@@ -53,8 +53,8 @@ pub(crate) struct Entry {
     pub key: FlowKey,
     /// In milliseconds of the clock. Zero marks a free entry.
     pub(super) expiry: u64,
-    /// The VM's last TCP acknowledgement number, but see [`Self::set_handshake_numbers`] and `record_reset`. For another
-    /// protocol: an [`OriginCertainty`]. Release 0.2 kept a hash here.
+    /// The VM's last TCP acknowledgement number, but see [`Self::set_handshake_numbers`] and `record_reset`.
+    /// Release 0.2 kept a hash here.
     pub(super) acknowledged: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
@@ -62,9 +62,9 @@ pub(crate) struct Entry {
     /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
-    /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`]; [`MOVED`];
-    /// [`FORMER_TENANT`]; [`LOCALLY_OPENED`].
-    pub(super) timeout_class: u8,
+    /// A [`TimeoutClass`], derived from the protocol and `flags`, in the low bits; [`RESET_HINTS`];
+    /// [`MOVING_ATTRIBUTES`].
+    pub(super) attributes: u8,
     /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
     pub action: u8,
     /// The position in the VM's list of a policy that allows the first packet, if `action` is `Allow`.
@@ -82,14 +82,48 @@ enum TimeoutClass {
     Other,
 }
 
-/// Whether an entry's first packet may have been a reply, in a flow whose entry has not arrived from another host.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum OriginCertainty {
-    Certain,
-    /// Uncertain until the delivery that this table awaits is complete.
-    Pending,
-    /// Uncertain because of an eviction, or a delivery to another host or epoch. This table's completion confirms nothing.
-    Inherited,
+/// The sides that may have opened a connection. It needs the rule of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Origins {
+    /// That of [`Entry::get_origin`].
+    One = 0,
+    Both = 0x20,
+    /// Both, only because of this table's late gap. Its delivery can narrow them.
+    Provisional = 0x28,
+}
+
+/// What orders two tables' entries with one key. Only one host forwards in an epoch, so epochs order all packets of a VM.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Stamp {
+    /// The epoch of the connection's first packet, or zero if it is unknown.
+    pub opened_epoch: u64,
+    /// Orders the TCP connections of that epoch.
+    pub opened_time: u64,
+    /// Twice the last epoch in which the entry decided a packet, plus one if that was on this host.
+    pub last_use: u64,
+}
+
+impl Stamp {
+    /// Returns the stamp of a connection that starts on this host.
+    #[inline]
+    pub fn new(epoch: u64, opened_time: u64) -> Self {
+        Self { opened_epoch: epoch, opened_time, last_use: epoch << 1 | 1 }
+    }
+
+    pub fn get_opening(&self) -> (u64, u64) {
+        (self.opened_epoch, self.opened_time)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.last_use & 1 == 0
+    }
+
+    /// Returns the stamp that another host keeps.
+    pub fn into_copy(self) -> Self {
+        Self { last_use: self.last_use & !1, ..self }
+    }
 }
 
 /// The kinds of entry that a full table may evict.
@@ -127,7 +161,7 @@ impl Timeouts {
 
     #[inline(always)]
     pub fn get_timeout(&self, entry: &Entry) -> u64 {
-        self.0[usize::from(entry.timeout_class) % self.0.len()].into()
+        self.0[usize::from(entry.attributes) % self.0.len()].into()
     }
 
     /// Returns the milliseconds for which an idle entry with `key` can last, in any state.
@@ -181,23 +215,22 @@ impl Entry {
     }
 
     #[inline(always)]
-    pub(super) fn get_origin_certainty(&self) -> OriginCertainty {
-        match self.acknowledged {
-            _ if self.key.get_protocol() == protocol::TCP => OriginCertainty::Certain,
-            1 => OriginCertainty::Pending,
-            2 => OriginCertainty::Inherited,
-            _ => OriginCertainty::Certain,
+    pub(super) fn get_origins(&self) -> Origins {
+        match self.attributes & ORIGINS {
+            0 => Origins::One,
+            ORIGINS => Origins::Provisional,
+            _ => Origins::Both,
         }
     }
 
     #[inline(always)]
-    pub fn is_origin_uncertain(&self) -> bool {
-        self.get_origin_certainty() != OriginCertainty::Certain
+    pub fn has_both_origins(&self) -> bool {
+        self.attributes & ORIGINS != 0
     }
 
-    /// The entry must not be TCP's.
-    pub(super) fn set_origin_certainty(&mut self, certainty: OriginCertainty) {
-        self.acknowledged = certainty as u32;
+    pub(super) fn set_origins(&mut self, origins: Origins) {
+        self.attributes = self.attributes & !ORIGINS | origins as u8;
+        self.set_flags(self.flags);
     }
 
     #[inline(always)]
@@ -225,14 +258,7 @@ impl Entry {
 
     #[inline(always)]
     pub(super) fn has_former_tenant(&self) -> bool {
-        self.timeout_class & FORMER_TENANT != 0
-    }
-
-    /// Whether a process on this host has seen the connection's first packet, and no other host has forwarded since.
-    #[inline]
-    pub(super) fn is_locally_opened(&self) -> bool {
-        // Release 0.2 set neither bit, also in the entries that it imported.
-        self.flags & HAS_NIC != 0 && self.timeout_class & (MOVED | LOCALLY_OPENED) != MOVED
+        self.attributes & FORMER_TENANT != 0
     }
 
     /// Whether this is a stream that the remote side has opened. A sender that sees no reply can create one.
@@ -263,12 +289,14 @@ impl Entry {
             (protocol::TCP, None) => TimeoutClass::TcpEstablished,
             (protocol::TCP, Some(EvictionClass::Transient)) => TimeoutClass::TcpHalfClosed,
             (protocol::TCP, Some(_)) => TimeoutClass::TcpHandshake,
+            // The entry that this one stands for may have been a stream.
+            (protocol::UDP, _) if self.has_both_origins() => TimeoutClass::UdpStream,
             (protocol::UDP, None) => TimeoutClass::UdpStream,
             (protocol::UDP, Some(_)) => TimeoutClass::Udp,
             (protocol::ICMP | protocol::ICMPV6, _) => TimeoutClass::Icmp,
             _ => TimeoutClass::Other,
         };
-        self.timeout_class = class as u8 | self.timeout_class & (RESET_HINTS | MOVED | FORMER_TENANT | LOCALLY_OPENED);
+        self.attributes = class as u8 | self.attributes & (RESET_HINTS | MOVING_ATTRIBUTES);
     }
 
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.

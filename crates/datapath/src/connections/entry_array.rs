@@ -1,4 +1,4 @@
-//! The memory of one table's entries. It is a file in tmpfs where possible, so that the entries outlive a crash of the
+//! The memory of one table's entries and stamps. It is a file in tmpfs where possible, so that the entries outlive a crash of the
 //! process, and no packet does any work to save them.
 #![allow(unsafe_code)]
 
@@ -12,12 +12,13 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
+use az::Az;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
-use super::TABLE_MARKER_NAME;
-use super::entry::Entry;
+use super::entry::{Entry, Stamp};
+use super::slot::Header;
 use crate::memory::HUGE_PAGE_SIZE;
 
 /// Linux 6.1 has it. Unlike `MADV_HUGEPAGE`, it does not depend on the system's settings for tmpfs.
@@ -25,56 +26,68 @@ const MADV_COLLAPSE: libc::c_int = 25;
 const COLLAPSE_ATTEMPTS: u32 = 8;
 const COLLAPSE_RETRY_DELAY: Duration = Duration::from_millis(1);
 
-/// Zeroed entries at a fixed address. Call [`Self::grow_to`] before writing one.
+/// A [`Header`] and zeroed entries at a fixed address, each with a stamp. Call [`Self::grow_to`] before writing one.
 pub(super) struct EntryArray {
-    /// Anonymous memory, of which the first `file_size` bytes from `start` are replaced by the file.
+    /// Anonymous memory, of which the prepared ranges are replaced by the file.
     reservation: MmapRaw,
     /// Aligned to a huge page.
     start: NonNull<Entry>,
     length: usize,
-    /// Doubles up to one huge page, and then grows by one at a time.
+    /// The distance of the stamps from `start`, in the file too.
+    stamp_offset: usize,
+    /// Of the entries. Doubles up to one huge page, and then grows by one at a time.
     prepared_size: usize,
     /// Absent once it could not grow.
     file: Option<File>,
-    /// The [`TABLE_MARKER_NAME`] in the directory of `file`.
-    marker_path: Option<Box<Path>>,
 }
 
 // SAFETY: `start` points into `reservation`, which the array owns.
 unsafe impl Send for EntryArray {}
 
 impl EntryArray {
-    /// Creates the file at `path`, if there is one. Without it, the entries are lost with the process.
+    /// Creates the file at `path`, if there is one. If that fails, no file is left, so that the next process sees a loss.
     ///
     /// # Panics
     /// If the address space is exhausted, as `Vec` does.
     pub fn new(length: usize, path: Option<&Path>) -> Self {
-        let size = (length * size_of::<Entry>()).next_multiple_of(HUGE_PAGE_SIZE) + HUGE_PAGE_SIZE;
+        let stamp_offset = (length * size_of::<Entry>()).next_multiple_of(HUGE_PAGE_SIZE);
+        let size = stamp_offset + get_stamp_size(stamp_offset) + HUGE_PAGE_SIZE;
         let reservation = MmapOptions::new().len(size).no_reserve_swap().map_anon();
         let reservation = MmapRaw::from(reservation.unwrap_or_else(|error| panic!("cannot map {size} bytes: {error}")));
         // A kernel without transparent huge pages refuses the advice.
         let _ = reservation.advise(Advice::NoHugePage);
         let start = reservation.as_mut_ptr().map_addr(|address| address.next_multiple_of(HUGE_PAGE_SIZE));
         let start = NonNull::new(start.cast()).expect("a mapping is not at address 0");
-        let marker_path = path.map(|path| path.with_file_name(TABLE_MARKER_NAME).into());
-        let mut array = Self { reservation, start, length, prepared_size: 0, file: None, marker_path };
-        match path.map(create_file).transpose() {
-            Ok(file) => array.file = file,
-            Err(error) => array.handle_file_error(&error),
-        }
+        let file = path.and_then(|path| create_file(path).inspect_err(log_file_error).ok());
+        let mut array = Self { reservation, start, length, stamp_offset, prepared_size: 0, file };
         array.grow_to(1);
+        let record_count = array.get_header().record_count;
+        *array.get_header_mut() = Header::new(stamp_offset as u64, record_count);
+        if let Some(path) = path.filter(|_| array.file.is_none()) {
+            let _ = fs::remove_file(path);
+        }
         array
     }
 
-    pub fn has_file(&self) -> bool {
-        self.file.is_some()
+    #[inline]
+    pub fn get_header(&self) -> &Header {
+        bytemuck::cast_ref(&self[0])
     }
 
-    /// Removes the marker before any entry is written to private memory.
-    fn handle_file_error(&mut self, error: &io::Error) {
-        self.file = None;
-        self.marker_path.iter().for_each(|path| drop(fs::remove_file(path)));
-        tracing::warn!(%error, "cannot keep a connection table in --runtime-directory; a crash will lose its connections");
+    pub fn get_header_mut(&mut self) -> &mut Header {
+        bytemuck::cast_mut(&mut self[0])
+    }
+
+    #[inline]
+    pub fn get_stamps(&self) -> &[Stamp] {
+        // SAFETY: as in `deref`, for the `length` stamps that follow the entries.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr().byte_add(self.stamp_offset).cast(), self.length) }
+    }
+
+    #[inline]
+    pub fn get_stamps_mut(&mut self) -> &mut [Stamp] {
+        // SAFETY: as in `get_stamps`, and `self` is borrowed exclusively.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().byte_add(self.stamp_offset).cast(), self.length) }
     }
 
     /// Empties the file if a directory still has it. No entry may be accessed afterwards.
@@ -98,8 +111,15 @@ impl EntryArray {
         let step = self.prepared_size.clamp(rustix::param::page_size(), HUGE_PAGE_SIZE);
         let range = self.prepared_size..self.prepared_size + step;
         self.prepared_size = range.end;
-        if let Some(Err(error)) = self.file.as_ref().map(|file| self.map_file_range(file, range.clone())) {
-            self.handle_file_error(&error);
+        let [stamp_start, stamp_end] = [range.start, range.end].map(|size| self.stamp_offset + get_stamp_size(size));
+        let mut ranges = [stamp_start..stamp_end, range.clone()].into_iter().filter(|range| !range.is_empty());
+        match self.file.as_ref().map(|file| ranges.try_for_each(|range| self.map_file_range(file, range))) {
+            Some(Ok(())) => self.get_header_mut().record_count = (range.end / size_of::<Entry>()).az(),
+            Some(Err(error)) => {
+                log_file_error(&error);
+                (self.file, self.get_header_mut().is_file_incomplete) = (None, 1);
+            }
+            None => {}
         }
         if range.end >= HUGE_PAGE_SIZE {
             let page_address = self.start.addr().get() + range.end - HUGE_PAGE_SIZE;
@@ -120,6 +140,15 @@ impl EntryArray {
         }
         Ok(())
     }
+}
+
+/// Returns the size of the pages that hold the stamps of `entry_size` bytes of entries.
+fn get_stamp_size(entry_size: usize) -> usize {
+    (entry_size / size_of::<Entry>() * size_of::<Stamp>()).next_multiple_of(rustix::param::page_size())
+}
+
+fn log_file_error(error: &io::Error) {
+    tracing::warn!(%error, "cannot keep a connection table in --runtime-directory; a crash will lose its connections");
 }
 
 /// Never reuses a file, which another process could have mapped.

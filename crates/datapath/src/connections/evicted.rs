@@ -4,17 +4,16 @@
 //! Memory is bounded and a flood is not. So a flow is added to a Bloom filter, and to the range of clients of its
 //! service, which still limits the false positives once the filter is saturated. Neither omits an unexpired flow.
 //!
-//! Each range has a copy in the entry array, and so in the table's file and in its exports. Such a slot has an
-//! [`Entry::expiry`] of zero, so all other code, and release 0.2, takes it for a free entry.
+//! Each range has a copy in a [`Slot`].
 
 use std::collections::HashMap;
 
-use az::{SaturatingAs, WrappingAs};
-use bytemuck::Zeroable;
+use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::{FilterBlock, FilterSlots};
 use super::entry::Entry;
+use super::slot::{GapExpiries, Slot, SlotKind};
 use super::store::ConnectionStore;
 use crate::flow::{FlowKey, reverse_direction};
 
@@ -24,16 +23,10 @@ const MAX_SERVICE_RANGES: usize = 2048;
 pub(super) const MAX_RANGE_SLOTS: usize = 16_384;
 /// In milliseconds.
 const PURGE_INTERVAL: u64 = 1000;
-/// The [`Entry::action`] of a slot that holds a range.
-const RANGE_ACTION: u8 = u8::MAX;
 
 const PORT_BLOCK: u32 = 1 << 24;
 const IPV6: u32 = 1 << 25;
 const EGRESS_ORIGIN: u32 = 1 << 26;
-/// The range stands for every flow of a table that was lost: for UDP's, or with protocol 0 for the others.
-const LOST_TABLE: u32 = 1 << 27;
-/// The whole service of the slot of [`super::revocations`]. Its address is the version, and it is exported after its expiry too.
-pub(super) const RULE_VERSION: u32 = 1 << 31;
 
 /// The remote address, and the source port of the first packet.
 pub(super) type Client = (u128, u16);
@@ -41,7 +34,7 @@ pub(super) type Client = (u128, u16);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct FlowRange {
     /// From the lowest bit: the destination port of the first packet (16 bits), the protocol (8), [`PORT_BLOCK`],
-    /// [`IPV6`], [`EGRESS_ORIGIN`] and [`LOST_TABLE`].
+    /// [`IPV6`] and [`EGRESS_ORIGIN`].
     pub service: u32,
     pub first: Client,
     pub last: Client,
@@ -64,27 +57,23 @@ impl FlowRange {
 
     /// Returns `None` unless `entry` is the slot of a range.
     pub fn from_slot(entry: &Entry) -> Option<Self> {
-        let ([first, last], transport) = (entry.key.get_addresses(Direction::Egress), entry.key.transport);
-        (entry.expiry == 0 && entry.action == RANGE_ACTION).then(|| Self {
+        let slot = Slot::from_entry(entry, SlotKind::FlowRange)?;
+        let [first_low, first_high, last_low, last_high, transport] = slot.words;
+        let join_halves = |low: u64, high: u64| u128::from(high) << 64 | u128::from(low);
+        Some(Self {
             service: transport.wrapping_as(),
-            first: (first, (transport >> 32).wrapping_as()),
-            last: (last, (transport >> 48).wrapping_as()),
-            ports: bytemuck::cast(entry.next_sequence),
-            expiry: u64::from(entry.acknowledged) * 1000,
+            first: (join_halves(first_low, first_high), (transport >> 32).wrapping_as()),
+            last: (join_halves(last_low, last_high), (transport >> 48).wrapping_as()),
+            ports: slot.ports,
+            expiry: slot.get_expiry(),
         })
     }
 
-    pub fn to_slot(self) -> Entry {
-        let transport = u64::from(self.service) | u64::from(self.first.1) << 32 | u64::from(self.last.1) << 48;
-        let key =
-            FlowKey { transport, ..FlowKey::new(Direction::Egress, true, 0, [self.first.0, self.last.0], [0; 2]) };
-        Entry {
-            key,
-            acknowledged: (self.expiry / 1000).saturating_as(),
-            next_sequence: bytemuck::cast(self.ports),
-            action: RANGE_ACTION,
-            ..Entry::zeroed()
-        }
+    fn to_slot(self) -> Slot {
+        let ((first, first_port), (last, last_port)) = (self.first, self.last);
+        let transport = u64::from(self.service) | u64::from(first_port) << 32 | u64::from(last_port) << 48;
+        let words = [first.wrapping_as(), (first >> 64) as u64, last.wrapping_as(), (last >> 64) as u64, transport];
+        Slot::new(SlotKind::FlowRange, words, self.ports, self.expiry)
     }
 
     pub fn get_protocol(&self) -> u8 {
@@ -117,8 +106,6 @@ pub(super) struct EvictedFlows {
     pub filter_slots: FilterSlots,
     /// By origin.
     latest_expiries: [u64; 2],
-    /// Of the ranges with [`LOST_TABLE`]. UDP's is second.
-    loss_expiries: [u64; 2],
     next_purge: u64,
 }
 
@@ -149,7 +136,7 @@ impl EvictedFlows {
 impl ConnectionStore {
     /// Whether a flow with `key`, whose first packet had direction `origin`, may have been evicted and not have expired.
     #[inline]
-    pub fn may_be_evicted(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
+    pub(super) fn may_be_evicted(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
         now < self.evicted_flows.latest_expiries[origin as usize]
             && !key.shows_origin()
             && self.has_evicted_flow(&FlowRange::from_key(key, origin, now), now)
@@ -160,31 +147,12 @@ impl ConnectionStore {
         self.evicted_flows.has_range(flow, now) && self.has_filter_bits(&FilterBlock::from_flow(flow), now)
     }
 
-    /// Whether a flow with `key` may have been in a table that was lost, and not have expired.
-    #[inline]
-    pub fn may_be_lost(&self, key: &FlowKey, now: u64) -> bool {
-        now < self.evicted_flows.loss_expiries[usize::from(key.get_protocol() == protocol::UDP)]
-    }
-
-    /// Says that the VM had another table until `time`.
-    pub(super) fn record_loss(&mut self, time: u64, now: u64) {
-        for protocol in [0, protocol::UDP] {
-            let (service, expiry) =
-                (LOST_TABLE | u32::from(protocol) << 16, time + self.get_longest_lifetime(protocol));
-            self.add_range(FlowRange { service, first: (0, 0), last: (0, 0), ports: [0; 2], expiry }, now);
-        }
-    }
-
-    pub(super) fn get_longest_lifetime(&self, protocol: u8) -> u64 {
-        self.timeouts.get_longest_lifetime(&FlowKey::new(Direction::Egress, false, protocol, [0; 2], [0; 2]))
-    }
-
     /// Call this before the table forgets `entry` for lack of room.
     #[inline]
     pub(super) fn record_eviction(&mut self, entry: &Entry, now: u64) {
         if !entry.key.shows_origin() {
             self.add_flow(FlowRange::from_key(&entry.key, entry.get_origin(), entry.expiry), now);
-            if entry.is_origin_uncertain() {
+            if entry.has_both_origins() {
                 let origin = reverse_direction(entry.get_origin());
                 self.add_flow(FlowRange::from_key(&entry.key, origin, entry.expiry), now);
             }
@@ -193,7 +161,8 @@ impl ConnectionStore {
 
     #[inline(never)]
     fn add_flow(&mut self, flow: FlowRange, now: u64) {
-        self.create_version_slot();
+        // An expired flow counts too: a host that forwards without this table may have seen a reply in it.
+        self.extend_gaps(GapExpiries { eviction: flow.expiry.next_multiple_of(1000), ..GapExpiries::default() });
         self.add_filter_block(FilterBlock::from_flow(&flow), now);
         self.add_range(flow, now);
     }
@@ -202,14 +171,14 @@ impl ConnectionStore {
     /// of the current period.
     pub(super) fn get_retention(&self, protocol: u8, expiry: u64, now: u64) -> (u64, usize) {
         let lifetime = match protocol {
-            protocol::UDP => self.get_longest_lifetime(protocol),
-            _ => self.get_longest_lifetime(0).max(self.get_longest_lifetime(protocol::ICMP)),
+            protocol::UDP => self.get_protocol_lifetime(protocol),
+            _ => self.get_protocol_lifetime(0).max(self.get_protocol_lifetime(protocol::ICMP)),
         };
         (expiry.min(now + lifetime).next_multiple_of(1000), (now / (lifetime + 1000 + PURGE_INTERVAL) % 2) as usize)
     }
 
     pub(super) fn add_range(&mut self, range: FlowRange, now: u64) {
-        if range.expiry <= now || range.first > range.last || range.service == RULE_VERSION {
+        if range.expiry <= now || range.first > range.last {
             return;
         }
         let protocol = range.get_protocol();
@@ -217,11 +186,7 @@ impl ConnectionStore {
         let (mut range, origin, flows) =
             (FlowRange { expiry, ..range }, range.get_origin() as usize, &mut self.evicted_flows);
         flows.purge_expired_ranges(&mut self.free_slots, now);
-        let latest_expiry = match range.service & LOST_TABLE {
-            0 => &mut flows.latest_expiries[origin],
-            _ => &mut flows.loss_expiries[usize::from(protocol == protocol::UDP)],
-        };
-        *latest_expiry = range.expiry.max(*latest_expiry);
+        flows.latest_expiries[origin] = range.expiry.max(flows.latest_expiries[origin]);
         let map = &flows.maps[origin][period];
         if map.len() >= MAX_SERVICE_RANGES && !map.contains_key(&range.service) {
             range.service = range.get_block_service();
@@ -236,5 +201,6 @@ impl ConnectionStore {
         let Some(slot) = slot else { return };
         self.evicted_flows.maps[origin][period].insert(range.service, (range, slot));
         self.write_slot(slot, range.to_slot());
+        self.extend_gaps(GapExpiries { eviction: range.expiry, ..GapExpiries::default() });
     }
 }

@@ -2,49 +2,51 @@
 
 mod bitmap;
 mod bloom_filter;
+mod chunk;
 mod entry;
 mod entry_array;
 mod evicted;
+mod export;
+mod file;
+mod gaps;
 mod index;
-pub(crate) mod lost_rules;
-mod revocations;
-mod saved_rules;
+mod merge;
+mod released;
+mod slot;
 mod store;
 mod tcp;
-mod transfer;
 
-use std::io::{self, Read, Write};
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, fs};
 
-use az::SaturatingAs;
-use bloom_filter::FilterBlock;
 use bytes::Bytes;
-pub(crate) use entry::Entry;
-use entry::{OriginCertainty, Timeouts};
-use epochwall_policy::{ChangeSummary, Direction, Id, PacketHeader, PortBlocks, RuleSet};
-use evicted::{FlowRange, RULE_VERSION};
+pub use chunk::ImportError;
+use chunk::TableContent;
+pub(crate) use entry::{Entry, Origins};
+use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
+pub use file::TABLE_FILE_VERSION;
+pub(crate) use gaps::Gap;
+pub use gaps::LateGap;
+use merge::Exporter;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use saved_rules::RuleFragment;
+pub use released::{convert_to_released_chunk, decode_released_notice, encode_released_notice};
 pub(crate) use store::ConnectionStore;
-use transfer::TableContent;
-pub use transfer::{ImportError, decode_notice, encode_notice};
 
-use crate::clock::{read_clock, to_milliseconds};
-use crate::filter::{EarlierRules, RuleVersion, SavedFilterState, VmState};
-use crate::flow::{FlowKey, to_bits};
+use crate::clock::read_table_time;
+use crate::filter::{SavedFilterState, VmState};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
-/// Raise this with any change after which [`ConnectionTable::import_file`] would misread an earlier release's file.
-pub const TABLE_FILE_VERSION: u32 = 1;
-/// An empty file which says that its directory has every entry of every table. A table that falls back to private memory
-/// removes it, which needs no free space.
-pub const TABLE_MARKER_NAME: &str = "in-use";
-/// The entries that [`ConnectionTable::import_file`] merges under one lock.
-const FILE_CHUNK_LENGTH: usize = 2048;
+/// The arguments of the last [`ConnectionTable::set_epoch`].
+#[derive(Default)]
+struct Binding {
+    /// Zero before the first call.
+    epoch: u64,
+    late_gap: Option<LateGap>,
+    has_earlier_epoch: bool,
+}
 
 /// The connections and statistics of one VM in one epoch. Any thread may call its methods while workers run.
 ///
@@ -55,35 +57,15 @@ pub struct ConnectionTable {
     state: Mutex<Option<Box<VmState>>>,
     /// Locked after `state`.
     file_path: Mutex<Option<PathBuf>>,
-    /// In milliseconds of the clock. Until then, entries from another host are missing.
-    delivery_deadline: AtomicU64,
-    /// In milliseconds of the clock. That host has forwarded nothing since then.
-    fence_time: AtomicU64,
-    has_earlier_epoch: AtomicBool,
+    /// Locked before `state`.
+    binding: Mutex<Binding>,
     is_released: AtomicBool,
-    /// Locked after `state`.
-    lost_rules: Mutex<lost_rules::LostRules>,
-    /// Locked after `state`.
-    earlier_rules: Mutex<EarlierRules>,
-    /// The versions that another process has saved in the table. Locked after `state`.
-    imported_rules: Mutex<EarlierRules>,
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        let (state, file_path, delivery_deadline, has_earlier_epoch, earlier_rules) = Default::default();
-        Self {
-            config,
-            state,
-            file_path,
-            delivery_deadline,
-            fence_time: AtomicU64::new(u64::MAX),
-            has_earlier_epoch,
-            is_released: AtomicBool::new(false),
-            lost_rules: Mutex::default(),
-            earlier_rules,
-            imported_rules: Mutex::default(),
-        }
+        let (state, file_path, binding, is_released) = Default::default();
+        Self { config, state, file_path, binding, is_released }
     }
 
     #[inline]
@@ -109,16 +91,15 @@ impl ConnectionTable {
 
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
-        let (mut cursor, now) = (transfer::ExportCursor::default(), to_milliseconds(read_clock()));
-        let is_incomplete = self.is_incomplete(now);
-        let export_chunk =
-            || self.access_state(|state| state.connections.export_chunk(&mut cursor, is_incomplete, now)).flatten();
+        let now = read_table_time();
+        let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else { return Vec::new() };
+        let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut round, now)).flatten();
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
     }
 
     /// Returns the state that a successor on this host needs besides the connections, or `None` for an unused table.
     pub fn export_filter_state(&self) -> Option<SavedFilterState> {
-        self.access_state(|state| state.save_filter_state(to_milliseconds(read_clock())))
+        self.access_state(|state| state.save_filter_state(read_table_time()))
     }
 
     /// Call this before the first packet. An imported datagram is judged again before its next fragment passes.
@@ -132,13 +113,14 @@ impl ConnectionTable {
         std::future::poll_fn(|context| self.lock().connections.poll_backlog(context)).await
     }
 
-    /// Merges one exported chunk, also after the gate has opened. Import chunks in the order of their export.
+    /// Merges one chunk of this host's previous process. Import chunks in the order of their export.
     ///
     /// An imported connection is judged under this host's rules before any of its packets passes.
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
-        let content = transfer::decode_chunk(chunk, to_milliseconds(read_clock()))?;
+        let now = read_table_time();
+        let content = TableContent::decode_chunk(chunk, now)?;
         self.lock().connections.inherit_removals(&content.records);
-        self.import_content(content)
+        self.import_content(content, Exporter::EarlierProcess, now)
     }
 
     /// Call this when the VM changes its tenant. The present entries then count in [`VmCounters::former_tenant_connections`].
@@ -151,30 +133,54 @@ impl ConnectionTable {
         self.access_state(|state| state.connections.mark_all_exported());
     }
 
-    /// As [`Self::import`], for a chunk of another host. That host's handoff does not confirm its uncertain origins.
+    /// As [`Self::import`], for a chunk of another host, also after the gate has opened. One that cannot be read is a loss.
     /// If `has_former_tenant` is set, the chunk's entries are marked as by [`Self::mark_former_tenant`].
     pub fn import_from_peer(&self, chunk: &[u8], has_former_tenant: bool) -> Result<(), ImportError> {
-        let mut content = transfer::decode_chunk(chunk, to_milliseconds(read_clock()))?;
-        content.fragments.iter_mut().for_each(RuleFragment::clear_covered_revision);
-        content.records.iter_mut().for_each(transfer::Record::inherit_uncertainty);
-        content.records.iter_mut().for_each(|record| record.has_former_tenant |= has_former_tenant);
-        self.import_content(content)
+        let now = read_table_time();
+        let mut content = TableContent::decode_chunk(chunk, now).inspect_err(|_| self.record_loss())?;
+        if has_former_tenant {
+            content.records.iter_mut().for_each(|record| record.attributes |= entry::FORMER_TENANT);
+        }
+        self.import_content(content, Exporter::Peer, now)
     }
 
-    /// Call this when the table passes to another epoch, which admits no delivery for the previous one. The origins that
-    /// are uncertain now stay so, whatever [`Self::set_delivery_deadline`] says later.
-    pub fn abandon_delivery(&self) {
-        self.has_earlier_epoch.store(true, Ordering::Relaxed);
-        self.access_state(|VmState { connections, .. }| {
-            connections.resolve_pending_origins(OriginCertainty::Inherited, 0, 0);
-            connections.closed_keys.clear();
-        });
+    /// Says that the VM has flows which this table lacks, and which no host will deliver.
+    pub fn record_loss(&self) {
+        self.lock().connections.record_loss(read_table_time());
     }
 
-    /// Says that the VM had a table until `time`, whose entries are lost. Until they would have expired, new flows are treated as
-    /// under [`Self::set_delivery_deadline`], and nothing confirms their origins.
-    pub fn record_loss(&self, time: Duration) {
-        self.lock().connections.record_loss(to_milliseconds(time), to_milliseconds(read_clock()));
+    /// Says that the table's gate has been open at `version`. A host that gets the next export and no later one then
+    /// assumes missing entries only of that version and later ones.
+    pub fn record_gate_version(&self, version: u64) {
+        let connections = &mut self.lock().connections;
+        if connections.late_gap.is_none() {
+            connections.advance_complete_version(version);
+        }
+    }
+
+    /// Gives the table to `epoch`, and says whether another host has yet to deliver entries. `None` after a gap of the same
+    /// epoch says that all of them have been imported.
+    pub fn set_epoch(&self, epoch: u64, late_gap: Option<LateGap>) {
+        let mut binding = self.binding.lock();
+        let is_new_epoch = ![0, epoch].contains(&std::mem::replace(&mut binding.epoch, epoch));
+        binding.has_earlier_epoch |= is_new_epoch;
+        let previous_gap = std::mem::replace(&mut binding.late_gap, late_gap);
+        if previous_gap == late_gap && !(is_new_epoch && late_gap.is_some()) {
+            return;
+        }
+        let connections = &mut self.lock().connections;
+        if is_new_epoch {
+            connections.abandon_delivery();
+        }
+        match late_gap {
+            Some(_) => connections.late_gap = late_gap,
+            None => connections.complete_delivery(read_table_time()),
+        }
+    }
+
+    /// Frees what the table keeps for a delivery whose deadline has passed.
+    pub fn expire_late_gap(&self) {
+        self.access_state(|state| state.connections.expire_late_gap(read_table_time()));
     }
 
     /// Says whether a host that already forwards may await this table. An import then keeps the expired flows that do not show
@@ -185,195 +191,58 @@ impl ConnectionTable {
 
     /// Whether the table has passed from one epoch to another on this host.
     pub fn has_earlier_epoch(&self) -> bool {
-        self.has_earlier_epoch.load(Ordering::Relaxed)
+        self.binding.lock().has_earlier_epoch
     }
 
-    /// Call this if another host may have forwarded since this one. Its records then replace each entry that has no packet
-    /// in between.
-    pub fn mark_entries_outdated(&self) {
-        self.access_state(|state| state.connections.mark_all_moved());
-    }
-
-    /// Says until when the VM's previous host may still deliver entries, or with `None` that all have been imported.
-    ///
-    /// Only TCP and ICMP echoes show which side has opened a flow. Another flow that starts before `deadline`, and that
-    /// the rules would let either side open, passes only while they allow both. Its record or `None` ends that.
-    pub fn set_delivery_deadline(&self, deadline: Option<Duration>) {
-        self.delivery_deadline.store(deadline.map_or(0, |time| time.as_millis().saturating_as()), Ordering::Relaxed);
-        if deadline.is_none() {
-            // The table's records have corrected every origin that was wrong.
-            let now = to_milliseconds(read_clock());
-            let delay = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
-            self.access_state(|state| state.connections.resolve_pending_origins(OriginCertainty::Certain, delay, now));
-        } else {
-            // A later process finds the deadline only with the table's file, so an unused table needs one too.
-            drop(self.lock());
-        }
-        self.free_delivery_state();
-    }
-
-    /// Says that the VM's previous host has forwarded nothing since `time`, so that its entries have been idle since then.
-    pub fn set_fence_time(&self, time: Duration) {
-        self.fence_time.store(time.as_millis().saturating_as(), Ordering::Relaxed);
-    }
-
-    /// Adds a rule version under which the VM's previous host may have opened connections.
-    /// Until that host's entries arrive, a packet is dropped if it may be a reply in such a connection that is now denied.
-    pub fn add_earlier_rules(&self, gate: Gate) {
-        // A gate that referred to this table would keep it alive.
-        let gate = Gate { connections: Arc::new(Self::new(self.config)), ..gate };
-        self.earlier_rules.lock().add_version(gate);
-    }
-
-    /// Keeps the `rules` of `version` with the entries until the table is complete. A table that imports them treats them as
-    /// in [`Self::add_earlier_rules`]. If they are `None` or do not fit, it assumes that they allowed every connection to `ports`,
-    /// unless it gets `version` here too.
-    pub fn save_rules(&self, version: u64, ports: PortBlocks, rules: Option<RuleVersion>) {
-        self.lock().connections.save_version(version, ports, rules.as_ref());
-    }
-
-    /// Keeps `summary` with the entries until the table is complete. Call this before a gate gets one of its changes.
-    /// Without any summary, a missing version counts for all of its ports.
-    pub fn record_changes(&self, summary: ChangeSummary) {
-        self.lock().connections.record_changes(summary);
-    }
-
-    /// Call this before a process's first [`Self::record_changes`] if the VM's first `version` in it is from after the
-    /// staging. The changes that no earlier process has recorded are unknown. No other host has forwarded under a version
-    /// after `fence_revision`.
-    pub fn resume_changes(&self, version: u64, fence_revision: u64) {
-        self.lock().connections.resume_changes(version, fence_revision);
-    }
-
-    /// Call this before a gate opens if every entry has arrived, and [`Self::set_delivery_deadline`] says so only later.
-    pub fn clear_saved_rules(&self) {
-        if self.delivery_deadline.load(Ordering::Relaxed) != 0 {
-            self.access_state(|state| state.connections.clear_saved_versions());
-        }
-    }
-
-    /// Frees what the table keeps for a late delivery, if it awaits none.
-    pub fn free_delivery_state(&self) {
-        if !self.is_incomplete(to_milliseconds(read_clock())) {
-            let closed_keys = self.access_state(|state| {
-                state.connections.clear_saved_versions();
-                std::mem::take(&mut state.connections.closed_keys)
-            });
-            let rules = [&self.earlier_rules, &self.imported_rules].map(|rules| std::mem::take(&mut *rules.lock()));
-            drop((closed_keys, rules));
-        }
-    }
-
-    /// Whether the VM's previous host may have an unexpired entry with `key` and `origin` from an earlier rule version.
-    pub(crate) fn may_lack_entry(&self, store: &ConnectionStore, key: &FlowKey, origin: Direction, now: u64) -> bool {
-        let idle_time = now.saturating_sub(self.fence_time.load(Ordering::Relaxed));
-        idle_time < Timeouts::new(&self.config).get_longest_lifetime(key)
-            && (store.may_missing_version_allow(key, origin)
-                || [&self.earlier_rules, &self.imported_rules]
-                    .iter()
-                    .any(|rules| rules.lock().has_allowed(key, origin)))
-    }
-
-    #[inline]
-    pub(crate) fn is_incomplete(&self, now: u64) -> bool {
-        now < self.delivery_deadline.load(Ordering::Relaxed)
-    }
-
-    /// Keeps the entries in a file at `path`, which must be in a tmpfs, or moves the file there. `None` removes the file.
-    /// The file is created with the first packet or import, and only if the table has a path then.
+    /// Keeps the table in a file at `path`, which must be in a tmpfs, or moves the file there. `None` removes the file.
+    /// The file is empty until the first packet or import. A table that has had no path until then gets no file.
     pub fn set_file_path(&self, path: Option<PathBuf>) {
-        let mut current_path = self.file_path.lock();
+        let (state, mut current_path) = (self.state.lock(), self.file_path.lock());
         let result = match (&*current_path, &path) {
-            // An unused table has no file, and must not leave an older one at `path` either.
+            // A table without a file must not leave an older one at `path`.
             (Some(from), Some(to)) => fs::rename(from, to).or_else(|_| fs::remove_file(to)),
             (Some(from), None) => fs::remove_file(from),
+            (None, Some(to)) if state.is_none() => create_empty_file(to),
             (None, _) => Ok(()),
         };
         if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
-            tracing::warn!(path = ?current_path, %error, "cannot rename or remove the file of a connection table");
+            tracing::warn!(from = ?current_path, to = ?path, %error, "cannot create, rename or remove the file of a connection table");
         }
         *current_path = path;
     }
 
-    /// Whether the table has, or can get, entries that are not in its file.
-    pub fn uses_private_memory(&self) -> bool {
-        self.access_state(|state| !state.connections.entries.has_file()).unwrap_or(false)
-    }
-
     /// Writes what [`Self::import_file`] reads. No worker may use the table meanwhile.
-    pub fn write_file(&self, mut file: impl Write) -> io::Result<()> {
-        let write_entries = |VmState { connections, .. }: &mut VmState| {
-            file.write_all(bytemuck::cast_slice(&connections.entries[..connections.used_count as usize]))
-        };
-        self.access_state(write_entries).unwrap_or(Ok(()))
+    pub fn write_file(&self, file: impl Write) -> io::Result<()> {
+        self.access_state(|state| state.connections.write_file(file)).unwrap_or(Ok(()))
     }
 
     /// Merges the file of a table whose process has ended, in this boot. As with [`Self::import`], each connection is
-    /// judged again. Its timeout has continued meanwhile.
-    pub fn import_file(&self, mut file: impl Read) -> io::Result<()> {
-        let (mut bytes, mut result, is_released) = (Vec::new(), Ok(()), self.is_released.load(Ordering::Relaxed));
-        while file.by_ref().take((FILE_CHUNK_LENGTH * size_of::<Entry>()) as u64).read_to_end(&mut bytes)? > 0 {
-            let now = to_milliseconds(read_clock());
-            let entries = bytes.chunks_exact(size_of::<Entry>()).map(bytemuck::pod_read_unaligned);
-            let records: Vec<_> =
-                entries.clone().filter_map(|entry| transfer::Record::from_entry(&entry, now, is_released)).collect();
-            let ranges: Vec<_> = entries.clone().filter_map(|entry| FlowRange::from_slot(&entry)).collect();
-            let blocks = entries.clone().filter_map(|entry| FilterBlock::from_slot(&entry)).collect();
-            let fragments = entries.filter_map(|entry| RuleFragment::from_slot(&entry)).collect();
-            result = result.and(self.import_content(TableContent { records, ranges, blocks, fragments }));
-            bytes.clear();
-        }
+    /// judged again. Its timeout has continued meanwhile. A file that cannot be read whole is a loss.
+    pub fn import_file(&self, file: impl Read + Seek) -> io::Result<()> {
+        let mut result = Ok(());
+        let import_part = |content, now| {
+            result = result.clone().and(self.import_content(content, Exporter::EarlierProcess, now));
+        };
+        file::read_file(file, import_part).inspect_err(|_| self.record_loss())?;
         result.map_err(io::Error::other)
     }
 
-    fn import_content(
-        &self,
-        TableContent { records, ranges, blocks, fragments }: TableContent,
-    ) -> Result<(), ImportError> {
+    fn import_content(&self, content: TableContent, exporter: Exporter, now: u64) -> Result<(), ImportError> {
         let mut state = self.lock();
         let VmState { connections, policies, .. } = &mut *state;
-        let now = to_milliseconds(read_clock());
-        connections.import_version(ranges.iter().find(|range| range.service == RULE_VERSION), now);
-        blocks.into_iter().for_each(|block| connections.add_filter_block(block, now));
-        ranges.into_iter().for_each(|range| connections.add_range(range, now));
-        let versions = Vec::from_iter(fragments.into_iter().filter_map(|fragment| connections.add_fragment(fragment)));
         connections.keeps_expired_flows = self.is_released.load(Ordering::Relaxed);
-        let result = connections.import_records(&records, now);
+        let result = connections.import_content(content, exporter, now);
         connections.keeps_expired_flows = false;
         policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
-        for gate in versions.iter().filter_map(|bytes| RuleVersion::decode_gate(bytes, Self::new(self.config))) {
-            self.imported_rules.lock().add_version(gate);
-        }
         result
     }
 
     /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
-    /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet,
-    /// and `version` is that of the gate.
-    pub fn has_connection(&self, origin: Direction, header: &PacketHeader, is_revoked: bool, version: u64) -> bool {
-        let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
-        let addresses = [source, destination].map(to_bits);
-        let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
-        let now = to_milliseconds(read_clock());
-        let has_entry = |VmState { connections, .. }: &mut VmState| {
-            let mut entries =
-                connections.find_on_all_nics(key).filter(|&index| connections.get(index).expiry > now).peekable();
-            if entries.peek().is_none() {
-                let may_be_late = || self.is_incomplete(now) && self.may_lack_entry(connections, &key, origin, now);
-                let may_be_evicted = connections.may_be_evicted(&key, origin, now)
-                    && connections.may_be_revoked(&key, origin, version, now);
-                return is_revoked
-                    && (may_be_evicted || may_be_late() || self.may_have_lost_entry(connections, &key, origin, now));
-            }
-            entries.any(|index| {
-                let entry = connections.get(index);
-                let is_replaceable = entry.is_closed() || is_revoked && connections.is_replaceable(index, now);
-                // An uncertain entry passes only what each direction's own rule allows.
-                if entry.is_origin_uncertain() { is_revoked } else { entry.get_origin() == origin && !is_replaceable }
-            })
-        };
-        self.access_state(has_entry).unwrap_or(false)
+    /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules of `gate` deny that first packet.
+    pub fn has_connection(&self, gate: &Gate, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
+        self.access_state(|state| state.has_connection(gate, origin, header, is_revoked, read_table_time()))
+            .unwrap_or(false)
     }
 
     pub fn get_counters(&self) -> VmCounters {
@@ -392,6 +261,11 @@ impl ConnectionTable {
     pub fn get_drop_log(&self) -> Vec<DropRecord> {
         self.access_state(|state| state.drop_log.copy_records()).unwrap_or_default()
     }
+}
+
+fn create_empty_file(path: &Path) -> io::Result<()> {
+    let _ = fs::remove_file(path);
+    fs::File::options().write(true).create_new(true).mode(0o600).open(path).map(drop)
 }
 
 impl Drop for ConnectionTable {

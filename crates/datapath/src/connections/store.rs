@@ -10,16 +10,17 @@ use epochwall_policy::{Direction, protocol};
 use super::bitmap::Bitmap;
 use super::bloom_filter::MAX_BLOCK_SLOTS;
 use super::entry::{
-    EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, OriginCertainty, RESET,
-    Timeouts,
+    EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, RESET, Stamp, Timeouts,
 };
 use super::entry_array::EntryArray;
 use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
+use super::export::Removal;
+use super::gaps::LateGap;
 use super::index::HashIndex;
-use super::revocations::Revocations;
-use super::saved_rules::{MAX_FRAGMENT_SLOTS, SavedVersions, VersionHistory};
+use super::slot::Slot;
 use crate::ConnectionConfig;
-use crate::flow::{Flow, FlowKey, reverse_direction};
+use crate::flow::tcp_flag::SYN;
+use crate::flow::{Flow, FlowKey};
 use crate::memory::prefetch;
 
 /// The entries checked for expiry before the table grows by one.
@@ -37,11 +38,14 @@ const REVOCATION_STRIDE: u64 = 2_654_435_761;
 const EVICTABLE_RESERVE_DIVISOR: usize = 16;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
-const MAX_SLOTS: usize = MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS + MAX_FRAGMENT_SLOTS;
+const MAX_SLOTS: usize = 1 + MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS;
+pub(super) const HEADER_INDEX: u32 = 0;
+/// The connections that can start in a millisecond without running ahead of the clock in [`Stamp::opened_time`].
+const OPENINGS_PER_MILLISECOND: u64 = 1 << 16;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
-    /// Has room for `limit` connections, and for the slots of `evicted_flows` and `saved_versions` among them.
+    /// Has room for `limit` connections, and for the header and the slots of `evicted_flows` among them.
     pub(super) entries: EntryArray,
     pub(super) limit: usize,
     /// The entries from this index on have never been used.
@@ -57,12 +61,15 @@ pub(crate) struct ConnectionStore {
     protected_streams: Bitmap,
     /// The entries that the next export must include.
     pub(super) changed: Bitmap,
+    pub(super) changed_slots: Bitmap,
     /// Exported entries with a newer expiry or sequence number. The next export has them last, and they never hasten it.
     pub(super) refreshed: Bitmap,
     /// Exported entries that were removed. Their copies could outlive them, and fill the other table.
-    pub(super) removed_keys: Vec<FlowKey>,
+    pub(super) removals: Vec<Removal>,
     /// The latest exported removals of TCP entries, oldest first. A link that has failed may have lost them.
-    pub(super) exported_removals: VecDeque<FlowKey>,
+    pub(super) exported_removals: VecDeque<Removal>,
+    /// That of the last exported checkpoint.
+    pub(super) exported_version: u64,
     /// Woken when the next export has become large.
     pub(super) export_waker: Option<Waker>,
     /// Of every additional NIC that has had an entry.
@@ -70,19 +77,19 @@ pub(crate) struct ConnectionStore {
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
     pub(super) evicted_flows: EvictedFlows,
-    pub(super) revocations: Revocations,
-    pub(super) saved_versions: SavedVersions,
-    pub(super) version_history: VersionHistory,
-    /// The entries that serve as slots, including `free_slots`.
-    slot_count: usize,
+    /// The entries that serve as slots, including the header and `free_slots`.
+    pub(super) slot_indexes: Vec<u32>,
     pub(super) free_slots: Vec<u32>,
-    /// Whether any entry may be [`OriginCertainty::Pending`].
-    pub(super) has_uncertain_origins: bool,
+    /// That of the gate of the last batch.
+    epoch: u64,
+    /// The last [`Stamp::opened_time`].
+    opened_time: u64,
+    /// The time of the first entry with provisional origins, while there may be any.
+    pub(super) provisional_since: Option<u64>,
     /// Set during an import into a table that is [released](super::ConnectionTable::set_released).
     pub(super) keeps_expired_flows: bool,
-    /// Whether another host has yet to deliver entries, as of the current batch.
-    pub is_incomplete: bool,
-    /// The TCP connections that have closed meanwhile. That host's records must not revive them.
+    pub(super) late_gap: Option<LateGap>,
+    /// The TCP connections that have closed during the late gap. The late records must not revive them.
     pub(super) closed_keys: HashSet<FlowKey>,
     eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
@@ -100,7 +107,7 @@ impl ConnectionStore {
     /// The entries are in a new file at `path`, if there is one.
     pub fn new(config: &ConnectionConfig, path: Option<&Path>) -> Self {
         let limit = config.max_connections.max(1) as usize;
-        Self {
+        let mut store = Self {
             entries: EntryArray::new(limit + MAX_SLOTS, path),
             limit,
             used_count: 0,
@@ -110,21 +117,22 @@ impl ConnectionStore {
             timeouts: Timeouts::new(config),
             evictable: Default::default(),
             protected_streams: Bitmap::default(),
-            is_incomplete: false,
+            late_gap: None,
+            changed_slots: Bitmap::default(),
             closed_keys: HashSet::new(),
             changed: Bitmap::default(),
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
             evicted_flows: EvictedFlows::default(),
-            revocations: Revocations::default(),
-            saved_versions: SavedVersions::new(),
-            version_history: VersionHistory::default(),
-            slot_count: 0,
+            slot_indexes: Vec::new(),
             free_slots: Vec::new(),
-            has_uncertain_origins: false,
+            epoch: 0,
+            opened_time: 0,
+            provisional_since: None,
             keeps_expired_flows: false,
-            removed_keys: Vec::new(),
+            removals: Vec::new(),
+            exported_version: 0,
             exported_removals: VecDeque::new(),
             export_waker: None,
             eviction_cursors: Default::default(),
@@ -135,12 +143,35 @@ impl ConnectionStore {
             created_count: 0,
             evicted_count: 0,
             former_tenant_count: 0,
+        };
+        store.allocate_slot();
+        store
+    }
+
+    /// Call this before each batch.
+    #[inline]
+    pub fn enter_epoch(&mut self, epoch: u64) {
+        // An entry's first packet in the epoch then finds it unjudged, and stamps it.
+        if ![0, epoch].contains(&std::mem::replace(&mut self.epoch, epoch)) {
+            self.clear_generations();
         }
+    }
+
+    /// Call this when the entry at `index` is first judged in this epoch.
+    #[inline]
+    pub fn record_use(&mut self, index: u32) {
+        self.entries.get_stamps_mut()[index as usize].last_use = Stamp::new(self.epoch, 0).last_use;
+    }
+
+    #[inline]
+    fn create_stamp(&mut self, now: u64) -> Stamp {
+        self.opened_time = (self.opened_time + 1).max(now * OPENINGS_PER_MILLISECOND);
+        Stamp::new(self.epoch, self.opened_time)
     }
 
     /// Includes expired entries that have not been reclaimed.
     pub fn get_entry_count(&self) -> usize {
-        self.used_count as usize - self.free_indexes.len() - self.slot_count
+        self.used_count as usize - self.free_indexes.len() - self.slot_indexes.len()
     }
 
     #[inline(always)]
@@ -196,6 +227,11 @@ impl ConnectionStore {
         keys.filter_map(|key| self.find_any(&key, self.hash_key(&key)))
     }
 
+    /// Returns the unexpired entries that have `key` on any NIC.
+    pub fn find_live_entries(&self, key: FlowKey, now: u64) -> impl Iterator<Item = u32> {
+        self.find_on_all_nics(key).filter(move |&index| self.get(index).expiry > now)
+    }
+
     /// Gives `key`, which has no unexpired entry, the entry of its connection from release 0.2, whose keys have no NIC.
     #[inline(always)]
     pub fn adopt_entry(&mut self, key: &FlowKey, now: u64) -> Option<u32> {
@@ -211,7 +247,7 @@ impl ConnectionStore {
             self.remove(expired_index);
         }
         if self.get(index).flags & EXPORTED != 0 {
-            self.removed_keys.push(legacy_key);
+            self.removals.push((legacy_key, self.entries.get_stamps()[index as usize].last_use));
         }
         self.index.remove(legacy_hash, index);
         self.update_entry(index, |entry| entry.key.transport = key.transport);
@@ -238,12 +274,15 @@ impl ConnectionStore {
     /// Advances the connection's state for a forwarded packet.
     #[inline(always)]
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
+        if flow.tcp_flags & SYN != 0 && direction == Direction::Egress {
+            self.record_local_syn(index, now);
+        }
         let entry = &mut self.entries[index as usize];
         let (previous_sequence, previous_acknowledged) = (entry.next_sequence, entry.acknowledged);
         let flags = entry.advance_state(flow, direction, now, &self.timeouts);
         if flags != entry.flags {
             self.change_flags(index, flags, now);
-            if self.is_incomplete {
+            if self.late_gap.is_some() {
                 self.remember_closure(index);
             }
         } else if flags & (RESET | EXPORTED) == 0 {
@@ -264,6 +303,13 @@ impl ConnectionStore {
         }
     }
 
+    /// A SYN or SYN-ACK of the VM starts a connection, also in an entry whose end the port has missed.
+    #[inline(never)]
+    fn record_local_syn(&mut self, index: u32, now: u64) {
+        self.entries.get_stamps_mut()[index as usize] = self.create_stamp(now);
+        self.changed.set(index, true);
+    }
+
     #[cold]
     fn remember_closure(&mut self, index: u32) {
         let entry = &self.entries[index as usize];
@@ -279,6 +325,16 @@ impl ConnectionStore {
         self.update_entry(index, |entry| {
             entry.set_flags(flags);
             entry.expiry = now + timeouts.get_timeout(entry);
+        });
+    }
+
+    /// As [`Self::update_entry`], for a change that is no packet: the entry keeps its idle time under its new timeout.
+    pub(super) fn update_entry_state(&mut self, index: u32, update: impl FnOnce(&mut Entry)) {
+        let timeouts = self.timeouts;
+        self.update_entry(index, |entry| {
+            let previous_timeout = timeouts.get_timeout(entry);
+            update(entry);
+            entry.expiry = (entry.expiry + timeouts.get_timeout(entry)).saturating_sub(previous_timeout).max(1);
         });
     }
 
@@ -337,18 +393,17 @@ impl ConnectionStore {
             entry.start_handshake(flow, direction);
         }
         entry.expiry = now + self.timeouts.get_timeout(&entry);
-        let index = self.insert(entry, hash, now)?;
+        let stamp = self.create_stamp(now);
+        let index = self.insert(entry, stamp, hash, now)?;
         self.created_count += 1;
-        if !flow.key.shows_origin() {
-            self.create_version_slot();
-        }
         Some(index)
     }
 
     /// The table must have no entry with the same key.
     #[inline(always)]
-    pub(super) fn insert(&mut self, entry: Entry, hash: u32, now: u64) -> Option<u32> {
+    pub(super) fn insert(&mut self, entry: Entry, stamp: Stamp, hash: u32, now: u64) -> Option<u32> {
         let index = self.allocate(now)?;
+        self.entries.get_stamps_mut()[index as usize] = stamp;
         self.get_mut(index).replace_with(entry);
         self.former_tenant_count += u64::from(entry.has_former_tenant());
         self.index.insert(hash, index);
@@ -368,7 +423,8 @@ impl ConnectionStore {
         self.former_tenant_count -= u64::from(entry.has_former_tenant());
         if entry.flags & EXPORTED != 0 {
             self.refreshed.set(index, false);
-            self.removed_keys.push(entry.key);
+            let key = entry.key;
+            self.removals.push((key, self.entries.get_stamps()[index as usize].last_use));
         }
         self.changed.set(index, false);
         self.set_evictable(index, false);
@@ -392,23 +448,23 @@ impl ConnectionStore {
     /// Returns `None` only after an import of ranges with ports that their protocol lacks.
     pub(super) fn allocate_slot(&mut self) -> Option<u32> {
         self.free_slots.pop().or_else(|| {
-            (self.slot_count < MAX_SLOTS).then(|| {
-                self.slot_count += 1;
-                self.append()
-            })
+            let index = (self.slot_indexes.len() < MAX_SLOTS).then(|| self.append())?;
+            self.slot_indexes.push(index);
+            Some(index)
         })
     }
 
-    pub(super) fn write_slot(&mut self, slot: u32, content: Entry) {
-        *self.get_mut(slot) = content;
-        self.changed.set(slot, true);
+    pub(super) fn write_slot(&mut self, index: u32, slot: Slot) {
+        *self.get_mut(index) = bytemuck::cast(slot);
+        self.changed_slots.set(index, true);
     }
 
     fn append(&mut self) -> u32 {
         let index = self.used_count;
-        self.reserve(index as usize + 1);
+        self.reserve(self.get_entry_count() + 1);
         self.entries.grow_to(index as usize + 1);
         self.changed.grow_to(index);
+        self.changed_slots.grow_to(index);
         self.refreshed.grow_to(index);
         self.protected_streams.grow_to(index);
         self.evictable.iter_mut().for_each(|set| set.grow_to(index));
@@ -467,11 +523,6 @@ impl ConnectionStore {
         }
     }
 
-    /// As [`Self::mark_origin_uncertain`], but no delivery of a table confirms the origin.
-    pub fn mark_origin_unknown(&mut self, index: u32) {
-        self.get_mut(index).set_origin_certainty(OriginCertainty::Inherited);
-    }
-
     /// Call this when entries may have become revoked.
     pub fn restart_revocation_search(&mut self) {
         self.revocation_search = None;
@@ -503,34 +554,10 @@ impl ConnectionStore {
         self.remove(index);
     }
 
-    pub fn mark_origin_uncertain(&mut self, index: u32) {
-        self.get_mut(index).set_origin_certainty(OriginCertainty::Pending);
-        self.has_uncertain_origins = true;
-    }
-
-    /// Gives `certainty` to every entry that is [`OriginCertainty::Pending`], unless the other host may have forgotten
-    /// its flow: by an eviction, the loss of its table, or an expiry in the `delay` since that host last forwarded.
-    pub(super) fn resolve_pending_origins(&mut self, certainty: OriginCertainty, delay: u64, now: u64) {
-        if std::mem::take(&mut self.has_uncertain_origins) {
-            for index in 0..self.used_count {
-                let entry = self.get(index);
-                if entry.expiry != 0 && entry.get_origin_certainty() == OriginCertainty::Pending {
-                    let may_be_forgotten = delay >= self.timeouts.get_timeout(&Entry::new(entry.key, 0))
-                        || self.may_be_lost(&entry.key, now.saturating_sub(delay))
-                        || self.may_be_evicted(&entry.key, reverse_direction(entry.get_origin()), now);
-                    let entry = self.get_mut(index);
-                    entry.set_origin_certainty(if may_be_forgotten { OriginCertainty::Inherited } else { certainty });
-                    entry.generation = 0;
-                    self.changed.set(index, true);
-                }
-            }
-        }
-    }
-
     pub(super) fn mark_former_tenant(&mut self) {
         for index in 0..self.used_count {
             if self.get(index).expiry != 0 {
-                self.get_mut(index).timeout_class |= FORMER_TENANT;
+                self.get_mut(index).attributes |= FORMER_TENANT;
                 self.changed.set(index, true);
             }
         }

@@ -3,11 +3,11 @@
 //! The VM is trusted about its own socket. A remote segment changes the state only with a sequence or acknowledgement
 //! number that a blind sender does not know.
 
-use az::{SaturatingAs, WrappingAs};
+use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
 use super::entry::{
-    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, Entry, HAS_NIC, IDLE_BEFORE_RESET, LOCAL_FIN, MOVED, REMOTE_FIN, RESET,
+    ANSWERED, EGRESS_ORIGIN, ESTABLISHED, Entry, HAS_NIC, IDLE_BEFORE_RESET, LOCAL_FIN, Origins, REMOTE_FIN, RESET,
     RESET_HINTS, SENT_AFTER_RESET,
 };
 use crate::flow::Flow;
@@ -56,9 +56,12 @@ impl Entry {
         if is_local && flow.tcp_flags & SYN != 0 {
             flags &= !(LOCAL_FIN | REMOTE_FIN);
             let origin = if flow.tcp_flags & ACK == 0 { Direction::Egress } else { Direction::Ingress };
+            if self.has_both_origins() {
+                self.set_origins(Origins::One);
+                self.generation = 0;
+            }
             if origin != self.get_origin() {
                 // The port has missed the end of the connection. The new one follows the rule for its own first packet.
-                self.timeout_class &= !MOVED;
                 self.generation = 0;
                 flags ^= EGRESS_ORIGIN;
                 if flags & ESTABLISHED == 0 {
@@ -104,7 +107,7 @@ impl Entry {
             flow.remote_sequence
         };
         let was_idle = self.flags & RESET == 0 && idle_time >= RESET_CROSSING_TIME;
-        self.timeout_class = self.timeout_class & !RESET_HINTS | if was_idle { IDLE_BEFORE_RESET } else { 0 };
+        self.attributes = self.attributes & !RESET_HINTS | if was_idle { IDLE_BEFORE_RESET } else { 0 };
         self.flags | ANSWERED | RESET
     }
 
@@ -119,15 +122,15 @@ impl Entry {
             is_late || self.disproves_reset(flow)
         } else {
             // A peer that had sent the RST would answer the VM's segment with another.
-            let is_answer = self.timeout_class & SENT_AFTER_RESET != 0 || self.is_reset_disputed();
+            let is_answer = self.attributes & SENT_AFTER_RESET != 0 || self.is_reset_disputed();
             is_answer && is_acknowledgement && flow.remote_sequence == self.next_sequence
         };
         if has_survived {
             return self.flags & !RESET | ANSWERED;
         }
-        self.timeout_class |= if is_local { SENT_AFTER_RESET } else { 0 };
+        self.attributes |= if is_local { SENT_AFTER_RESET } else { 0 };
         let is_challenge = is_local && is_acknowledgement && flow.sequence_length == 0;
-        if is_challenge && self.timeout_class & IDLE_BEFORE_RESET != 0 { self.flags & !ANSWERED } else { self.flags }
+        if is_challenge && self.attributes & IDLE_BEFORE_RESET != 0 { self.flags & !ANSWERED } else { self.flags }
     }
 
     /// Whether the VM has followed the reset of an idle connection with a bare ACK, which either answers the RST or has
@@ -154,19 +157,6 @@ impl Entry {
     pub(super) fn get_early_data_length(&self) -> u16 {
         let is_handshake = self.flags & (ESTABLISHED | HAS_NIC) == HAS_NIC && self.key.get_protocol() == protocol::TCP;
         if is_handshake { (self.acknowledged >> 16).wrapping_as() } else { 0 }
-    }
-
-    /// Returns what a record needs besides `next_sequence`: how far `acknowledged` is behind it in an established entry,
-    /// and otherwise [`Self::get_early_data_length`].
-    #[inline]
-    pub(super) fn get_sequence_offset(&self) -> u32 {
-        // Release 0.2 kept a hash in `acknowledged`.
-        let has_acknowledgement = self.flags & ESTABLISHED != 0 && self.flags & (HAS_NIC | RESET) != 0;
-        if has_acknowledgement && self.key.get_protocol() == protocol::TCP {
-            self.next_sequence.wrapping_sub(self.acknowledged).cast_signed().saturating_as()
-        } else {
-            self.get_early_data_length().into()
-        }
     }
 
     /// During the handshake, `acknowledged` has `early_data_length` and the low half of the next remote number.

@@ -2,11 +2,11 @@
 
 mod addresses;
 mod control;
-mod earlier_rules;
 mod explain;
 mod extensions;
 mod first_packets;
 mod fragments;
+mod gaps;
 mod icmp_errors;
 mod link_history;
 mod named_denials;
@@ -24,8 +24,6 @@ use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
-pub(crate) use earlier_rules::{EarlierRules, MAX_ENCODED_LENGTH, MAX_VERSION_COUNT};
-pub use earlier_rules::{MAX_SAVED_ITEM_COUNT, RuleVersion};
 use epochwall_policy::{Direction, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
@@ -146,7 +144,7 @@ impl VmState {
         let has_extension_rule = self.policies.has_extension_rule;
         let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now, has_extension_rule };
         *frame_limit = batch_limit;
-        self.connections.is_incomplete = gate.connections.is_incomplete(now);
+        self.connections.enter_epoch(gate.epoch);
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];

@@ -154,9 +154,8 @@ impl PolicyTracker {
             || (self.tiers, self.sets.bindings_id) != (gate.tiers, gate.sets.get_id())
             || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id)))
         {
-            self.start_generation(gate, connections, now);
+            self.start_generation(gate, connections);
         }
-        connections.adopt_version(gate.version, now);
         self.enforcement.record_batch(gate, now);
         if self.set_indexer.poll_index(&gate.sets) {
             self.plan_searches(gate);
@@ -179,11 +178,10 @@ impl PolicyTracker {
     }
 
     #[cold]
-    fn start_generation(&mut self, gate: &Gate, connections: &mut ConnectionStore, now: u64) {
+    fn start_generation(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
         assert!(gate.policies.len() < NO_POLICY.into(), "VM {} has {} policies", gate.vm, gate.policies.len());
         if self.generation == u32::MAX {
             connections.clear_generations();
-            connections.record_unknown_change(now);
             *self = Self::default();
         }
         self.generation += 1;
@@ -191,11 +189,8 @@ impl PolicyTracker {
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
         let changed_sets = self.sets.adopt_bindings(&gate.sets);
         let had_all_sets = std::mem::replace(&mut self.has_all_sets, true);
-        if previous.len() > gate.policies.len() {
-            connections.record_unknown_change(now);
-        }
         let mut marker =
-            EntryMarker { first_packets: &self.first_packets, connections, line_budget: MAX_SCANNED_LINES, now };
+            EntryMarker { first_packets: &self.first_packets, connections, line_budget: MAX_SCANNED_LINES };
         let (mut prefix_denied_at, mut is_pass_changed) = (0, false);
         for (position, (id, index)) in (0..).zip(&gate.policies) {
             let (state, tier) = (previous.get(usize::from(position)), gate.tiers.get_tier(position.into()));
@@ -204,8 +199,6 @@ impl PolicyTracker {
                 let unmarked = marker.mark_changes(position, index, state.index_id, &changed_sets);
                 denied_at = if unmarked.has_denial || is_pass_changed { generation } else { state.denied_at };
                 removed_at = if unmarked.has_removal { generation } else { state.removed_at };
-            } else if state.is_some() {
-                marker.connections.record_unknown_change(now);
             }
             // A packet that no longer passes reaches policies that were not searched for it.
             is_pass_changed |= denied_at == generation && state.is_some_and(|state| state.has_pass);
@@ -423,7 +416,6 @@ struct EntryMarker<'a> {
     first_packets: &'a FirstPackets,
     connections: &'a mut ConnectionStore,
     line_budget: usize,
-    now: u64,
 }
 
 impl EntryMarker<'_> {
@@ -436,7 +428,6 @@ impl EntryMarker<'_> {
         changed_sets: &[ChangedSet<'_>],
     ) -> UnmarkedChanges {
         let Some(deltas) = index.iter_deltas_since(previous_id) else {
-            self.connections.record_unknown_change(self.now);
             return UnmarkedChanges { has_denial: true, has_removal: true };
         };
         let mut unmarked = UnmarkedChanges::default();
@@ -447,7 +438,6 @@ impl EntryMarker<'_> {
         for changed in changed_sets {
             for reference_use in index.iter_reference_uses(changed.reference) {
                 let Some(deltas) = changed.set.iter_deltas_since(changed.previous_id) else {
-                    self.connections.record_unknown_change(self.now);
                     unmarked.has_denial |= reference_use.action != Action::Allow;
                     unmarked.has_removal |= reference_use.action == Action::Allow;
                     continue;
@@ -464,7 +454,6 @@ impl EntryMarker<'_> {
     }
 
     fn mark_change(&mut self, position: u8, rule: &Rule, is_added: bool, unmarked: &mut UnmarkedChanges) {
-        self.connections.record_rule_change(rule, is_added, self.now);
         let (is_unmarked, last_position) = match (rule.action, is_added) {
             (Action::Allow, true) | (Action::Deny | Action::AllowStateless, false) => return,
             (Action::Allow, false) => (&mut unmarked.has_removal, position),

@@ -7,8 +7,6 @@
 //! - another rule of its policy now precedes it, so that policy or a set has changed;
 //! - an earlier policy now ends the search, so the search continues beyond every verdict that may be new.
 
-#![cfg_attr(not(test), allow(dead_code, reason = "connection tables do not record gaps yet"))]
-
 #[cfg(test)]
 mod tests;
 

@@ -2,12 +2,12 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use epochwall_policy::{Action, Direction};
+use epochwall_policy::{Action, protocol};
 
+use super::gaps::{GapVerdict, combine_actions};
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
-use crate::connections::ConnectionStore;
 use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
@@ -102,52 +102,56 @@ impl VmState {
             iter_bits(uncertain).zip(repeated).for_each(|(index, query)| queries[index] = query);
         }
         for (query, &entry_index) in queries.iter().zip(&entry_indexes) {
+            if self.connections.get(entry_index).generation == 0 {
+                self.connections.record_use(entry_index);
+            }
             let entry = self.connections.get_mut(entry_index);
             self.policies.stamp_entry(entry_index, entry, query);
-            if entry.is_origin_uncertain() && entry.has_action(Action::Allow) {
-                let entry = self.connections.get(entry_index);
-                let action = self.classify_reverse(context, &entry.key, entry.get_origin());
-                PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);
+            if entry.has_both_origins() {
+                let reverse_action =
+                    self.policies.classify_origin(context.gate, query.key, reverse_direction(query.direction));
+                PolicyTracker::override_entry(entry, combine_actions([query.get_entry_action(), reverse_action]));
             }
         }
     }
 
-    /// Returns the verdict on a connection with `key` whose first packet went against `direction`.
-    #[cold]
-    fn classify_reverse(&self, context: &Context<'_>, key: &FlowKey, direction: Direction) -> Action {
-        let mut queries = [Query::new(key, reverse_direction(direction))];
-        self.policies.classify(context.gate, &mut queries);
-        queries[0].get_entry_action()
-    }
-
-    /// The first packet of a new entry may be a reply in a flow whose entry is lost, or still on another host. The
-    /// revocation of that flow's rule must cut this entry too.
-    #[cold]
-    fn check_origin(&mut self, context: &Context<'_>, entry_index: u32, mark_origin: fn(&mut ConnectionStore, u32)) {
-        let entry = self.connections.get(entry_index);
-        if !entry.key.shows_origin() && self.classify_reverse(context, &entry.key, entry.get_origin()) == Action::Allow
+    /// Records a packet that has an entry, but that `own_action` has forwarded. A flow that no `allow` rule keeps alive
+    /// expires, so a gap can end one timeout after the last such rule.
+    fn record_stateless_packet(&mut self, context: &Context<'_>, packet: &Packet, own_action: Action) {
+        let (&Context { gate, direction, now, .. }, key) = (context, &packet.flow.key);
+        let Some(entry_index) = self.connections.find(key, packet.hash, now) else { return };
+        self.connections.keep_both_origins(entry_index);
+        let has_allowed_origin = || {
+            own_action == Action::Allow
+                || self.policies.classify_origin(gate, key, reverse_direction(direction)) == Action::Allow
+        };
+        if key.get_protocol() == protocol::TCP
+            || self.connections.get(entry_index).has_both_origins() && has_allowed_origin()
         {
-            mark_origin(&mut self.connections, entry_index);
-            PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
+            self.connections.record_packet(entry_index, &packet.flow, direction, now);
         }
     }
 
-    /// Whether a packet without an entry may be a reply in a revoked connection whose entry is still on another host.
-    #[cold]
-    fn may_be_revoked_reply(&self, context: &Context<'_>, flow: &Flow) -> bool {
-        let &Context { gate, direction, now, .. } = context;
-        flow.can_open != flow.key.shows_origin()
-            && self.classify_reverse(context, &flow.key, direction) == Action::Deny
-            && gate.connections.may_lack_entry(&self.connections, &flow.key, reverse_direction(direction), now)
-    }
-
-    /// Whether a packet without an entry may be a reply in a revoked flow whose entry is lost.
-    #[cold]
-    fn may_continue_lost_flow(&self, context: &Context<'_>, key: &FlowKey) -> bool {
-        let &Context { gate, direction, now, .. } = context;
-        !key.shows_origin()
-            && self.classify_reverse(context, key, direction) == Action::Deny
-            && gate.connections.may_have_lost_entry(&self.connections, key, reverse_direction(direction), now)
+    /// Decides a packet without an entry, which the rule of `query` permits.
+    #[inline(always)]
+    fn admit_packet(&mut self, context: &Context<'_>, packet: &Packet, query: &Query<'_>, has_gap: bool) -> Verdict {
+        let own_action = query.get_entry_action();
+        let gap_verdict =
+            if has_gap { self.check_gaps(context, &packet.flow, own_action) } else { GapVerdict::Unaffected };
+        match gap_verdict {
+            GapVerdict::Revoked => return Verdict::Drop(DropReason::ConnectionRevoked),
+            GapVerdict::Unaffected if own_action != Action::Allow || !packet.flow.can_open => return Verdict::Forward,
+            _ => {}
+        }
+        let Some(entry_index) = self.open_connection(context, &packet.flow, packet.hash) else {
+            return Verdict::Drop(DropReason::TableFull);
+        };
+        self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
+        if let GapVerdict::Ambiguous { origins, action } = gap_verdict {
+            self.connections.widen_origins(entry_index, origins, context.now);
+            PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);
+        }
+        Verdict::Forward
     }
 
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
@@ -163,59 +167,18 @@ impl VmState {
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
         let passes = self.policies.classify(gate, &mut queries);
-        let is_incomplete = self.connections.is_incomplete;
         for (index, query) in iter_bits(selected).zip(&queries) {
             self.policies.prefetch_hit_count(query);
-            let Packet { flow, hash, frame_index } = &packets[index];
-            let may_be_evicted = matches!(query.get_action(), Some(Action::Allow | Action::AllowStateless))
-                && self.connections.may_be_evicted(&flow.key, reverse_direction(direction), now);
-            let is_reverse_denied =
-                may_be_evicted && self.classify_reverse(context, &flow.key, direction) == Action::Deny;
-            verdicts[usize::from(*frame_index)] = match query.get_action() {
+            let packet = &packets[index];
+            verdicts[usize::from(packet.frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
-                Some(_) if stateless >> index & 1 == 1 => {
-                    if let Some(entry_index) = self.connections.find(&flow.key, *hash, now) {
-                        self.connections.record_packet(entry_index, flow, direction, now);
-                    }
+                Some(action) if stateless >> index & 1 == 1 => {
+                    self.record_stateless_packet(context, packet, action);
                     Verdict::Forward
                 }
-                Some(_) if is_incomplete && self.may_be_revoked_reply(context, flow) => {
-                    Verdict::Drop(DropReason::ConnectionRevoked)
-                }
-                Some(_)
-                    if self.connections.may_be_lost(&flow.key, now)
-                        && self.may_continue_lost_flow(context, &flow.key) =>
-                {
-                    Verdict::Drop(DropReason::ConnectionRevoked)
-                }
-                Some(_)
-                    if is_reverse_denied
-                        && self.connections.may_be_revoked(
-                            &flow.key,
-                            reverse_direction(direction),
-                            gate.version,
-                            now,
-                        ) =>
-                {
-                    Verdict::Drop(DropReason::ConnectionRevoked)
-                }
-                Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
-                    Some(entry_index) => {
-                        self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
-                        if may_be_evicted && !is_reverse_denied {
-                            self.connections.mark_origin_unknown(entry_index);
-                            PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
-                        } else if self.connections.may_be_lost(&flow.key, now) {
-                            self.check_origin(context, entry_index, ConnectionStore::mark_origin_unknown);
-                        } else if is_incomplete {
-                            self.check_origin(context, entry_index, ConnectionStore::mark_origin_uncertain);
-                        }
-                        Verdict::Forward
-                    }
-                    None => Verdict::Drop(DropReason::TableFull),
-                },
-                Some(Action::Allow | Action::AllowStateless) => Verdict::Forward,
+                // An earlier packet of the batch may have evicted this one's entry.
+                Some(_) => self.admit_packet(context, packet, query, self.connections.has_gap(now)),
             };
         }
         self.policies.count_hits(gate, &queries, &passes);

@@ -14,7 +14,7 @@ use crate::DropReason::*;
 use crate::clock::to_milliseconds;
 use crate::connections::ConnectionStore;
 use crate::flow::{Flow, FlowKey};
-use crate::{ConnectionConfig, DatapathConfig, TABLE_FILE_VERSION, read_clock};
+use crate::{ConnectionConfig, DatapathConfig, read_clock};
 
 const CHILD_PATH_VARIABLE: &str = "EPOCHWALL_TEST_TABLE_FILE";
 /// The offset of the expiry in an entry, in words. The key precedes it.
@@ -51,7 +51,6 @@ fn a_table_whose_file_cannot_be_created_still_tracks_connections() {
 
 #[test]
 fn only_whole_unexpired_entries_of_file_version_1_are_imported_and_never_their_verdicts() {
-    assert_eq!(TABLE_FILE_VERSION, 1);
     let now = to_milliseconds(read_clock());
     // UDP from the VM's port 9 to port 53, answered, and allowed in generation 1.
     let create_entry = |local_high: u64, expiry: u64| -> Vec<u8> {
@@ -61,7 +60,7 @@ fn only_whole_unexpired_entries_of_file_version_1_are_imported_and_never_their_v
     let reply = Packet::create_udp(["10.0.0.5", "203.0.113.9"], Egress, [9, 53], 0).to_reply();
     let import_entry = |port, bytes: &[u8]| {
         let vm = TestVm::new(&[allow_port(Egress, port)]);
-        vm.gate.connections.import_file(bytes).unwrap();
+        vm.gate.connections.import_file(std::io::Cursor::new(bytes)).unwrap();
         vm
     };
     let valid = create_entry(0, now + 30_000);
@@ -71,6 +70,32 @@ fn only_whole_unexpired_entries_of_file_version_1_are_imported_and_never_their_v
         [(0, 0), (0, now), (0, u64::MAX), (1, now + 30_000)].map(|(high, expiry)| create_entry(high, expiry));
     for bytes in invalid_entries.iter().map(Vec::as_slice).chain([&valid[..63]]) {
         assert_eq!(import_entry(53, bytes).gate.connections.get_counters().connections, 0);
+    }
+}
+
+#[test]
+fn a_file_that_may_lack_entries_is_a_loss_and_an_unused_table_has_an_empty_file() {
+    let (directory, rules) = (tempfile::tempdir().unwrap(), [allow_port(Ingress, 53), allow_port(Egress, 0)]);
+    let (path, mut crashed) = (directory.path().join("table"), TestVm::new(&rules));
+    crashed.gate.connections.set_file_path(Some(path.clone()));
+    let unused = fs::read(&path).unwrap();
+    crashed.connect(FAMILIES[0], Egress, [9, 443]);
+    let whole = fs::read(&path).unwrap();
+    let edit_byte = |offset: usize, value| [&whole[..offset], &[value], &whole[offset + 1..]].concat();
+    let (in_private_memory, with_unknown_slot) = (edit_byte(56, 1), edit_byte(2 * 64 + 62, 0x81));
+    let cases = [
+        (&unused[..], false),
+        (&whole, false),
+        (&whole[..4096], true),
+        (&in_private_memory, true),
+        (&with_unknown_slot, true),
+    ];
+    for (index, (bytes, is_loss)) in cases.into_iter().enumerate() {
+        let mut restarted = TestVm::new(&rules);
+        let _ = restarted.gate.connections.import_file(std::io::Cursor::new(bytes));
+        restarted.set_rules(&rules[1..]);
+        let verdict = restarted.send_packet(&Packet::create_udp(FAMILIES[0], Egress, [53, 9], 0));
+        assert_eq!(verdict == crate::verdict::Verdict::Drop(ConnectionRevoked), is_loss, "case {index}");
     }
 }
 
@@ -105,7 +130,7 @@ fn a_process_that_stops_at_any_instruction_leaves_no_torn_entry() {
             break;
         }
         let entry =
-            fs::read(&path).ok().and_then(|bytes| Some(bytemuck::pod_read_unaligned::<[u64; 8]>(bytes.get(..64)?)));
+            fs::read(&path).ok().and_then(|bytes| Some(bytemuck::pod_read_unaligned::<[u64; 8]>(bytes.get(64..128)?)));
         entries.extend(entry.filter(|entry| entry[EXPIRY_WORD] != 0));
         kill_process(id, Signal::CONT).unwrap();
     }

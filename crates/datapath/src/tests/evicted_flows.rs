@@ -1,7 +1,6 @@
 //! What a table keeps of the flows that it has evicted.
 
 use std::fs::File;
-use std::time::Duration;
 
 use epochwall_policy::Direction::{self, Egress, Ingress};
 use epochwall_policy::{Action, PortRange, Rule};
@@ -30,11 +29,10 @@ fn open_flows(
     requests.inspect(|request| vm.assert_forwarded(request)).map(|request| request.to_reply()).collect()
 }
 
-/// Returns a VM without a connection whose gate has `rules` and `version`.
-fn create_target(rules: &[Rule], version: u64) -> TestVm {
-    let mut vm = TestVm::with_limit(rules, 10);
-    vm.gate.version = version - 1;
-    vm.publish_gate();
+/// Returns a VM without a connection whose `rules` have replaced those of [`create_rules`].
+fn create_target(rules: &[Rule]) -> TestVm {
+    let mut vm = TestVm::with_limit(&create_rules(), 10);
+    vm.set_rules(rules);
     vm
 }
 
@@ -58,7 +56,7 @@ fn count_outbound_drops(vm: &mut TestVm, first_port: u16) -> usize {
     let is_dropped = |&port: &u16| {
         let is_dropped = vm.send_packet(&Packet::create_udp(IPV4, Egress, [53, port], 0)) != Verdict::Forward;
         let header = FlowKey::new(Egress, false, 17, addresses, [53, port]).to_header(Ingress);
-        assert_eq!(vm.gate.connections.has_connection(Ingress, &header, true, vm.gate.version), is_dropped);
+        assert_eq!(vm.gate.connections.has_connection(&vm.gate, Ingress, &header, true), is_dropped);
         is_dropped
     };
     (first_port..).step_by(2).take(100).filter(is_dropped).count()
@@ -83,9 +81,9 @@ fn a_saturated_filter_drops_nothing_until_a_matching_rule_is_removed() {
 
     let (mut saved_bytes, chunks) = (Vec::new(), vm.gate.connections.export_all());
     vm.gate.connections.write_file(&mut saved_bytes).unwrap();
-    let copies = [(); 2].map(|()| create_target(&rules, vm.gate.version));
+    let copies = [(); 2].map(|()| TestVm::with_limit(&rules, 10));
     copies[0].import_chunks(&chunks);
-    copies[1].gate.connections.import_file(&saved_bytes[..]).unwrap();
+    copies[1].gate.connections.import_file(std::io::Cursor::new(&saved_bytes)).unwrap();
     copies.into_iter().for_each(|mut copy| assert_eq!(count_outbound_drops(&mut copy, 4001), 0));
 
     vm.apply_delta(0, &rules[1..2], &[allow_port(Ingress, 55)]);
@@ -101,7 +99,7 @@ fn an_import_without_a_rule_change_drops_nothing_in_a_later_flood() {
         let mut source = TestVm::new(&rules);
         source.connect(IPV4, Egress, [9, 22]);
         open_flows(&mut source, IPV4, Ingress, has_udp_flow.then_some([9, 53]).into_iter());
-        let target = create_target(&rules, source.gate.version);
+        let target = TestVm::with_limit(&rules, 10);
         target.import_chunks(&source.gate.connections.export_all());
         assert_eq!(count_outbound_drops(&mut flood_table(target).0, 3001), 0, "has_udp_flow: {has_udp_flow}");
     }
@@ -120,7 +118,7 @@ fn a_revocation_before_an_export_applies_at_a_target_with_the_same_version() {
         open_flows(&mut vm, IPV4, Egress, [[11, 53]].into_iter());
         chunks.extend(vm.gate.connections.export_changes());
         let egress_rules = Vec::from_iter(rules.into_iter().filter(|rule| rule.direction == Egress));
-        let [staged, mut target] = [(); 2].map(|()| create_target(&egress_rules, vm.gate.version));
+        let [staged, mut target] = [(); 2].map(|()| create_target(&egress_rules));
         staged.import_chunks(&chunks);
         target.import_chunks(&staged.gate.connections.export_all());
         target.assert_dropped(&reply, ConnectionRevoked);
@@ -141,7 +139,11 @@ fn every_kind_of_revocation_applies_to_an_evicted_flow() {
             vm.apply_delta(1, &[allow_port(Ingress, 53)], &[]);
         },
         &|vm| {
+            let ports = epochwall_policy::PortBitmap::from_rules(
+                &epochwall_policy::RuleSet::from_rules(vec![allow_port(Ingress, 53)]).unwrap(),
+            );
             vm.gate.policies.pop();
+            vm.gate.records.lists[1].add_detachment(vm.gate.version + 1, ports, &Default::default());
             vm.publish_gate();
         },
     ];
@@ -197,10 +199,10 @@ fn an_evicted_flow_stays_revoked_after_an_export_a_crash_and_a_stop() {
         let mut saved_bytes = Vec::new();
         table.write_file(&mut saved_bytes).unwrap();
 
-        let copies = [(); 3].map(|()| create_target(&[allow_port(reverse_direction(origin), 0)], 2));
+        let copies = [(); 3].map(|()| create_target(&[allow_port(reverse_direction(origin), 0)]));
         copies[0].import_chunks(&chunks);
         copies[1].gate.connections.import_file(File::open(path).unwrap()).unwrap();
-        copies[2].gate.connections.import_file(&saved_bytes[..]).unwrap();
+        copies[2].gate.connections.import_file(std::io::Cursor::new(&saved_bytes)).unwrap();
         for mut copy in copies {
             assert_eq!(copy.gate.connections.get_counters().connections, 10);
             replies.iter().for_each(|reply| copy.assert_dropped(reply, ConnectionRevoked));
@@ -214,7 +216,7 @@ fn an_evicted_flow_stays_revoked_after_an_export_a_crash_and_a_stop() {
 #[test]
 fn an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects() {
     for connection_count in [0, 10] {
-        let (mut source, mut target) = (TestVm::new(&create_rules()), create_target(&[allow_port(Egress, 0)], 2));
+        let (mut source, mut target) = (TestVm::new(&create_rules()), create_target(&[allow_port(Egress, 0)]));
         (0..connection_count).for_each(|port| drop(source.connect(IPV4, Egress, [port, 22])));
         let replies = open_flows(&mut source, IPV4, Ingress, (1000..1100).map(|port| [port, 53]));
         let result = target.gate.connections.import(&source.gate.connections.export_all()[0]);
@@ -224,26 +226,13 @@ fn an_import_into_a_smaller_table_records_the_flows_that_it_evicts_or_rejects() 
 }
 
 #[test]
-fn a_late_table_does_not_confirm_the_origin_of_a_flow_that_its_source_has_evicted() {
-    let (mut source, mut target) = (TestVm::with_limit(&create_rules(), 10), TestVm::new(&create_rules()));
-    let reply = open_flows(&mut source, IPV4, Ingress, [[9, 53]].into_iter()).remove(0);
-    (0..10).for_each(|port| source.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)));
-    target.gate.connections.set_delivery_deadline(Some(Duration::MAX));
-    target.assert_forwarded(&reply);
-    target.import_chunks(&source.gate.connections.export_all());
-    target.gate.connections.set_delivery_deadline(None);
-    target.set_rules(&[allow_port(Egress, 0)]);
-    target.assert_dropped(&reply, ConnectionRevoked);
-}
-
-#[test]
 fn a_query_finds_the_drops_that_an_eviction_causes() {
     let mut vm = TestVm::with_limit(&create_rules(), 1);
     open_flows(&mut vm, IPV4, Ingress, [[9, 53], [10, 53]].into_iter());
     let addresses = IPV4.map(|address| to_bits(address.parse().unwrap()));
     for (port, is_expected) in [(8, false), (9, true)] {
         let header = FlowKey::new(Egress, false, 17, addresses, [53, port]).to_header(Ingress);
-        assert_eq!(vm.gate.connections.has_connection(Ingress, &header, true, vm.gate.version + 1), is_expected);
+        assert_eq!(vm.gate.connections.has_connection(&vm.gate, Ingress, &header, true), is_expected);
     }
 }
 
@@ -252,7 +241,7 @@ fn a_flood_over_every_port_loses_no_flow_and_covers_no_peer_outside_its_addresse
     let mut vm = TestVm::with_limit(&create_rules(), 10);
     let mut replies = open_flows(&mut vm, IPV4, Ingress, (1000..20_000).map(|port| [port, 53]));
     replies.extend(open_flows(&mut vm, IPV4, Ingress, (1000..=u16::MAX).map(|port| [9999, port])));
-    let mut target = create_target(&[allow_port(Egress, 0)], 2);
+    let mut target = create_target(&[allow_port(Egress, 0)]);
     let chunks = vm.gate.connections.export_all();
     assert!(chunks.concat().len() < 2 << 20);
     target.import_chunks(&chunks);
@@ -285,7 +274,7 @@ fn outbound_flow_between_many_evicted_flows_is_forwarded() {
 #[test]
 fn a_flow_that_may_continue_one_of_a_lost_table_needs_both_rules() {
     let (source, mut vm) = (TestVm::new(&[]), TestVm::new(&[allow_port(Ingress, 53), allow_port(Egress, 0)]));
-    source.gate.connections.record_loss(vm.pipeline.now);
+    source.gate.connections.record_loss();
     vm.import_chunks(&source.gate.connections.export_all());
     let [reply, own_request, later_request] =
         [[53, 9], [54, 9], [53, 10]].map(|ports| Packet::create_udp(IPV4, Egress, ports, 0));
@@ -293,7 +282,7 @@ fn a_flow_that_may_continue_one_of_a_lost_table_needs_both_rules() {
     [&reply, &own_request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
     vm.advance_seconds(20);
     vm.assert_forwarded(&later_request);
-    vm.gate.connections.set_delivery_deadline(None);
+    vm.set_late_gap(None);
     vm.set_rules(&[allow_port(Egress, 0)]);
     vm.assert_dropped(&reply, ConnectionRevoked);
     [&own_request, &later_request].into_iter().for_each(|packet| vm.assert_forwarded(packet));
@@ -305,7 +294,7 @@ fn a_flood_from_ephemeral_ports_covers_no_server_between_its_addresses() {
     for address in ["1.0.0.1", "223.0.0.1"] {
         open_flows(&mut vm, [IPV4[0], address], Ingress, (30_000..45_000).map(|port| [port, port]));
     }
-    let mut target = create_target(&[allow_port(Egress, 0)], 2);
+    let mut target = create_target(&[allow_port(Egress, 0)]);
     target.import_chunks(&vm.gate.connections.export_all());
     target.assert_dropped(&Packet::create_udp([IPV4[0], "223.0.0.1"], Egress, [40_000, 40_000], 0), ConnectionRevoked);
     target.assert_forwarded(&Packet::create_udp(IPV4, Egress, [40_000, 53], 0));
@@ -314,7 +303,7 @@ fn a_flood_from_ephemeral_ports_covers_no_server_between_its_addresses() {
 #[test]
 fn an_evicted_flow_of_uncertain_origin_is_recorded_with_both_origins() {
     let mut vm = TestVm::with_limit(&create_rules(), 1);
-    vm.gate.connections.record_loss(vm.pipeline.now);
+    vm.gate.connections.record_loss();
     let request = open_flows(&mut vm, IPV4, Egress, [[53, 9]].into_iter()).remove(0);
     vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [9, 22], SYN));
     vm.set_rules(&[allow_port(Egress, 0)]);

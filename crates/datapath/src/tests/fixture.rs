@@ -1,5 +1,6 @@
 //! One VM behind a pipeline that the test's thread runs.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -38,7 +39,12 @@ pub fn create_identity() -> NicIdentity {
     NicIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..NicIdentity::default() }
 }
 
+/// Each new [`TestVm`] has a later epoch.
+static NEXT_EPOCH: AtomicU64 = AtomicU64::new(1);
+
 pub struct TestVm {
+    /// Those of the last [`Self::set_rules`].
+    rules: RuleSet,
     pub gate: Gate,
     pub port_kind: PortKind,
     pub nic: Option<&'static str>,
@@ -60,7 +66,7 @@ impl TestVm {
         let identity = Arc::new(create_identity().into());
         let gate = Gate {
             vm: create_id("vm"),
-            epoch: 1,
+            epoch: NEXT_EPOCH.fetch_add(1, Ordering::Relaxed),
             version: 0,
             identity,
             policies: vec![],
@@ -69,9 +75,17 @@ impl TestVm {
             records: Default::default(),
             connections,
         };
-        let mut vm =
-            Self { gate, port_kind: PortKind::Test, nic: None, pipeline: Pipeline::new(readers.remove(0)), publisher };
+        let mut vm = Self {
+            rules: RuleSet::default(),
+            gate,
+            port_kind: PortKind::Test,
+            nic: None,
+            pipeline: Pipeline::new(readers.remove(0)),
+            publisher,
+        };
         vm.set_rules(rules);
+        vm.gate.records.dependencies[0] = Default::default();
+        vm.publish_same_version();
         vm
     }
 
@@ -80,16 +94,25 @@ impl TestVm {
     }
 
     pub fn set_rules(&mut self, rules: &[Rule]) {
-        let index = PolicyIndex::build(&RuleSet::from_rules(rules.to_vec()).unwrap());
-        self.gate.policies = vec![(create_id("policy"), Arc::new(index))];
+        let rules = RuleSet::from_rules(rules.to_vec()).unwrap();
+        self.gate.policies = vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))];
+        self.record_edit(0, &self.rules.compute_delta(&rules));
+        self.rules = rules;
         self.publish_gate();
+    }
+
+    fn record_edit(&mut self, position: usize, delta: &RuleDelta) {
+        let records = &mut self.gate.records.dependencies;
+        records.resize(self.gate.policies.len(), Default::default());
+        records[position].add_rule_edit(self.gate.version + 1, delta);
     }
 
     /// Patches the index of the policy at `position`.
     pub fn apply_delta(&mut self, position: usize, removed: &[Rule], added: &[Rule]) {
         let [removed, added] = [removed, added].map(|rules| RuleSet::from_rules(rules.to_vec()).unwrap());
-        let index = &mut self.gate.policies[position].1;
-        *index = Arc::new(index.apply_delta(&RuleDelta { removed, added }).unwrap());
+        let (index, delta) = (&mut self.gate.policies[position].1, RuleDelta { removed, added });
+        *index = Arc::new(index.apply_delta(&delta).unwrap());
+        self.record_edit(position, &delta);
         self.publish_gate();
     }
 
@@ -116,6 +139,10 @@ impl TestVm {
 
     pub fn publish_gate(&mut self) {
         self.gate.version += 1;
+        self.publish_same_version();
+    }
+
+    pub fn publish_same_version(&mut self) {
         let gate = self.gate.clone();
         let replace_gates = move |gates: &mut Gates| *gates = Gates::new(std::slice::from_ref(&gate));
         self.publisher.publish(Duration::MAX, replace_gates, |_, _, _| ());
@@ -183,6 +210,24 @@ impl TestVm {
         self.assert_forwarded(&segment.to_reply().with_flags(SYN | ACK));
         self.assert_forwarded(&segment);
         [segment.clone(), segment.to_reply()]
+    }
+
+    /// Says that another host, which was fenced `age` ago, has entries. `None` says that they have arrived.
+    pub fn set_late_gap(&self, age: Option<Duration>) {
+        let gap = age.map(|age| crate::LateGap { fence_time: self.pipeline.now - age, deadline: Duration::MAX });
+        self.gate.connections.set_epoch(self.gate.epoch, gap);
+    }
+
+    /// Merges the whole table of `source`, which is on another host.
+    pub fn receive_table(&self, source: &Self) {
+        for chunk in source.gate.connections.export_all() {
+            self.gate.connections.import_from_peer(&chunk, false).unwrap();
+        }
+    }
+
+    pub fn enter_next_epoch(&mut self) {
+        self.gate.epoch = NEXT_EPOCH.fetch_add(1, Ordering::Relaxed);
+        self.publish_same_version();
     }
 
     pub fn import_chunks(&self, chunks: &[bytes::Bytes]) {

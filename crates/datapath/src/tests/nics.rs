@@ -63,12 +63,12 @@ fn a_connection_admits_packets_only_on_its_nic_also_after_a_move_or_a_crash() {
     }
 }
 
-/// Release 0.2 accepts a record with 42 bits of key and 6 flags, and ignores the removal of an absent entry.
+/// Release 0.2 saved records with 42 bits of key and 6 flags, and no context records.
 #[test]
-fn connections_of_every_nic_pass_through_release_0_2() {
+fn connections_of_release_0_2_find_their_nics() {
     let mut source = create_vm();
     let replies = connect_nics(&mut source);
-    let chunk = source.gate.connections.export_all().concat();
+    let chunk = crate::convert_to_released_chunk(&source.gate.connections.export_all().concat()).unwrap();
     let records = chunk[1..].chunks(RECORD_LENGTH);
     assert!(chunk[0] == 1 && records.clone().all(|record| record[5] < 4 && record[6] < 0x40));
     let entries = records.filter(|record| record[11..15] != [0; 4]).flatten().copied();

@@ -17,9 +17,12 @@ use crate::frame::{Content, parse_flow, parse_frame};
 use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
-const IPV4_RECORD_LENGTH: usize = 23;
-/// The version, and a context record for the primary NIC.
-const CHUNK_HEADER: [u8; 24] = [1, 0, 0, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+/// Of a TCP connection.
+const IPV4_RECORD_LENGTH: usize = 40;
+/// The version, and a record of epochs.
+const CHUNK_HEADER_LENGTH: usize = 19;
+/// The version of release 0.3, and a context record for the primary NIC.
+const RELEASED_CHUNK_HEADER: [u8; 24] = [1, 0, 0, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
@@ -42,7 +45,7 @@ fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         replies.push(source.connect(IPV4, Egress, [late_port, 443])[1].clone());
         let changes = source.gate.connections.export_changes();
-        assert_eq!(changes.concat().len(), CHUNK_HEADER.len() + IPV4_RECORD_LENGTH);
+        assert_eq!(changes.concat().len(), CHUNK_HEADER_LENGTH + IPV4_RECORD_LENGTH);
         target.import_chunks(&changes);
         replies.iter().for_each(|reply| target.assert_forwarded(reply));
         source = target;
@@ -214,10 +217,10 @@ fn bad_chunks_are_refused_whole_and_a_full_table_reports_its_loss() {
     (0..3).for_each(|port| drop(source.connect(IPV4, Egress, [port, 443])));
     let (chunk, table) = (source.gate.connections.export_all().concat(), &target.gate.connections);
     assert_eq!(table.import(&[]), Err(ImportError::Malformed(0)));
-    assert_eq!(table.import(&[&[2], &chunk[1..]].concat()), Err(ImportError::UnknownVersion(2)));
+    assert_eq!(table.import(&[&[3], &chunk[1..]].concat()), Err(ImportError::UnknownVersion(3)));
     assert_eq!(
         table.import(&chunk[..chunk.len() - 1]),
-        Err(ImportError::Malformed(CHUNK_HEADER.len() + 2 * IPV4_RECORD_LENGTH))
+        Err(ImportError::Malformed(CHUNK_HEADER_LENGTH + 2 * IPV4_RECORD_LENGTH))
     );
     assert_eq!(table.get_counters().connections, 0);
     for _ in 0..2 {
@@ -235,14 +238,67 @@ fn format_version_1_has_fixed_bytes() {
         let before_time = [1, 0x40, 0x9c, 0xbb, 0x01, 6, family.az::<u8>(), 0x07, 0xe8, 0x03, 0, 0];
         let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
         let [_, reply] = source.connect(FAMILIES[family], Egress, [40_000, 443]);
-        let chunk = source.gate.connections.export_all().concat();
-        let record = chunk.strip_prefix(&CHUNK_HEADER).unwrap();
+        let chunk = crate::convert_to_released_chunk(&source.gate.connections.export_all().concat()).unwrap();
+        let record = chunk.strip_prefix(&RELEASED_CHUNK_HEADER).unwrap();
         assert_eq!((&record[..11], &record[15..]), (&before_time[1..], addresses));
 
         // 65,536 ms remain.
         target.import_chunks(&[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
         target.advance_seconds(60);
         target.assert_forwarded(&reply);
+    }
+}
+
+/// Different releases exchange these bytes. A change to them needs a new format version.
+#[test]
+fn format_version_2_has_fixed_bytes_and_can_gain_fields_and_records() {
+    let epochs = [&[4, 16][..], &7u64.to_le_bytes(), &15u64.to_le_bytes()].concat();
+    // UDP from the VM's port 9 to port 53, with 65,536 ms left.
+    let fields = b"\x09\0\x35\0\x11\0\0\0\x81\0\0\0\x01\0\x05\0\0\x0a\x09\x71\0\xcb".as_slice();
+    let (rules, request) =
+        ([allow_port(Ingress, 54), allow_port(Egress, 0)], Packet::create_udp(IPV4, Egress, [9, 53], 0));
+    let mut source = TestVm::new(&rules);
+    source.gate.epoch = 7;
+    source.publish_gate();
+    source.assert_forwarded(&request);
+    let (chunk, expected) =
+        (source.gate.connections.export_all().concat(), [&[2][..], &epochs, &[1, 22], fields].concat());
+    assert_eq!((&chunk[..31], &chunk[35..]), (&expected[..31], &expected[35..]));
+    for unknown_record in [&[][..], &[200, 1, 0]] {
+        let mut target = TestVm::new(&rules);
+        target.import_chunks(&[[&[2, 1, 24], fields, &[7, 7], unknown_record].concat().into()]);
+        target.set_rules(&rules[1..]);
+        target.assert_forwarded(&request.to_reply());
+        let verdict = target.send_packet(&Packet::create_udp(IPV4, Egress, [54, 9], 0));
+        assert_eq!(verdict == Verdict::Forward, unknown_record.is_empty());
+    }
+}
+
+#[test]
+fn gaps_and_origins_survive_the_format_of_release_0_3() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let replies = [9, 10].map(|port| Packet::create_udp(IPV4, Egress, [53, port], 0));
+    let create_sources: [fn(&mut TestVm, &[Packet; 2]); 3] = [
+        |vm, _| vm.gate.connections.record_loss(),
+        |vm, replies| replies.iter().for_each(|reply| vm.assert_forwarded(&reply.to_reply())),
+        |vm, replies| {
+            vm.set_late_gap(Some(std::time::Duration::ZERO));
+            vm.assert_forwarded(&replies[0]);
+        },
+    ];
+    for (index, prepare_source) in create_sources.into_iter().enumerate() {
+        let [mut source, mut target] = [(); 2].map(|()| TestVm::with_limit(&rules, 1));
+        prepare_source(&mut source, &replies);
+        for chunk in source.gate.connections.export_all() {
+            target
+                .gate
+                .connections
+                .import_from_peer(&crate::convert_to_released_chunk(&chunk).unwrap(), false)
+                .unwrap();
+        }
+        target.set_rules(&rules[1..]);
+        assert_eq!(target.send_packet(&replies[0]), Verdict::Drop(ConnectionRevoked), "source {index}");
+        target.assert_forwarded(&Packet::create_tcp(IPV4, Egress, [54, 9], ACK));
     }
 }
 
@@ -291,7 +347,7 @@ fn a_revoked_connection_yields_to_a_syn_on_time_after_any_number_of_moves() {
 #[test]
 fn moves_extend_an_idle_timeout_once_by_at_most_a_second() {
     let datagram = Packet::create_udp(IPV4, Egress, [9, 53], 0);
-    let read_remaining_time = |chunk: &[u8]| u64::from(u32::from_le_bytes(chunk[35..39].try_into().unwrap()));
+    let read_remaining_time = |chunk: &[u8]| u64::from(u32::from_le_bytes(chunk[31..35].try_into().unwrap()));
     // The flow's expiries have many different low bits.
     for age in (0..2000).step_by(100) {
         let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
@@ -326,7 +382,7 @@ fn a_flow_that_either_side_may_have_opened_on_the_source_needs_both_rules_until_
     let own_request = Packet::create_udp(IPV4, Egress, [9, 53], 0);
     let (directory, mut target) = (tempfile::tempdir().unwrap(), TestVm::new(&rules));
     target.gate.connections.set_file_path(Some(directory.path().join("table")));
-    target.gate.connections.set_delivery_deadline(Some(std::time::Duration::MAX));
+    target.set_late_gap(Some(std::time::Duration::ZERO));
     target.assert_forwarded(&request.to_reply());
     target.assert_forwarded(&own_request);
     let [mut successor, mut restarted] = [(); 2].map(|()| TestVm::new(&rules));
@@ -339,32 +395,9 @@ fn a_flow_that_either_side_may_have_opened_on_the_source_needs_both_rules_until_
         vm.assert_dropped(&request.to_reply(), ConnectionRevoked);
         vm.assert_forwarded(&own_request.to_reply());
         // The complete table lacks the flow, so the VM has opened it.
-        vm.gate.connections.set_delivery_deadline(None);
+        vm.set_late_gap(Some(std::time::Duration::ZERO));
+        vm.set_late_gap(None);
         vm.assert_forwarded(&request);
-    }
-}
-
-#[test]
-fn the_complete_table_of_a_later_epoch_confirms_no_origin_of_an_earlier_one() {
-    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
-    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
-    let [mut target, next_target, mut early_target, successor] = [(); 4].map(|()| TestVm::new(&rules));
-    for vm in [&mut target, &mut early_target] {
-        vm.gate.connections.set_delivery_deadline(Some(std::time::Duration::MAX));
-        vm.assert_forwarded(&request.to_reply());
-    }
-    for chunk in target.gate.connections.export_all() {
-        [&next_target, &early_target]
-            .iter()
-            .for_each(|vm| vm.gate.connections.import_from_peer(&chunk, false).unwrap());
-    }
-    successor.import_chunks(&next_target.gate.connections.export_all());
-    target.gate.connections.abandon_delivery();
-    for mut vm in [target, next_target, early_target, successor] {
-        vm.gate.connections.set_delivery_deadline(None);
-        vm.assert_forwarded(&request);
-        vm.apply_delta(0, &rules[..1], &[]);
-        vm.assert_dropped(&request, ConnectionRevoked);
     }
 }
 

@@ -201,6 +201,7 @@ impl AgentFixture {
         let grants = vec![GrantView { epoch: 8, state: GrantState::Active, peer: None }];
         let (policies, identity) = (policies.iter().copied().map(parse_id).collect(), Default::default());
         let view = VmView {
+            arrival: Default::default(),
             modified: revision,
             spec_version: revision,
             tenant: parse_id("acme"),

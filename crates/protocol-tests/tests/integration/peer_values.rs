@@ -105,6 +105,7 @@ impl Generator {
 
     fn generate_view(&mut self) -> (Id, VmView) {
         let view = VmView {
+            arrival: Default::default(),
             modified: self.pick_number(),
             spec_version: self.pick_number(),
             tenant: self.pick_id(),

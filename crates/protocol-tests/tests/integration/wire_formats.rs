@@ -91,6 +91,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
     let build_grant = |(epoch, state)| GrantView { epoch, state, peer: (epoch > 20).then(build_peer) };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let view = VmView {
+        arrival: Default::default(),
         modified: 26,
         spec_version: 16,
         tenant: parse_id("acme"),

@@ -166,7 +166,7 @@ pub struct Handoff {
     pub epoch: Epoch,
     /// The target opens only at this version or later.
     pub version: Revision,
-    /// They precede the table's chunks, in a form that release 0.2 ignores.
+    /// They precede the table's chunks, in a message of their own.
     #[serde(skip)]
     pub caveats: TableCaveats,
 }

@@ -112,6 +112,17 @@ pub struct VmView {
     pub grants: Vec<GrantView>,
     /// Of `policies`. Without it, nothing is known through `spec_version`.
     pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
+    /// Absent if a placement has given the receiving host its newest grant, so that the guest starts there.
+    pub arrival: Extension<Arrival, { tags::VM_ARRIVAL }>,
+}
+
+/// How a running guest, which may have connections, comes to a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrival {
+    /// From another host.
+    Migration,
+    /// It stays on the source of a migration.
+    Return,
 }
 
 impl VmView {

@@ -24,6 +24,8 @@ pub(super) struct AgentNode {
     /// These last until the machine loses power.
     secrets: Vec<SessionSecret>,
     table_labels: BTreeMap<Id, TableLabel>,
+    /// The VM of each [`AgentAction::RecordLoss`].
+    table_losses: Vec<Id>,
     /// The connection tables that a crash or a stop has left.
     table_files: ConnectionTables,
     /// The encoded state and the connection tables that a graceful restart passes on.
@@ -121,6 +123,11 @@ impl Cluster {
     /// Returns `None` unless the node is running.
     pub fn find_agent(&self, node: NodeId) -> Option<&Agent<LinearIndex>> {
         self.agents[&node].process.as_ref().map(|process| &process.agent)
+    }
+
+    /// Returns how often the node's agents have recorded a loss in a table of `vm`.
+    pub fn count_table_losses(&self, node: NodeId, vm: &str) -> usize {
+        self.agents[&node].table_losses.iter().filter(|id| id.as_str() == vm).count()
     }
 
     /// Returns the last label that the node's agent has given the table of `vm`.
@@ -297,6 +304,7 @@ impl Cluster {
             }
             AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
+            AgentAction::RecordLoss(vm) => self.get_agent_node(node).table_losses.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
             AgentAction::AddEarlierRules { vm, gate } => {

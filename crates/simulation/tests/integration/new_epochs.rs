@@ -63,27 +63,6 @@ fn late_table_is_admitted_after_the_vm_has_left_and_returned() {
 }
 
 #[test]
-fn label_continues_an_epoch_only_if_no_other_host_can_have_forwarded() {
-    for is_released in [false, true] {
-        run_scenario(Config::default(), |scenario| {
-            let (target, third) = (scenario.target, scenario.third);
-            lose_handoff(scenario);
-            let earlier_epoch = scenario.get_table_label(target, "vm").epoch;
-            let staged_epoch = scenario.stage(third);
-            if is_released {
-                scenario.release(target, staged_epoch);
-                scenario.wait_for_gate(LEASE, third);
-            }
-            scenario.finish(staged_epoch, Abort);
-            scenario.wait_for_convergence();
-            let label = scenario.get_table_label(target, "vm");
-            assert!(label.epoch > staged_epoch && label.get_delivery_deadline().is_some());
-            assert_eq!(label.continues_epoch(earlier_epoch), !is_released);
-        });
-    }
-}
-
-#[test]
 fn source_that_is_down_at_an_abort_awaits_the_table_of_its_target() {
     for exit in [Exit::Crash, Exit::Shutdown] {
         run_scenario(Config::default(), |scenario| {
@@ -115,7 +94,6 @@ fn table_of_a_cold_move_gets_no_earlier_version() {
         scenario.place("vm", target);
         scenario.wait_for_gate(LEASE * 3, target);
         scenario.enforce_change("web", LEASE);
-        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
         assert!(scenario.list_earlier_versions(target, "vm").is_empty());
     });
 }

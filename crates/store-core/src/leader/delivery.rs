@@ -458,6 +458,7 @@ mod tests {
         let id: Id = "host".parse().unwrap();
         let peer = Peer { host: id.clone(), handoff_address: String::from_utf8(vec![0; MAX_EFFECT_BYTES]).unwrap() };
         let view = VmView {
+            arrival: Default::default(),
             modified: 1,
             spec_version: 1,
             tenant: id.clone(),

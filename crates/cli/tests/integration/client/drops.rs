@@ -1,7 +1,7 @@
 //! A VM's counters and recent drops, through the API.
 
 use epochwall_harness::cluster::ClusterConfig;
-use epochwall_harness::probe::{Prober, create_tcp_header};
+use epochwall_harness::probe::{Prober, build_frame, create_tcp_header};
 use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
@@ -86,6 +86,9 @@ fn queries_are_limited_for_each_tenant_and_name_a_silent_host() {
 
 #[test]
 fn explain_gives_the_ports_verdict_in_a_tracked_and_in_a_revoked_connection() {
+    // A reply in a tracked connection is no SYN.
+    const TCP_FLAGS_OFFSET: usize = 47;
+    const TCP_ACK: u8 = 0x10;
     let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(60_000));
     cluster.create_vm("acme", "host-0");
     let operator = cluster.get_operator();
@@ -100,7 +103,11 @@ fn explain_gives_the_ports_verdict_in_a_tracked_and_in_a_revoked_connection() {
     let check_reply = |port: u16, expected: &str| {
         let explanation = explain_reply(port);
         let header = create_tcp_header(([10, 0, 0, 5], 80), ([203, 0, 113, 9], port));
-        let reply = RUNTIME.block_on(prober.send_packet("host-0", "acme-vm", Direction::Egress, &header)).unwrap();
+        let mut frame = build_frame(&header).unwrap();
+        if port == 50_000 {
+            frame[TCP_FLAGS_OFFSET] = TCP_ACK;
+        }
+        let reply = RUNTIME.block_on(prober.send_frame("host-0", "acme-vm", Direction::Egress, &frame)).unwrap();
         assert_eq!(
             [explanation["verdict"] == "forward", reply.is_forwarded()],
             [expected == "forward"; 2],

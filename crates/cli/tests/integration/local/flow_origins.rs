@@ -95,9 +95,11 @@ fn table_stays_lost_after_a_second_crash_before_the_first_view() {
 }
 
 #[test]
-fn table_counts_as_lost_after_a_restore_of_the_store() {
+fn table_survives_a_restore_of_the_store() {
     let fixture = Fixture::start();
     fixture.set_udp_rules(true);
+    let request = PacketHeader { protocol: 17, source_port: 53, ..create_inbound_header(5000) };
+    assert!(fixture.send_packet("host-0", Direction::Ingress, &request).is_forwarded());
     fixture.read_text("host-0", "cluster backup backup");
     let get_epoch = || fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(23)).epoch;
     let (old_epoch, backup) = (get_epoch(), fixture.cluster.get_directory().join("backup"));
@@ -111,18 +113,13 @@ fn table_counts_as_lost_after_a_restore_of_the_store() {
     wait_until("the gate is open at a new epoch", || get_epoch() > old_epoch);
     assert!(is_reply_forwarded(&fixture, "host-0", 5000));
     fixture.set_udp_rules(false);
-    assert!(!is_reply_forwarded(&fixture, "host-0", 5000));
+    assert_eq!([5000, 5001].map(|port| is_reply_forwarded(&fixture, "host-0", port)), [false, true]);
 }
 
 #[test]
 fn revoked_flow_of_a_lost_table_stays_revoked_through_restarts() {
     let fixture = Fixture::start();
-    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
-    let path = fixture.get_data_directory("host-0").join(format!("recent-rules-{}/vm@current", boot_id.trim()));
-    wait_until("the first version is recorded", || path.exists());
-    let first_bytes = std::fs::read(&path).unwrap();
     fixture.set_udp_rules(true);
-    wait_until("the second version is recorded", || std::fs::read(&path).unwrap() != first_bytes);
     fixture.cluster.kill_node("host-0").unwrap();
     fixture.cluster.clear_runtime_directory("host-0").unwrap();
     fixture.set_udp_rules(false);

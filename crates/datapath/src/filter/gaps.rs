@@ -1,0 +1,107 @@
+//! Decides a permitted packet without an entry, which may be a reply in a connection whose entry is missing.
+
+use epochwall_policy::{Action, Direction, PacketHeader, protocol};
+
+use super::policies::{PolicyTracker, Query};
+use super::{Context, VmState};
+use crate::Gate;
+use crate::connections::{Gap, Origins};
+use crate::flow::{Flow, FlowKey, reverse_direction, to_bits};
+
+/// What a gap means for one packet.
+pub(super) enum GapVerdict {
+    /// It is no reply in a missing connection, or its own rule decides it anyway.
+    Unaffected,
+    /// It may be a reply in a connection that the rules now deny.
+    Revoked,
+    /// Either side may have opened its flow. The entry gets `origins`, and `action` from the rules of both.
+    Ambiguous { origins: Origins, action: Action },
+}
+
+/// Returns the verdict on a connection that needs two rules with these actions.
+pub(super) fn combine_actions(actions: [Action; 2]) -> Action {
+    [Action::Deny, Action::AllowStateless].into_iter().find(|action| actions.contains(action)).unwrap_or(Action::Allow)
+}
+
+impl PolicyTracker {
+    /// Returns the verdict on a connection with `key` whose first packet had direction `origin`.
+    #[cold]
+    pub(super) fn classify_origin(&self, gate: &Gate, key: &FlowKey, origin: Direction) -> Action {
+        let mut queries = [Query::new(key, origin)];
+        self.classify(gate, &mut queries);
+        queries[0].get_entry_action()
+    }
+}
+
+impl VmState {
+    /// Whether the rules may have allowed an unexpired connection that `gap` covers. `policies` has adopted `gate`.
+    fn may_gap_hide(
+        &self,
+        (gate, policies): (&Gate, &PolicyTracker),
+        key: &FlowKey,
+        origin: Direction,
+        gap: Gap,
+        now: u64,
+    ) -> bool {
+        let first_revision = if let Gap::Late { first_revision } = gap { first_revision } else { 0 };
+        if key.get_protocol() == protocol::TCP {
+            return first_revision < gate.version;
+        }
+        let oldest_packet_time = now.saturating_sub(self.connections.get_lifetime(key));
+        let enforced_revision = self.policies.find_enforced_revision(gate, oldest_packet_time);
+        policies.may_have_allowed(gate, key, origin, first_revision.max(enforced_revision))
+    }
+
+    /// `own_action` is that of the rule for the packet's own direction.
+    #[cold]
+    pub(super) fn check_gaps(&self, context: &Context<'_>, flow: &Flow, own_action: Action) -> GapVerdict {
+        let (&Context { gate, direction, now, .. }, key) = (context, &flow.key);
+        let origin = reverse_direction(direction);
+        // A SYN or an echo request answers nothing, and other ICMP messages have no entries.
+        let may_be_reply = flow.can_open != key.shows_origin();
+        let Some(gap) = may_be_reply.then(|| self.connections.find_gap(key, origin, now)).flatten() else {
+            return GapVerdict::Unaffected;
+        };
+        let reverse_action = self.policies.classify_origin(gate, key, origin);
+        if reverse_action != Action::Allow && !self.may_gap_hide((gate, &self.policies), key, origin, gap, now) {
+            return GapVerdict::Unaffected;
+        }
+        match combine_actions([own_action, reverse_action]) {
+            Action::Deny => GapVerdict::Revoked,
+            _ if key.shows_origin() => GapVerdict::Unaffected,
+            action @ Action::Allow if gap != Gap::Lost => {
+                GapVerdict::Ambiguous { origins: Origins::Provisional, action }
+            }
+            action => GapVerdict::Ambiguous { origins: Origins::Both, action },
+        }
+    }
+
+    /// See [`crate::ConnectionTable::has_connection`].
+    pub fn has_connection(
+        &self,
+        gate: &Gate,
+        origin: Direction,
+        header: &PacketHeader,
+        is_revoked: bool,
+        now: u64,
+    ) -> bool {
+        let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
+        let addresses = [source, destination].map(to_bits);
+        let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
+        let store = &self.connections;
+        let mut indexes = store.find_live_entries(key, now).peekable();
+        if indexes.peek().is_none() {
+            let gap = store.find_gap(&key, origin, now).filter(|_| is_revoked);
+            return gap.is_some_and(|gap| {
+                PolicyTracker::from_gate(gate)
+                    .is_some_and(|policies| self.may_gap_hide((gate, &policies), &key, origin, gap, now))
+            });
+        }
+        indexes.any(|index| {
+            let entry = store.get(index);
+            let is_replaceable = entry.is_closed() || is_revoked && store.is_replaceable(index, now);
+            // An entry with both origins passes only what each direction's own rule allows.
+            if entry.has_both_origins() { is_revoked } else { entry.get_origin() == origin && !is_replaceable }
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Only a placement opens a gate with neither a complete table nor a gap.
+
+use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
+use epochwall_simulation::workload::parse_id;
+use epochwall_state::Decision::{Abort, Cutover};
+use epochwall_state::command::Command;
+
+use crate::scenario::*;
+
+fn has_gap(scenario: &Scenario, host: NodeId) -> bool {
+    scenario.count_table_losses(host, "vm") > 0
+        || scenario.get_table_label(host, "vm").get_delivery_deadline().is_some()
+}
+
+#[test]
+fn placement_handoff_and_intact_file_leave_no_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        scenario.migrate(source, target);
+        scenario.restart_node(target, Exit::Crash);
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(!has_gap(scenario, source) && !has_gap(scenario, target));
+        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
+        scenario.place("vm", third);
+        scenario.wait_for_gate(LEASE * 3, third);
+        assert!(!has_gap(scenario, third));
+    });
+}
+
+#[test]
+fn vm_of_an_earlier_session_without_a_table_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.restart_node(source, Exit::PowerLoss);
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert!(has_gap(scenario, source));
+    });
+}
+
+#[test]
+fn recovered_source_without_a_table_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.restart_node(source, Exit::PowerLoss);
+        scenario.wait(LEASE * 3);
+        scenario.finish(epoch, Abort);
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert!(scenario.count_table_losses(source, "vm") > 0);
+    });
+}
+
+#[test]
+fn target_that_loses_its_copy_after_the_source_has_died_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Stopped(source, Exit::Shutdown));
+        scenario.wait(LEASE);
+        scenario.restart_node(target, Exit::PowerLoss);
+        scenario.wait(LEASE * 3);
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
+fn source_that_gets_its_vm_back_from_a_dead_target_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.migrate(source, target);
+        let (epoch, _) = scenario.get_gate("vm").unwrap();
+        scenario.wait(millis(100));
+        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
+        scenario.accept(Command::RevertMigration { id: parse_id("vm"), epoch });
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert!(has_gap(scenario, source));
+    });
+}
+
+#[test]
+fn target_whose_copy_is_from_before_a_recovery_of_the_source_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait_for_gate(LEASE * 3, source);
+        scenario.finish(epoch, Cutover);
+        scenario.wait(LEASE * 3);
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(scenario.count_table_losses(target, "vm") > 0);
+    });
+}

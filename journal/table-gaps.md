@@ -1,0 +1,60 @@
+# Gaps instead of rule histories
+
+## The problem
+
+A host that lacks the entry of a UDP flow cannot tell a reply from a first packet. If it guesses "first packet", the flow outlives its real rule. If it
+always guesses "reply", it drops DNS. Release 0.3 answered "was the reverse allowed recently?" from three partial copies of the log on each host: versions saved
+in a late table, `recent-rules` files, and a list of recent revocations for evictions. Each had a size limit, and beyond it was either blind or dropped by blocks of 2,048 ports.
+
+The evidence that patching had stopped converging:
+
+- Ten known issues had this one cause, four of them wrong answers. Each repair had traded a wrong answer for a drop, or the reverse.
+- `history_load.py` failed with five of five new seeds, on 1,886 dropped UDP probes. 65% were at a later epoch than the VM's first drop: the late state followed the VM for 16 minutes.
+- Three more wrong answers appeared: a restore reopened a revoked flow, a stateless rule hid an origin, and a stale TCP entry admitted a reverse connection through a fleet `deny`.
+
+## The design
+
+For every unexpired flow, the table has an entry whose origins include the true one, or a gap that covers the flow. The store says what was revoked
+(`revocation-records.md`). One function, `check_gaps`, replaces three branches of the filter.
+
+| Decision | Why |
+|---|---|
+| A loss stores only its expiry | An unexpired flow was allowed within one timeout. So "the version enforced one timeout ago", evaluated at the packet, is always a valid start. The first plan stored a revision in each gap |
+| A late gap starts at a checkpoint | Each export ends with the source's version. Without it, a revocation minutes before the staging drops new flows |
+| The late gap stays in the agent's label | Its end is a fact of the grants, and the handoff of 0.3 already carries it. In the table it would become a permanent loss on the next host, although the entries can still follow |
+| Gap expiries are exported after they have passed | A late table confirms an origin by the absence of its key only if it had no gap when the target saw the first packet. 0.3 dropped ended gaps from exports |
+| A missing file is the loss | Every labeled table has a file, empty until first use. That replaces the host-wide marker, the `unsaved-tables` record and the `@lost` files. A full directory now affects only the table that could not grow |
+| The view says how a VM arrived | A host cannot tell `place` from a recovered source or a missed staging. All three are a new active grant without a table. The store derives the answer from the VM's migration; only a reverted cutover needed a new field |
+| A stopping source says that its copy is final | It has closed its ports for good. This was the most common trigger of the drops |
+| An entry with both origins has a stream's timeout | The entry that it stands for may have been a stream, and the gap can end before that one would have |
+
+## Ordering TCP entries
+
+0.3 ordered merges with four flags and a label field, and still lost to "another epoch, then a late record". `reversal_model.rs` copies any table to any host at any time:
+
+| Order between opposite origins | Result |
+|---|---|
+| The record wins, or the entry wins | Counterexample |
+| The later epoch of use | Counterexample: a target uses its stale copy for the new connection's segments |
+| The epoch of the first packet | Counterexample: two connections in one epoch |
+| Epoch and time, stamped only when the direction changes | Counterexample: the ports are reused in the old direction |
+| Epoch and time of the VM's last SYN or SYN-ACK | No violation |
+
+The first packet does not order two states of *one* connection, such as a returned table that has seen the close. So the stamp also has the epoch of the last use, and takes 24 bytes instead of the planned 16.
+It is a separate array in the same file, which a hit never reads. A union of origins for TCP was the simpler option, but cuts a permitted connection when the other rule goes. It remains for entries of 0.3, which have no stamp.
+
+## What the checks found
+
+- `gap_model.rs` has no violation, and a counterexample for each of ten mutations. Its searches are in the test's output.
+- `lossless.rs` runs the real filter against a table that loses nothing. Every difference must have a named cause. Its first failure was the test's own: with a frozen clock, two processes issued the same stamp.
+- The unit tests found an overflow on the deadline of a staged table, which is `Duration::MAX`.
+- A first version added 5 s to the timeout for the transit of records. A case with an 8 s timeout then dropped DNS. The allowance protected nothing: transit prolongs a real entry, not a missing one.
+
+## Not done, and why
+
+| Idea | Why not |
+|---|---|
+| Aging a record in transit | It needs a request to echo in each chunk. A slow record only prolongs the idle timeout of an entry that still needs its rule |
+| Refusing timeouts over 16 minutes | An expired record answers "may have allowed", so they are safe |
+| Dropping a copied TCP entry during a late gap | The source may have seen the same ports reused in the other direction since the copy. The target cannot tell that from the old connection: a busy one has moved its sequence numbers just as far. Dropping would cut every outbound connection after a source's crash, so the copy decides until the table arrives |
+| A bounded, exact record of evictions | Impossible under an unbounded flood. Two known issues remain |
