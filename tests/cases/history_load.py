@@ -1365,7 +1365,10 @@ class Judge:
                     ]
                 if suffix == "explain":
                     action = select_action(state, name, "ingress", query["source"], int(query["destination_port"]))
-                    return get_vm_version(state, name) == reply["version"] and (reply["verdict"] == "forward") == (
+                    # The probes judge closed gates. The reason still gives the verdict of the rules.
+                    is_closed = reply.get("port_state") in ("gate_closed", "lease_expired")
+                    is_allowed = reply["verdict"] == "forward" or is_closed and "allows the packet" in reply["reason"]
+                    return get_vm_version(state, name) == reply["version"] and is_allowed == (
                         action in ("allow", "allow-stateless")
                     )
                 if collection == "vms":
