@@ -100,6 +100,10 @@ fn table_survives_a_restore_of_the_store() {
     fixture.set_udp_rules(true);
     let request = PacketHeader { protocol: 17, source_port: 53, ..create_inbound_header(5000) };
     assert!(fixture.send_packet("host-0", Direction::Ingress, &request).is_forwarded());
+    // The flow becomes a stream, which outlasts the restore.
+    assert!(is_reply_forwarded(&fixture, "host-0", 5000));
+    std::thread::sleep(std::time::Duration::from_millis(2100));
+    assert!(is_reply_forwarded(&fixture, "host-0", 5000));
     fixture.read_text("host-0", "cluster backup backup");
     let get_epoch = || fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(23)).epoch;
     let (old_epoch, backup) = (get_epoch(), fixture.cluster.get_directory().join("backup"));

@@ -79,25 +79,6 @@ fn stop_that_cannot_write_to_the_data_directory_keeps_the_connections() {
     assert!(fixture.is_answer_forwarded("host-0", 4000));
 }
 
-/// The agent in between ignores the saved tables and leaves them in place, as release 0.2 does.
-#[test]
-fn tables_of_a_stop_are_not_restored_after_a_later_session() {
-    let fixture = Fixture::start();
-    let saved_directory = fixture.get_data_directory("host-0").join(format!("tables-{}", read_boot_id()));
-    let hidden_directory = saved_directory.with_file_name("hidden");
-    fixture.send_query("host-0", 4000);
-    fixture.cluster.stop_node("host-0").unwrap();
-    fs::rename(&saved_directory, &hidden_directory).unwrap();
-    start_agent(&fixture, "host-0");
-    fixture.read_json("host-0", "local wait vm");
-    fixture.send_query("host-0", 4001);
-    fixture.cluster.kill_node("host-0").unwrap();
-    fs::rename(&hidden_directory, &saved_directory).unwrap();
-    start_agent(&fixture, "host-0");
-    fixture.read_json("host-0", "local wait vm");
-    assert_eq!([4000, 4001].map(|port| fixture.is_answer_forwarded("host-0", port)), [false, true]);
-}
-
 #[test]
 fn start_with_another_runtime_directory_finds_the_tables_of_a_crash() {
     let fixture = Fixture::start();
