@@ -66,13 +66,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A witness is down and has not been replaced, which weakens leases during a store outage."
+          summary: "A witness is down, which weakens leases during a store outage."
       - alert: EpochwallNoDedicatedWitnessSet
         expr: max(epochwall_store_witnesses) == 0 and count(up{job="epochwall-witness"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "The dedicated witnesses form no set, so a store outage would stop all traffic; see `epochwall cluster status`."
+      - alert: EpochwallWitnessSlotsNotFixed
+        expr: max(epochwall_store_witness_slots_are_fixed) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The witness slots are not fixed, so a recovery would need an attestation; see `epochwall cluster status`."
       - alert: EpochwallWitnessesUnreachable
         expr: epochwall_agent_witnesses_unreachable == 1
         for: 5m
@@ -84,7 +90,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The witness on {{ $labels.instance }} may renew no leases: it is cut off from the store, or another witness or a store node has its id."
+          summary: "The witness on {{ $labels.instance }} may renew no leases: it is cut off from the store, or refused; see `epochwall cluster status`."
       - alert: EpochwallOldWitnessSet
         expr: max(epochwall_store_old_witness_sets) > 0
         for: 10m

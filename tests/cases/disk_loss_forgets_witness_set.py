@@ -21,7 +21,7 @@ OBSERVATION_SECONDS = 20
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.call_api("GET", "/v1/vms/vm", store="store-2")
         is_total_loss = "--all-old-disks" in sys.argv

@@ -105,6 +105,10 @@ def build_probe(tag, vm, direction, vm_port, remote_port):
     )
 
 
+def format_witness_slots(witnesses):
+    return [f"{witness}={get_address(witness)}:{LINK_PORT}" for witness in witnesses]
+
+
 class Cluster:
     do_stores_list_pool = False
     # The operator token that a restore has suspended, until `approve_tokens`.
@@ -155,10 +159,22 @@ class Cluster:
             *arguments, "--api", urls, "--ca-file", self.certificates / "ca.pem", "--token", self.token, **options
         )
 
+    def list_slot_witnesses(self):
+        """Returns the witnesses that `store init` names. Without any, and with an earlier release, the slots are open."""
+        witnesses = vars(self).get("witnesses", [])
+        return witnesses if len(witnesses) in (3, 5) and self.supports_witness_slots() else []
+
+    def supports_witness_slots(self):
+        return "--witness " in self.run_command("store", "init", "--help").stdout
+
+    def set_witness_slots(self, witnesses):
+        self.run_client("cluster", "set-witnesses", *format_witness_slots(witnesses), "--confirm-images-destroyed")
+
     def initialize_store(self, *flags, **options):
         voters = [part for store in self.stores for part in ("--voter", f"{store}={get_address(store)}:{LINK_PORT}")]
         first = self.stores[0]
         self.is_restoring = "--from-backup" in flags or "--from-data-directory" in flags
+        slots = [] if self.is_restoring else format_witness_slots(self.list_slot_witnesses())
         result = self.run_command(
             "store",
             "init",
@@ -167,6 +183,7 @@ class Cluster:
             "--id",
             first,
             *voters,
+            *(f"--witness={slot}" for slot in slots),
             *flags,
             **options,
         )

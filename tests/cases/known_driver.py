@@ -26,11 +26,21 @@ def require(condition, message):
 
 class Cluster(fault_driver.Cluster):
     """`role_flags` maps a role to additional flags, `node_environments` a node to additional environment variables, and
-    `relay_seeds` a host to the nodes in its --relays."""
+    `relay_seeds` a host to the nodes in its --relays. With `has_witness_slots`, `store init` names the witnesses
+    although only `add_witnesses` starts them."""
 
-    def __init__(self, has_witnesses=True, role_flags=None, node_environments=None, relay_seeds=None, **options):
+    def __init__(
+        self,
+        has_witnesses=True,
+        has_witness_slots=False,
+        role_flags=None,
+        node_environments=None,
+        relay_seeds=None,
+        **options,
+    ):
         super().__init__(**{"relay_count": 2, **options})
         self.store_pool, self.witnesses, self.has_initial_witnesses = self.stores, [], has_witnesses
+        self.has_witness_slots = has_witnesses or has_witness_slots
         self.role_flags, self.node_environments, self.relay_seeds = (
             role_flags or {},
             node_environments or {},
@@ -43,6 +53,9 @@ class Cluster(fault_driver.Cluster):
         except BaseException:
             self.__exit__()
             raise
+
+    def list_slot_witnesses(self):
+        return WITNESSES if self.has_witness_slots and self.supports_witness_slots() else []
 
     def initialize_store(self, *flags, **options):
         result = super().initialize_store(*flags, **options)

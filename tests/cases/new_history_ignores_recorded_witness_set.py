@@ -31,6 +31,7 @@ def check_new_history(is_control):
         images = {store: cluster.copy_disk(store) for store in cluster.stores}
 
         cluster.start_nodes(*remote_witnesses)
+        cluster.set_witness_slots(remote_witnesses)
         if wait_until(lambda: find_dedicated_set(cluster), 20) is None:
             raise RuntimeError("the witness set was not installed")
         print("id of the lost witness set:", find_dedicated_set(cluster))

@@ -21,6 +21,8 @@ class OperatorCluster(fault_driver.Cluster):
         super().__init__(lease_ms=lease_ms, **options)
         self.witnesses = [f"witness-{index}" for index in range(witness_count)]
         self.issue_flags = list(issue_flags)
+        # Otherwise the slots stay open until the first write, and a recovery before that needs an attestation.
+        self.store_flags += [] if witness_count else ["--witnesses", "0"]
 
     def __enter__(self):
         try:

@@ -26,11 +26,11 @@ def list_violations():
         cluster.run_client("cluster", "backup", backup_file)
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         cluster.add_witnesses()
+        cluster.set_witness_slots(cluster.witnesses)
         cluster.add_host()
         wait_until(lambda: cluster.get_agent_status("host-1").get("lease_remaining_ms"), 45)
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
-        # No witness set is installed while half of the listed hosts are down.
         wait_until(lambda: cluster.send_request("DELETE", "/v1/hosts/host-0")[0] == 200, 45)
         cluster.wait_until_ready(live_host_count=1)
 

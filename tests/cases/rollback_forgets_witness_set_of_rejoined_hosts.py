@@ -24,7 +24,7 @@ def has_dedicated_set(cluster):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=3, lease_ms=2000) as cluster:
+    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=3, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         later_hosts = ["host-1", "host-2"]
         cluster.stop_nodes(*later_hosts, signal_number=signal.SIGTERM)

@@ -15,7 +15,7 @@ OBSERVATION_SECONDS = 10
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=2, lease_ms=2000) as cluster:
+    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=2, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         images = {} if IS_CONTROL else {"host-1": cluster.copy_disk("host-1")}
         for store in cluster.stores:

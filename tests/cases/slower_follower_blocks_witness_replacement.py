@@ -1,8 +1,8 @@
 """A follower whose `fdatasync` takes 2 s still keeps a spare from replacing a dead witness.
 
 Trigger: every voter runs and is ready, and each `fdatasync` of the follower store-2 takes 2 s. A client writes 20 times a
-second. One of three witnesses stops, and a spare runs. Later a second witness stops, and then the store.
-Expected (D3, D1; "Both wait until every voter is running"): the spare replaces the first witness after 10 s, so a majority
+second. One of three witnesses stops, and the operator gives its slot to a spare. Later a second witness stops, and then the store.
+Expected (D3, D1): the spare replaces the first witness once every voter has stored the change, so a majority
 of the set survives the second failure, and traffic survives the store's outage.
 Got: no set is installed while the writes last, and the host drops all traffic.
 `--control` leaves the disk fast. With `--slowest`, each `fdatasync` takes 4 s.
@@ -48,6 +48,7 @@ def check_case(is_control):
         threading.Thread(target=write_policies, daemon=True).start()
         time.sleep(1)
         cluster.stop_nodes(WITNESSES[0])
+        cluster.set_witness_slots([*WITNESSES[1:], SPARE])
         seconds = wait_until(lambda: SPARE in list_members(cluster), REPLACEMENT_TIMEOUT_SECONDS, 0.2)
         statuses = [cluster.send_request("GET", "/readyz", store=store)[0] for store in cluster.stores]
         print(f"seconds until the replacement: {seconds}; members: {list_members(cluster)}; /readyz: {statuses}")

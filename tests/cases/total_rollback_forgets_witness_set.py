@@ -27,7 +27,9 @@ def has_dedicated_set(cluster):
 
 def list_violations():
     third_hosts = ["host-2"] * ("--third-host" in sys.argv)
-    with Cluster(has_witnesses=False, relay_count=1, host_count=2 + len(third_hosts), lease_ms=2000) as cluster:
+    with Cluster(
+        has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=2 + len(third_hosts), lease_ms=2000
+    ) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes("host-1")
         for store in cluster.stores:

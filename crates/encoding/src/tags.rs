@@ -35,6 +35,8 @@ define_tags! {
     IS_ROLLBACK = 50,
 
     // Witnesses, from 60.
+    WITNESS_SLOTS = 60,
+    WITNESS_MACHINE = 61,
 
     // Restores and credentials, from 80.
 

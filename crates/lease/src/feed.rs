@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_protocol::lineage::{Era, EraField, Position};
 use epochwall_protocol::messages::WitnessView;
 use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::datagram::SerialDigest;
+use super::slots::MachineId;
 use super::table::{Floor, HostTerms, LeaseTable, Settings};
 use super::witness::WitnessPhase;
 
@@ -49,13 +51,8 @@ pub enum StoreToWitness {
     RevokedSerials(Vec<String>),
     /// Asks for [`WitnessToStore::Serials`] of these hosts.
     QuerySerials(Arc<Vec<HostIndex>>),
-}
-
-impl StoreToWitness {
-    /// Returns whether release 0.2 can decode it. No fence needs the other messages.
-    pub fn is_in_first_version(&self) -> bool {
-        matches!(self, Self::Update(_) | Self::Query(_) | Self::Keepalive | Self::QueryApprovalAges)
-    }
+    /// Why the leader does not accept this process, or `None` if it does. Only for a witness that states its machine.
+    Refusal(Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +71,8 @@ pub struct WitnessStatus {
     /// How long approvals from before this process or this history can still last, including the drift margin.
     pub inherited_wait: Duration,
     /// Its record, while the history of its table has not fenced the earlier ones.
-    pub earlier_view: Option<WitnessView>,
+    pub earlier_view: Option<Box<WitnessView>>,
+    pub machine: Extension<MachineId, { tags::WITNESS_MACHINE }>,
 }
 
 impl WitnessStatus {

@@ -5,7 +5,8 @@
 //! majority of any one witness set grants a lease. The leader's [`Fencer`] raises the floor of a late host, and counts
 //! the host as enforcing it once the earlier approvals of a majority of every set have ended.
 //!
-//! Besides the bound on clock drift, safety assumes that a witness's id and address belong to one process at a time.
+//! Besides the bound on clock drift, safety assumes that a store node's id and address belong to one process at a time.
+//! For a dedicated witness, its [`WitnessSlot`] checks that.
 
 #![forbid(unsafe_code)]
 
@@ -14,6 +15,7 @@ mod feed;
 mod fencer;
 mod renewer;
 mod round_trip;
+mod slots;
 mod table;
 mod timing;
 mod witness;
@@ -28,8 +30,9 @@ pub use fencer::{
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use round_trip::PingMeter;
+pub use slots::{MachineId, SlotList, SlotListError, SlotState, WitnessRefusal, WitnessSlot};
 pub use table::{
-    ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE,
+    ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE, SlotCommand,
     get_unlisted_set_id,
 };
 pub use timing::{BACKLOG_TIMEOUT, LISTING_DELAY, STATUS_INTERVAL, STATUS_TIMEOUT};

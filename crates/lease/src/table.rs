@@ -1,8 +1,11 @@
 //! The replicated state of leases.
 
+mod slots;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, Lineage};
 use epochwall_protocol::messages::{Member, Secret, SessionTerms, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
@@ -10,8 +13,10 @@ use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+pub use self::slots::SlotCommand;
 use super::datagram::Signer;
 use super::feed::TableUpdate;
+use super::slots::WitnessSlots;
 
 pub const MIN_LEASE: Duration = Duration::from_millis(100);
 pub const MAX_LEASE: Duration = Duration::from_secs(600);
@@ -64,6 +69,7 @@ pub enum LeaseCommand {
         lease: Option<Duration>,
     },
     /// Void unless `replaces` is the revision of the witness's registration, so that a dead process displaces no live one.
+    /// From feature level 4, the leader proposes [`SlotCommand::Register`] instead.
     RegisterWitness {
         id: Id,
         nonce: u64,
@@ -79,10 +85,11 @@ pub enum LeaseCommand {
         set: SetId,
     },
     /// Lists dedicated witnesses that a later entry may install, so that a log which lacks that entry still fences them.
-    /// Needs feature level 3.
+    /// Only release 0.3 proposes it.
     AnnounceSet {
         members: Vec<Member>,
     },
+    Slots(SlotCommand),
 }
 
 /// The committed incarnation of a witness.
@@ -145,6 +152,7 @@ pub struct LeaseTable {
     /// `hosts` by that revision.
     host_changes: OrdSet<(Revision, HostIndex)>,
     probation_hosts: OrdSet<HostIndex>,
+    slots: Extension<WitnessSlots, { tags::WITNESS_SLOTS }>,
 }
 
 impl LeaseTable {
@@ -170,6 +178,7 @@ impl LeaseTable {
             hosts: OrdMap::new(),
             host_changes: OrdSet::new(),
             probation_hosts: OrdSet::new(),
+            slots: Extension::NONE,
         }
     }
 
@@ -191,18 +200,15 @@ impl LeaseTable {
         table
     }
 
-    /// Returns whether the relays of release 0.1 may still renew leases.
-    pub fn has_inherited_set(&self) -> bool {
-        self.list_sets().iter().any(|set| set.kind == SetKind::Inherited && set.status != SetStatus::Stopped)
-    }
-
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
     /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, and the unlisted set
     /// stays until an operator has attested that it is stopped.
     pub fn start_history(&self, history: HistoryId) -> Self {
         let mut table = Self::new(history, self.settings.lease);
+        *table.slots = self.slots.as_ref().map(WitnessSlots::start_history);
         let mut sets = self.settings.sets.clone();
+        sets.iter_mut().flat_map(|set| &mut set.members).for_each(|member| *member = self.resolve_member(member));
         sets.retain(|set| set.kind != SetKind::Unlisted);
         for set in &mut sets {
             let is_stopped = set.kind != SetKind::Dedicated || set.status == SetStatus::Stopped;
@@ -254,7 +260,9 @@ impl LeaseTable {
                 if self.settings.registrations.get(id).map(|old| old.revision) == replaces =>
             {
                 self.edit_settings(revision).registrations.insert(id.clone(), Registration { nonce, revision });
+                self.slots.iter_mut().for_each(|slots| slots.remove_occupant(id));
             }
+            LeaseCommand::Slots(ref command) => self.apply_slot_command(revision, command),
             // A witness at revision `id` approves for the set, and fences before this entry did not cover the set.
             // So no floor may lie between the two.
             LeaseCommand::InstallSet { id, kind, ref members } if id == self.revision => {
@@ -269,12 +277,7 @@ impl LeaseTable {
                     sets.push(WitnessSet { id, kind, members: members.clone(), status: SetStatus::Current });
                 }
             }
-            LeaseCommand::AnnounceSet { ref members } => {
-                // No installed set gets this id, so the announcement's retirement cannot remove one.
-                let id = revision - 1;
-                let (kind, status) = (SetKind::Dedicated, SetStatus::Replaced { revision: id });
-                self.edit_settings(revision).sets.push(WitnessSet { id, kind, members: members.clone(), status });
-            }
+            LeaseCommand::AnnounceSet { ref members } => self.announce_set(revision, members.clone()),
             LeaseCommand::RetireSet { set } => {
                 let is_retired = |other: &WitnessSet| other.id == set && other.status != SetStatus::Current;
                 if let Some(index) = self.settings.sets.iter().position(is_retired) {
@@ -403,6 +406,14 @@ impl LeaseTable {
             settings: (self.settings_revision >= first_revision).then(|| self.settings.clone()),
             hosts: hosts.collect(),
         }
+    }
+
+    /// Lists a set that fences must cover, and that no agent is told of.
+    fn announce_set(&mut self, revision: Revision, members: Vec<Member>) {
+        // No installed set gets this id, so the announcement's retirement cannot remove one.
+        let id = revision - 1;
+        let (kind, status) = (SetKind::Dedicated, SetStatus::Replaced { revision: id });
+        self.edit_settings(revision).sets.push(WitnessSet { id, kind, members, status });
     }
 
     fn get_terms(&self, host: HostIndex) -> HostTerms {

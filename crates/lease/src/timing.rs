@@ -27,8 +27,8 @@ pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A witness whose last status is older than this is unhealthy.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A dedicated witness that has been unhealthy for this long is replaced.
-pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
+/// A dedicated set that has lacked a healthy majority for this long is withdrawn.
+pub(super) const WITHDRAWAL_DELAY: Duration = Duration::from_secs(10);
 /// A set that more witnesses could join is installed once its members have been the same for this long.
 pub(super) const SETTLING_DELAY: Duration = Duration::from_millis(500);
 
@@ -76,9 +76,9 @@ pub(super) const PROBATION_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// When no more hosts may go on probation, one that has been prompt for this long makes room.
 pub(super) const EVICTION_QUIET_PERIOD: Duration = Duration::from_secs(10);
 
-// One lost status message must not make a witness unhealthy, and a replacement waits far longer.
+// One lost status message must not make a witness unhealthy, and a withdrawal waits far longer.
 const _: () = assert!(is_shorter(STATUS_INTERVAL.saturating_mul(2), STATUS_TIMEOUT));
-const _: () = assert!(is_shorter(STATUS_TIMEOUT, REPLACEMENT_DELAY));
+const _: () = assert!(is_shorter(STATUS_TIMEOUT, WITHDRAWAL_DELAY));
 // A late host is listed before its floor is due.
 const _: () = assert!(is_shorter(LISTING_DELAY, FLOOR_DELAY));
 // One lost tick does not count as a stall of the leader.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use az::SaturatingAs;
+use epochwall_encoding::Extension;
 use epochwall_protocol::lineage::{Continuity, Position, encode_era_field};
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessView};
 use epochwall_protocol::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
@@ -17,6 +18,7 @@ use super::feed::{
     AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, SerialStatement, StoreToWitness, TableUpdate, WitnessStatus,
     WitnessToStore,
 };
+use super::slots::MachineId;
 use super::table::{Floor, HostTerms, Settings};
 use super::timing::{LEADER_SILENCE_TIMEOUT, MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR, ROUND_TRIPS_PER_LEASE};
 use epochwall_protocol::messages::MemberTag;
@@ -84,7 +86,9 @@ pub struct Witness {
     pub record: Option<WitnessView>,
     member: Member,
     tag: MemberTag,
+    machine: MachineId,
     nonce: u64,
+    refusal: Option<String>,
     started_at: Time,
     /// When the approvals of a predecessor, or of an earlier history, have surely ended.
     inherited_end_at: Time,
@@ -102,13 +106,15 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// `nonce` is random. At `now`, this process must already own the member's address.
-    pub fn new(member: Member, nonce: u64, now: Time) -> Self {
+    /// `nonce` is random. At `now`, this process must already own the member's address and `machine`.
+    pub fn new(member: Member, machine: MachineId, nonce: u64, now: Time) -> Self {
         Self {
             record: None,
             tag: member.compute_tag(),
             member,
+            machine,
             nonce,
+            refusal: None,
             started_at: now,
             inherited_end_at: now,
             phase: WitnessPhase::Starting,
@@ -171,6 +177,10 @@ impl Witness {
                 }
                 None
             }
+            StoreToWitness::Refusal(reason) => {
+                self.refusal.clone_from(reason);
+                None
+            }
             StoreToWitness::Keepalive | StoreToWitness::RevokedSerials(_) => None,
         }
     }
@@ -187,12 +197,18 @@ impl Witness {
             divergent_claim: self.divergent_claim,
             phase: self.phase,
             inherited_wait: self.inherited_end_at.saturating_sub(now),
-            earlier_view: self.record.clone().filter(|_| is_record_needed),
+            earlier_view: self.record.clone().filter(|_| is_record_needed).map(Box::new),
+            machine: Extension::new(self.machine),
         }
     }
 
     pub fn get_phase(&self) -> WitnessPhase {
         self.phase
+    }
+
+    /// Returns why the last leader did not accept this process.
+    pub fn get_refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
     }
 
     pub fn get_counters(&self) -> WitnessCounters {

@@ -374,7 +374,7 @@ pub enum Command {
         id: Id,
         edit: Box<NicEdit>,
     },
-    /// Advances the position of every session. Nothing waits for it.
+    /// Advances the position of every session. Only release 0.3 proposes it and the next command.
     InformHosts,
     /// Drops the [`Tables::recent_joins`](crate::Tables::recent_joins) up to the revision `through`.
     RecordInformedHosts {

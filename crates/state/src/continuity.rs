@@ -47,6 +47,9 @@ impl State {
     /// Every session must acknowledge a new era, because it can refuse lost entries only afterwards.
     pub(super) fn start_era(&mut self) {
         self.publish_lineage();
+        if self.lineage.continuity == Continuity::Recovered {
+            self.tables.leases.announce_slots(self.tables.revision);
+        }
         self.effects.has_new_era = true;
         self.record_change();
     }

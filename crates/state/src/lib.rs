@@ -161,7 +161,7 @@ pub struct Tables {
     #[serde(skip)]
     pub had_dedicated_set: bool,
     /// The revision at which each listed host joined or rejoined, until a majority of the hosts that were listed before it has
-    /// received a later entry. Empty below feature level 3.
+    /// received a later entry. Only a leader of release 0.3 reads it, so only feature level 3 adds to it.
     #[serde(skip)]
     pub recent_joins: OrdMap<HostIndex, Revision>,
     /// The revision at which each VM that has had another tenant got its current one.

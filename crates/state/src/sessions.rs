@@ -5,9 +5,9 @@ use std::sync::Arc;
 use az::Az;
 use epochwall_lease::{Floor, LeaseCommand, LeaseTable};
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::lineage::{Continuity, Lineage};
-use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind, SetStatus, WitnessSet};
+use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind};
 use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 use super::{Host, Session, State, Tables, Vm};
@@ -23,8 +23,7 @@ impl Session {
 impl Tables {
     /// Returns the members of the current set of dedicated witnesses.
     pub fn list_dedicated_witnesses(&self) -> impl Iterator<Item = &Member> {
-        let is_current = |set: &&WitnessSet| set.kind == SetKind::Dedicated && set.status == SetStatus::Current;
-        self.leases.list_sets().iter().filter(is_current).flat_map(|set| &set.members)
+        self.leases.get_current_members(SetKind::Dedicated).iter()
     }
 
     /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
@@ -58,7 +57,7 @@ impl State {
             Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false, feature_level },
         );
         self.tables.lineage.record_session(host);
-        if known_host.is_none() && self.feature_level >= LEVEL_3 {
+        if known_host.is_none() && (LEVEL_3..LEVEL_4).contains(&self.feature_level) {
             self.tables.recent_joins.insert(host, self.tables.revision);
         }
         // A source must reconnect to this host, possibly at a new handoff address.
@@ -131,6 +130,9 @@ impl State {
         if let LeaseCommand::SetProbation { host, .. } = *command
             && self.hosts.get(host as usize).is_some_and(|host| host.is_removed)
         {
+            return Err(Refusal::Void);
+        }
+        if matches!(command, LeaseCommand::Slots(_)) && self.feature_level < LEVEL_4 {
             return Err(Refusal::Void);
         }
         let had_secret = self.leases.has_secret();

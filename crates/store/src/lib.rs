@@ -73,8 +73,8 @@ impl Store {
     pub fn list_services() -> Vec<Service> {
         [
             epochwall_consensus::SERVICES,
-            services::WITNESS_FEEDS,
             &[services::STORE, services::AGENT, services::RENEWAL, services::LOST_RENEWAL, services::REVOCATIONS],
+            &[services::WITNESS_FEED],
         ]
         .concat()
     }
@@ -125,7 +125,7 @@ impl Store {
         match link.service {
             name if name == services::AGENT.name => self.0.relay.accept_link(link),
             name if name == services::STORE.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
-            name if services::WITNESS_FEEDS.iter().any(|service| service.name == name) => {
+            name if name == services::WITNESS_FEED.name => {
                 drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
             }
             name if [services::RENEWAL.name, services::LOST_RENEWAL.name].contains(&name) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_store_core::StoreNode;
-use epochwall_transport::{Link, Role, services};
+use epochwall_transport::{Link, Role};
 use serde::de::DeserializeOwned;
 
 use crate::Machine;
@@ -30,14 +30,13 @@ impl Machine {
 
     async fn serve_link<M: DeserializeOwned>(
         &self,
-        Link { sender, mut receiver, service, .. }: Link,
+        Link { sender, mut receiver, .. }: Link,
         open_link: impl FnOnce(&mut StoreNode, LinkId, Time),
         handle_message: impl Fn(&mut StoreNode, LinkId, M, Time),
     ) {
         let link = self.update(|core, now| {
             let link = core.allocate_id();
             core.senders.insert(link, sender);
-            core.previous_feed_links.extend((service == services::PREVIOUS_WITNESS_FEED.name).then_some(link));
             open_link(&mut core.node, link, now);
             link
         });
@@ -46,7 +45,6 @@ impl Machine {
         }
         self.update(|core, now| {
             core.senders.remove(&link);
-            core.previous_feed_links.remove(&link);
             core.node.handle_link_closed(link, now);
         });
     }

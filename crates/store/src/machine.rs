@@ -1,6 +1,6 @@
 //! Applies committed entries, and carries out the state machine's actions.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -55,8 +55,6 @@ pub(crate) struct StoreCore {
     pub node: StoreNode,
     /// The links from relays and witnesses.
     pub senders: HashMap<LinkId, Sender>,
-    /// The links from witnesses of release 0.2.
-    pub previous_feed_links: HashSet<LinkId>,
     pub watchers: HashMap<WatchId, oneshot::Sender<Resolution>>,
     /// Numbers links and watches.
     next_id: u64,
@@ -99,7 +97,6 @@ impl Machine {
         let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
             senders: HashMap::new(),
-            previous_feed_links: HashSet::new(),
             watchers: HashMap::new(),
             next_id: 0,
             outbox: Outbox::default(),
@@ -159,11 +156,7 @@ impl Machine {
                 core.senders.remove(&link).inspect(|sender| sender.close());
             }
             StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
-            StoreAction::SendToWitness(link, message) => {
-                if message.is_in_first_version() || !core.previous_feed_links.contains(&link) {
-                    core.queue_message(link, PeerMessage::Witness(message));
-                }
-            }
+            StoreAction::SendToWitness(link, message) => core.queue_message(link, PeerMessage::Witness(message)),
             StoreAction::ServeBody(link, job) => {
                 if let Some(sender) = core.senders.get(&link) {
                     self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));

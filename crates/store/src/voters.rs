@@ -14,7 +14,6 @@ use crate::Store;
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// For a check that opens a link to every voter.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Store {
     pub(crate) async fn report_voters(self) {
@@ -30,23 +29,7 @@ impl Store {
                 self.stop_vacated_set().await;
             }
         };
-        tokio::join!(report_revisions, stop_sets, self.log_blocked_sets());
-    }
-
-    async fn log_blocked_sets(&self) {
-        let mut previous_revision = None;
-        loop {
-            tokio::time::sleep(WARNING_INTERVAL).await;
-            let blocked = self.read_leader(|leader, state, _| leader.find_uninformed_host(state)).ok().flatten();
-            if let Some((_, host)) = blocked.as_ref().filter(|(revision, _)| previous_revision == Some(*revision)) {
-                tracing::warn!(
-                    %host,
-                    "no dedicated witness set is installed until a majority of the hosts has received its announcement; \
-                     start the absent hosts, or run `epochwall host remove` for those that are gone"
-                );
-            }
-            previous_revision = blocked.map(|(revision, _)| revision);
-        }
+        tokio::join!(report_revisions, stop_sets);
     }
 
     async fn report_stored_revision(&self) {
@@ -81,8 +64,10 @@ impl Store {
 
 /// Returns a set of store nodes from before the recovery, of which no majority remains.
 fn find_vacated_set(tables: &Tables, vacated: &[(Id, String)]) -> Option<SetId> {
-    let has_moved =
-        |member: &Member| vacated.iter().any(|(id, address)| (id, address) == (&member.id, &member.address));
+    let has_moved = |member: &Member| {
+        let Member { id, address, .. } = tables.leases.resolve_member(member);
+        vacated.contains(&(id, address))
+    };
     let is_vacated = |set: &&WitnessSet| {
         let remaining_count = set.members.iter().filter(|member| !has_moved(member)).count();
         set.kind == SetKind::Store && set.status != SetStatus::Stopped && remaining_count < set.get_majority()

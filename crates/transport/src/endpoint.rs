@@ -82,6 +82,7 @@ pub struct Endpoint {
     pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Vec<Handle>>>>,
     pub(crate) local_routes: LocalRoutes,
     source_address: Option<IpAddr>,
+    renewal_file: Arc<Path>,
 }
 
 impl Endpoint {
@@ -99,12 +100,18 @@ impl Endpoint {
             service_runtimes: Arc::default(),
             local_routes: LocalRoutes::default(),
             source_address: config.source_address,
+            renewal_file: config.get_renewal_file().into(),
         })
     }
 
     /// The role and id never change; the serial number is that of the most recently loaded certificate.
     pub fn get_identity(&self) -> Identity {
         self.credentials.get_loaded().identity.clone()
+    }
+
+    /// Returns the path of the renewed certificate. The node keeps its other small files beside it.
+    pub fn get_renewal_file(&self) -> &Path {
+        &self.renewal_file
     }
 
     /// Returns the local address of outbound traffic, if one is configured.

@@ -27,11 +27,6 @@ pub const WITNESS_FEED: Service = Service {
     max_server_message_bytes: 64 << 20,
 };
 
-/// That of release 0.2, which lacks tentative floors, round trips and revocations.
-pub const PREVIOUS_WITNESS_FEED: Service = Service { name: "epochwall/witness-feed/1", ..WITNESS_FEED };
-/// In the order of preference.
-pub const WITNESS_FEEDS: &[Service] = &[WITNESS_FEED, PREVIOUS_WITNESS_FEED];
-
 /// From a migration's source to its target: the connection table and the handoff.
 pub const HANDOFF: Service = Service {
     name: "epochwall/handoff/2",

@@ -6,6 +6,7 @@
 
 mod datagrams;
 mod lease_socket;
+mod machine_file;
 mod record_file;
 mod store_links;
 
@@ -25,13 +26,14 @@ use epochwall_transport::Endpoint;
 use parking_lot::Mutex;
 
 pub use lease_socket::LeaseSocket;
+use machine_file::MachineFile;
 pub use record_file::RecordFile;
 
 #[derive(Clone, Debug)]
 pub struct WitnessConfig {
     /// The UDP address for renewals.
     pub listen_address: SocketAddr,
-    /// Where agents reach it. It must never lead to two running processes with this witness's id.
+    /// Where agents reach it.
     pub advertised_address: String,
     pub failure_domain: String,
     /// The witness also connects to the voters that its table names.
@@ -43,6 +45,8 @@ pub struct WitnessConfig {
 #[derive(Clone, Copy, Debug)]
 pub struct WitnessStatistics {
     pub phase: WitnessPhase,
+    /// It is registered, and the last leader has not refused it.
+    pub is_accepted: bool,
     /// It is active, and belongs to a witness set.
     pub is_member: bool,
     pub table_revision: Revision,
@@ -76,6 +80,8 @@ impl Shared {
 pub struct WitnessNode {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
+    /// Stays locked until the threads have ended.
+    _machine_file: MachineFile,
 }
 
 impl WitnessNode {
@@ -85,8 +91,9 @@ impl WitnessNode {
         let socket = datagrams::bind_socket(listen_address)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on UDP {listen_address}: {error}")))?;
         let member = Member { id: endpoint.get_identity().id, address: advertised_address, failure_domain };
-        // Owning the port proves that a predecessor on this machine has sent its last approval.
-        let mut witness = Witness::new(member, rand::random(), read_authority_clock());
+        // Owning the port and the lock proves that a predecessor on this machine has sent its last approval.
+        let machine_file = MachineFile::open(&endpoint.get_renewal_file().with_extension("machine"));
+        let mut witness = Witness::new(member, machine_file.machine, rand::random(), read_authority_clock());
         let record_file = record_path.map(RecordFile::open);
         witness.record = record_file.as_ref().and_then(RecordFile::get_view);
         let shared = Arc::new(Shared {
@@ -96,7 +103,7 @@ impl WitnessNode {
             link_token: Arc::default(),
             is_stopping: AtomicBool::new(false),
         });
-        let mut node = Self { shared: shared.clone(), threads: Vec::new() };
+        let mut node = Self { shared: shared.clone(), threads: Vec::new(), _machine_file: machine_file };
         let serve_datagrams = {
             let shared = shared.clone();
             move || datagrams::serve_datagrams(&socket, &shared)
@@ -125,6 +132,7 @@ impl WitnessNode {
         let status = witness.get_status(read_authority_clock());
         WitnessStatistics {
             phase: status.phase,
+            is_accepted: status.phase == WitnessPhase::Active && witness.get_refusal().is_none(),
             is_member: witness.is_member(),
             table_revision: status.table.map_or(0, |(_, revision)| revision),
             store_link_count: Arc::strong_count(&self.shared.link_token) - 1,

@@ -40,7 +40,7 @@ async fn connect_to_store(shared: Arc<Shared>, endpoint: Endpoint, address: Stri
     let mut logged_reason = String::new();
     loop {
         let attempted_at = Instant::now();
-        let reason = match endpoint.connect_to_any_service(&address, services::WITNESS_FEEDS, ANY_STORE).await {
+        let reason = match endpoint.connect(&address, services::WITNESS_FEED, ANY_STORE).await {
             Ok(link) => {
                 let reason = serve_link(&shared, &endpoint, link).await;
                 if attempted_at.elapsed() > LINK_TIMEOUT {
@@ -68,38 +68,43 @@ async fn serve_link(shared: &Shared, endpoint: &Endpoint, Link { sender, mut rec
     // The store node sends nothing before the first status.
     while silence < LINK_TIMEOUT {
         let reply = tokio::select! {
-                    _ = ticks.tick() => {
-                        silence += STATUS_INTERVAL;
-                        Some(WitnessToStore::Status(shared.witness.lock().get_status(read_authority_clock())))
-                    }
-                    message = receiver.receive() => {
-                        let message = match message {
-                            Ok(message) => message,
-                            Err(error) => return error.to_string(),
-                        };
-                        silence = Duration::ZERO;
-                        if let StoreToWitness::RevokedSerials(serials) = &message {
-                            endpoint.set_revoked_serials(serials.iter().cloned().collect());
-                        }
-                        let mut witness = shared.witness.lock();
-                        let old_phase = witness.get_phase();
-                        let reply = witness.handle_message(&message, read_authority_clock());
-                        let phase = witness.get_phase();
-                        if let Some((file, view)) = shared.record_file.as_ref().zip(witness.record.as_ref()) {
-         file.set_view(view);
-        }
-                        drop(witness);
-                        if phase != old_phase {
-                            log_phase(phase);
-                        }
-                        reply
-                    }
-                };
+            _ = ticks.tick() => {
+                silence += STATUS_INTERVAL;
+                Some(WitnessToStore::Status(shared.witness.lock().get_status(read_authority_clock())))
+            }
+            message = receiver.receive() => {
+                silence = Duration::ZERO;
+                match message {
+                    Ok(message) => handle_message(shared, endpoint, &message),
+                    Err(error) => return error.to_string(),
+                }
+            }
+        };
         if let Some(reply) = reply {
             sender.send(&reply);
         }
     }
     format!("no message for {LINK_TIMEOUT:?}")
+}
+
+fn handle_message(shared: &Shared, endpoint: &Endpoint, message: &StoreToWitness) -> Option<WitnessToStore> {
+    match message {
+        StoreToWitness::RevokedSerials(serials) => endpoint.set_revoked_serials(serials.iter().cloned().collect()),
+        StoreToWitness::Refusal(Some(reason)) => tracing::error!("the store refuses this witness: {reason}"),
+        _ => {}
+    }
+    let mut witness = shared.witness.lock();
+    let old_phase = witness.get_phase();
+    let reply = witness.handle_message(message, read_authority_clock());
+    let phase = witness.get_phase();
+    if let Some((file, view)) = shared.record_file.as_ref().zip(witness.record.as_ref()) {
+        file.set_view(view);
+    }
+    drop(witness);
+    if phase != old_phase {
+        log_phase(phase);
+    }
+    reply
 }
 
 fn log_phase(phase: WitnessPhase) {

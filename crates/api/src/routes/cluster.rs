@@ -45,9 +45,8 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             Cluster {
                 leader: Some(store.get_id().clone()),
                 suspension: leader.get_suspension().map(ToString::to_string),
-                hosts_blocking_witness_set: leader.list_uninformed_hosts(state),
                 relays: relays.collect(),
-                lease: describe_leases(state, &leader.list_witnesses(state, now)),
+                lease: describe_leases(state, &leader.list_witnesses(state, now), &leader.list_refused_witnesses()),
                 waiting_change_count: leader.list_pending_revisions().len(),
                 ..describe_cluster(status, state)
             }
@@ -103,10 +102,9 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         unaccepted_loss_after_revision: state.find_unaccepted_restore(),
         are_sessions_held: state.are_sessions_held(),
         suspended_token_count: state.suspended_tokens.len(),
-        hosts_blocking_witness_set: Vec::new(),
         members: members.collect(),
         relays: Vec::new(),
-        lease: describe_leases(state, &[]),
+        lease: describe_leases(state, &[], &[]),
         certificates: Default::default(),
         host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,

@@ -180,8 +180,6 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
         host => host?,
     };
     let (current_session, host_state) = wait_for_known_state(&call, host).await?;
-    // No evidence about such a host can arrive, so the operator's attestation decides.
-    let is_unobservable = store.read_leader(|leader, state, _| leader.may_await_upgrade(state, host))?;
     match current_session {
         Some(other) if other != session && is_repeat => {}
         Some(other) if other != session => {
@@ -192,7 +190,7 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             let detail = format!("host {id} is still renewing its lease, so it is not stopped");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
-        Some(_) if host_state == HostState::Unknown && !is_unobservable => {
+        Some(_) if host_state == HostState::Unknown => {
             let detail = format!("host {id} has not been silent for a lease, so it may still be running");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }

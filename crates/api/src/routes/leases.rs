@@ -9,16 +9,17 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use az::SaturatingAs;
 use epochwall_client::types::{
-    Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
+    Change, LeaseDuration, LeaseSettings, Witness, WitnessFence, WitnessSet, WitnessSetKind, WitnessSetState,
 };
 use epochwall_clock::read_authority_clock;
-use epochwall_lease::{LeaseCommand, MIN_LEASE, WitnessHealth};
-use epochwall_protocol::messages::{SetId, SetKind, SetStatus};
+use epochwall_lease::{LeaseCommand, MIN_LEASE, WitnessHealth, WitnessRefusal};
+use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 
 use super::access::commit_setting;
 use super::hosts::wait_for_fence;
+use super::witness_slots::{check_registration, describe_slots};
 use crate::call::CallExtension;
 use crate::error::{ApiError, Result};
 
@@ -48,6 +49,7 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
 /// For the set that a stopped restore names, the caller also asserts that no newer
 /// restore has replaced this one, which then begins again under a later id.
 #[utoipa::path(post, path = "/v1/cluster/witness-sets/{id}/fence", tag = "cluster", params(("id" = u64, Path)),
+    request_body = Option<WitnessFence>,
     responses((status = 200, description = "Nothing waits for the set any more.", body = Change)))]
 pub async fn fence_witness_set(
     Extension(call): CallExtension,
@@ -55,6 +57,8 @@ pub async fn fence_witness_set(
 ) -> Result<Response> {
     call.caller.require_operator()?;
     let Path(id) = id.map_err(ApiError::invalid)?;
+    let has_body = !matches!(call.body.trim_ascii(), b"" | b"null");
+    let WitnessFence { registration } = if has_body { call.parse_body().await? } else { WitnessFence::default() };
     let idempotency = call.compute_idempotency().await?;
     let find_result = |state: &State| Ok(idempotency.and_then(|idempotency| state.find_repeated_result(idempotency)));
     let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
@@ -67,7 +71,11 @@ pub async fn fence_witness_set(
     // A new leader takes every witness for unhealthy until its status has arrived.
     tokio::time::sleep(store.read_leader(|leader, _, now| leader.get_witness_wait(now))?).await;
     let (settings, is_attestable, history) = store.read_leader(|leader, state, now| {
-        (describe_leases(state, &leader.list_witnesses(state, now)), leader.is_attestable(state, id), state.history)
+        (
+            describe_leases(state, &leader.list_witnesses(state, now), &[]),
+            leader.is_attestable(state, id),
+            state.history,
+        )
     })?;
     // The attestation for absent hosts says that no unlisted set runs.
     let is_attested = |set: &WitnessSet| set.id == id || id == history && set.kind == WitnessSetKind::Unlisted;
@@ -79,6 +87,12 @@ pub async fn fence_witness_set(
                 let member_count = set.members.len();
                 let detail = format!("{healthy_count} of the {member_count} members of witness set {id} are running");
                 return Err(ApiError::new(StatusCode::CONFLICT, "witnesses-live", detail));
+            }
+            if let Some((named, current)) = registration.zip(set.registration.as_ref())
+                && !is_repeat
+                && set.id == id
+            {
+                check_registration(&named, current)?;
             }
             call.commit(Command::Lease(LeaseCommand::AttestStopped { set: set.id })).await.map(drop)?;
         }
@@ -98,14 +112,20 @@ pub async fn fence_witness_set(
     wait_for_fence(&call, has_ended, &format!("the leases of witness set {id} have not yet expired")).await
 }
 
-/// `health` is empty on a node that does not lead.
-pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings {
-    let describe_member = |member: &epochwall_protocol::messages::Member| Witness {
+/// `health` and `refusals` are empty on a node that does not lead.
+pub fn describe_leases(
+    state: &State,
+    health: &[WitnessHealth],
+    refusals: &[(Member, WitnessRefusal)],
+) -> LeaseSettings {
+    let describe_member = |member: &Member| Witness {
         id: member.id.clone(),
         address: member.address.clone(),
         failure_domain: member.failure_domain.clone(),
         is_healthy: health.iter().any(|witness| {
-            witness.is_healthy && witness.member.id == member.id && witness.member.address == member.address
+            witness.is_healthy
+                && witness.member.id == member.id
+                && witness.member.address == state.leases.resolve_member(member).address
         }),
     };
     let describe_set = |set: &epochwall_protocol::messages::WitnessSet| WitnessSet {
@@ -123,6 +143,7 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
             SetStatus::Stopped => WitnessSetState::Stopped,
         },
         members: set.members.iter().map(describe_member).collect(),
+        registration: Some(state.leases.compute_registration_digest(set.members.iter().map(|member| &member.id))),
     };
     let mut probation_hosts: Vec<_> =
         state.leases.list_probation_hosts().map(|host| state.get_host(host).id.clone()).collect();
@@ -133,6 +154,7 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
         max_duration_ms: state.leases.get_max_lease().as_millis().saturating_as::<u64>(),
         witnesses: view.sets.iter().take(1).flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
         witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
+        witness_slots: describe_slots(state, refusals),
         probation_hosts,
     }
 }

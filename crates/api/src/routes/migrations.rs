@@ -104,12 +104,6 @@ async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
 
 async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Revision) -> Result<()> {
     while let Some(cause) = call.api.store.read_leader(|leader, replica, now| {
-        if let Some(source) = leader.find_source_awaiting_upgrade(replica, id, epoch) {
-            return Some(format!(
-                "{} may still run release 0.1, and cannot hand VM {id} off",
-                replica.get_host(source).id
-            ));
-        }
         let target = &replica.get_host(leader.find_lagging_target(replica, id, (epoch, version), now)?).id;
         Some(format!("{target} has not confirmed version {version} of the rules of VM {id}"))
     })? {

@@ -20,6 +20,7 @@ mod restore_review;
 mod suspension;
 mod traffic;
 mod vms;
+mod witness_slots;
 
 use std::sync::Arc;
 
@@ -76,6 +77,8 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(restore_review::release_sessions))
         .routes(routes!(leases::set_lease))
         .routes(routes!(leases::fence_witness_set))
+        .routes(routes!(witness_slots::set_witness_slots))
+        .routes(routes!(witness_slots::replace_witness))
         .routes(routes!(access::get_identity))
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))

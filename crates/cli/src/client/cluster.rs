@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use clap::Subcommand;
 use epochwall_client::types::{CertificateFilter, Voters};
-use epochwall_lease::MAX_RAISED_LEASE;
 use epochwall_policy::Id;
 use serde_json::json;
 
@@ -43,15 +42,8 @@ pub enum ClusterCommand {
     TransferLeadership { node: Id },
     /// Change the lease duration: how long a cut-off host forwards, and how long it can delay a change
     SetLease { duration_ms: u64 },
-    /// Drop a witness set that will not return, so that changes stop waiting for it
-    FenceWitnesses {
-        /// The set's id in `cluster status`
-        set: u64,
-        /// Assert that a majority of the set is stopped. For a history's id or the `unlisted` set, assert that every old store
-        /// node is stopped and stays stopped, and that every witness has been stopped since. If not, a host could forward under old rules
-        #[arg(long, required = true)]
-        confirm_stopped: bool,
-    },
+    #[command(flatten)]
+    Witnesses(super::witnesses::WitnessCommand),
     /// List the nodes' certificates, with their serial numbers and expiry
     Certificates {
         /// Only those whose renewal has failed
@@ -96,12 +88,7 @@ impl ClusterCommand {
             Self::SetLease { duration_ms } => {
                 context.print(&client.set_lease(duration_ms).await?, |_| format!("lease: {duration_ms} ms"))
             }
-            Self::FenceWitnesses { set, .. } => {
-                // The call waits out the set's leases.
-                let max_lease = Duration::from_millis(client.get_cluster().await?.lease.max_duration_ms);
-                let change = client.with_timeout(2 * max_lease.max(MAX_RAISED_LEASE)).fence_witness_set(set).await?;
-                context.print(&change, |change| format!("witness set {set}: fenced at revision {}", change.revision))
-            }
+            Self::Witnesses(command) => command.run(context).await,
             Self::Certificates { overdue, page } => {
                 let filter = CertificateFilter { overdue: overdue.then_some(true) };
                 let page = page.fetch(async |query| client.list_certificates(&filter, query).await).await?;

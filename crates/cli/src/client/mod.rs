@@ -27,6 +27,7 @@ mod temporary_file;
 mod traffic;
 mod vm;
 mod vm_ports;
+mod witnesses;
 
 pub use hook::run_hook_process_if_requested;
 

@@ -156,12 +156,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
             [relay.id.to_string(), format_count(relay.host_count), state.to_owned(), relay.address.clone()]
         }),
         Some(format_witness_sets(cluster)),
-        (!cluster.hosts_blocking_witness_set.is_empty()).then(|| {
-            format!(
-                "A dedicated witness set waits for hosts: {}. Start them, or run `epochwall host remove` for those that are gone.",
-                format_list(&cluster.hosts_blocking_witness_set)
-            )
-        }),
+        super::witnesses::format_witness_slots(&cluster.lease.witness_slots),
         format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], format_host),
         format_section(&status.down_hosts, ["DOWN HOST", "RACK", "VMS"], format_host),
         format_section(&status.unknown_hosts, ["UNKNOWN HOST", "RACK", "VMS"], format_host),

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_transport::{Endpoint, Listener, Role, Service, TransportConfig, reserve_file_descriptors};
 use tokio::runtime::Runtime;
@@ -32,7 +33,7 @@ pub enum NodeCommand {
     Store(Box<store::StoreCommand>),
     /// Run a relay, which serves about 1,000 hosts and keeps nothing on disk
     Relay(Box<relay::RelayArgs>),
-    /// Run a witness, which renews leases over UDP and keeps nothing on disk
+    /// Run a witness, which renews leases over UDP and keeps no state on disk
     Witness(Box<witness::WitnessArgs>),
     /// Run a host's agent, which filters the traffic of its VMs
     Agent(Box<agent::AgentArgs>),
@@ -182,6 +183,11 @@ fn parse_address(text: &str) -> Result<String> {
     let parts = text.trim().rsplit_once(':').filter(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
     ensure!(parts.is_some(), "expected HOST:PORT, such as store-1.example.com:7400");
     parse_name(text.trim())
+}
+
+pub fn parse_node_address(text: &str) -> Result<(Id, String)> {
+    let (id, address) = text.split_once('=').context("expected ID=HOST:PORT")?;
+    Ok((id.parse()?, parse_address(address)?))
 }
 
 /// Registers for SIGTERM and SIGINT now. The future completes when either arrives.

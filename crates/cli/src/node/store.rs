@@ -34,7 +34,7 @@ const HOSTS_PER_LOCK: usize = 256;
 /// Derived arguments cannot be optional as a whole when they flatten others, so the subcommand is added by hand.
 pub enum StoreCommand {
     Run(Box<StoreArgs>),
-    Init(InitArgs),
+    Init(Box<InitArgs>),
 }
 
 #[derive(Args)]
@@ -45,7 +45,7 @@ pub struct StoreArgs {
     /// URL at which clients and other store nodes reach the API [default: from the API's listen address]
     #[arg(long, env = "EPOCHWALL_API_ADVERTISE", value_name = "URL", value_parser = parse_api_url)]
     api_advertise: Option<String>,
-    /// Largest number of dedicated witnesses in use. With 0, only store nodes renew leases, and their outage stops all traffic
+    /// Largest number of dedicated witnesses that get slots, if `store init` named none. With 0, only store nodes renew leases, and their outage stops all traffic
     #[arg(long, env = "EPOCHWALL_WITNESSES", default_value = "5")]
     #[arg(value_parser = PossibleValuesParser::new(["0", "3", "5"]).try_map(|text| text.parse::<usize>()))]
     witnesses: usize,
@@ -77,7 +77,7 @@ impl Args for StoreCommand {
 impl FromArgMatches for StoreCommand {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         match matches.subcommand() {
-            Some((_, matches)) => InitArgs::from_arg_matches(matches).map(Self::Init),
+            Some((_, matches)) => InitArgs::from_arg_matches(matches).map(Box::new).map(Self::Init),
             None => StoreArgs::from_arg_matches(matches).map(Box::new).map(Self::Run),
         }
     }
@@ -90,7 +90,7 @@ impl FromArgMatches for StoreCommand {
 impl StoreCommand {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Init(arguments) => initialize_store(arguments),
+            Self::Init(arguments) => initialize_store(*arguments),
             Self::Run(arguments) => {
                 let runtime = arguments.server.create_runtime()?;
                 let result = runtime.block_on(run_store(*arguments));

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE};
+use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE, SlotList, SlotState};
 use epochwall_policy::Id;
 use epochwall_state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_nodes, restore_tables};
 use epochwall_transport::certificates::{WriteMode, write_file};
 
-use super::parse_address;
+use super::parse_node_address;
 
 #[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 const LEASE_RANGE_MS: std::ops::RangeInclusive<u64> = 500..=MAX_LEASE.as_millis() as u64;
@@ -36,8 +36,12 @@ pub struct InitArgs {
     #[arg(long)]
     id: Id,
     /// A voter and its advertised address. Repeat it for each voter, this one included
-    #[arg(long = "voter", required = true, value_name = "ID=HOST:PORT", value_parser = parse_voter)]
+    #[arg(long = "voter", required = true, value_name = "ID=HOST:PORT", value_parser = parse_node_address)]
     voters: Vec<(Id, String)>,
+    /// A dedicated witness and its advertised address. Repeat it for three or five [default: the slots of a restore's
+    /// source, or else the witnesses that run when the first policy or VM is created]
+    #[arg(long = "witness", value_name = "ID=HOST:PORT", value_parser = parse_node_address)]
+    witnesses: Vec<(Id, String)>,
     /// New file that receives an operator token. A restore suspends every other token [default in a restore:
     /// operator.token in the data directory]
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
@@ -74,17 +78,13 @@ pub struct InitArgs {
     hold_sessions: bool,
 }
 
-fn parse_voter(text: &str) -> Result<(Id, String)> {
-    let (id, address) = text.split_once('=').context("expected ID=HOST:PORT")?;
-    Ok((id.parse()?, parse_address(address)?))
-}
-
 pub fn initialize_store(arguments: InitArgs) -> Result<()> {
     let InitArgs { data_directory, id, voters, .. } = &arguments;
     let voter_ids: BTreeSet<_> = voters.iter().map(|(id, _)| id).collect();
     ensure!(voter_ids.len() == voters.len(), "--voter names an id more than once");
     ensure!(voter_ids.contains(id), "--id {id} is not among the voters");
-    let (tables, secret) = add_operator_token(load_tables(&arguments)?)?;
+    let (mut tables, secret) = add_operator_token(load_tables(&arguments)?)?;
+    set_witness_slots(&mut tables, &arguments)?;
     let is_restore = tables.restore.is_some();
     let token_file = arguments.token_file.clone().unwrap_or_else(|| data_directory.join(DEFAULT_TOKEN_FILE_NAME));
     let (existing_files, mut new_files) = (list_files(data_directory), Vec::new());
@@ -126,6 +126,12 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
     if arguments.hold_sessions {
         println!("No traffic passes until you run `epochwall cluster release-sessions`.");
     }
+    if *tables.leases.get_slot_state() == SlotState::Open {
+        println!(
+            "No --witness is named. Start any dedicated witnesses before you create the first policy or VM, which fixes \
+             the witness slots."
+        );
+    }
     if let Some(set) = tables.leases.find_unlisted_set().filter(|_| !arguments.confirm_stopped) {
         println!(
             "The store stays suspended until you attest that every old store node and witness has been stopped: \
@@ -133,6 +139,18 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
             set.id
         );
     }
+    Ok(())
+}
+
+/// Without `--witness`, checks the slots of the source against the new voters.
+fn set_witness_slots(tables: &mut Tables, arguments: &InitArgs) -> Result<()> {
+    let witnesses = match tables.leases.get_slot_state().get_slots() {
+        _ if !arguments.witnesses.is_empty() => arguments.witnesses.clone(),
+        Some(slots) => slots.iter().map(|slot| (slot.id.clone(), slot.address.clone())).collect(),
+        None => return Ok(()),
+    };
+    let voter_ids = Vec::from_iter(arguments.voters.iter().map(|(id, _)| id.clone()));
+    tables.leases.fix_slots(SlotList::new(witnesses, &voter_ids).context("invalid --witness")?);
     Ok(())
 }
 

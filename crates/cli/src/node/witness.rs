@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use epochwall_lease::WitnessPhase;
+use epochwall_lease::SlotState;
 use epochwall_state::Tables;
 use epochwall_transport::Role;
 use epochwall_transport::renewal::run_renewals;
@@ -43,8 +43,7 @@ pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
         let measured = node.clone();
         let render = create_renderer(endpoint, move |writer| write_witness_metrics(&measured, writer));
         let checked = node.clone();
-        serve_monitoring(common.metrics_listen, render, move || checked.get_statistics().phase == WitnessPhase::Active)
-            .await?;
+        serve_monitoring(common.metrics_listen, render, move || checked.get_statistics().is_accepted).await?;
         stop_signal.await;
         Ok(())
     })
@@ -56,6 +55,9 @@ pub fn write_lease_metrics(tables: &Tables, writer: &mut MetricWriter) -> fmt::R
     writer.write_gauge("store_lease_seconds", "Lease duration", leases.get_lease().as_secs_f64())?;
     let witness_count = tables.list_dedicated_witnesses().count();
     writer.write_gauge("store_witnesses", "Members of the dedicated witness set", witness_count as f64)?;
+    let are_slots_fixed = matches!(leases.get_slot_state(), SlotState::Fixed(_));
+    let help = "1 if a recovery needs no attestation of the witnesses";
+    writer.write_gauge("store_witness_slots_are_fixed", help, are_slots_fixed.into())?;
     let old_set_count = leases.list_sets().len() - leases.get_witness_view().sets.len();
     writer.write_gauge(
         "store_old_witness_sets",
@@ -70,10 +72,10 @@ pub fn write_lease_metrics(tables: &Tables, writer: &mut MetricWriter) -> fmt::R
 pub fn write_witness_metrics(node: &WitnessNode, writer: &mut MetricWriter) -> fmt::Result {
     let statistics = node.get_statistics();
     // Without a link, it cannot know whether it has been superseded or dropped from its set.
-    let is_active = statistics.phase == WitnessPhase::Active && statistics.store_link_count > 0;
+    let is_active = statistics.is_accepted && statistics.store_link_count > 0;
     writer.write_gauge(
         "witness_is_active",
-        "1 if this process is registered, and has a link to a store node",
+        "1 if this process is registered and not refused, and has a link to a store node",
         is_active.into(),
     )?;
     writer.write_gauge("witness_is_member", "1 if it is active and in a witness set", statistics.is_member.into())?;

@@ -11,3 +11,4 @@ mod local;
 mod offline_commands;
 mod outage;
 mod recovered_revisions;
+mod witness_slots;

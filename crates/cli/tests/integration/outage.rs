@@ -108,25 +108,6 @@ fn a_lost_witness_set_blocks_a_silent_host_until_it_is_fenced() {
 }
 
 #[test]
-fn the_status_names_the_hosts_that_a_witness_set_waits_for() {
-    let cluster = start_cluster(3);
-    let operator = cluster.get_operator();
-    let list_blocking_hosts = || operator.get("/v1/cluster")["hosts_blocking_witness_set"].clone();
-    assert_eq!(list_blocking_hosts(), json!([]));
-    let witnesses = ["witness-0", "witness-1", "witness-2"];
-    witnesses.iter().for_each(|witness| cluster.kill_node(witness).unwrap());
-    wait_until("the dedicated set is dropped", || {
-        operator.get("/v1/cluster")["lease"]["witnesses"] == json!(["store-0"])
-    });
-    cluster.pause_node("host-0").unwrap();
-    witnesses.iter().for_each(|witness| cluster.restart_node(witness, RestartDisk::Current).unwrap());
-    wait_until("the new set waits for host-0", || list_blocking_hosts() == json!(["host-0"]));
-    operator.run("cluster status").expect(0, "witness set waits for hosts: host-0.");
-    cluster.resume_node("host-0").unwrap();
-    wait_until("no set waits for a host", || list_blocking_hosts() == json!([]));
-}
-
-#[test]
 fn a_host_that_keeps_stalling_is_named_in_the_status_and_the_metrics() {
     let cluster = start_cluster(3);
     let operator = cluster.get_operator();

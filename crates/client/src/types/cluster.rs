@@ -86,17 +86,11 @@ pub struct Cluster {
     #[serde(default)]
     pub suspension: Option<String>,
     /// The last revision of a restore's source, until an operator accepts the loss of the later changes.
-    #[serde(default)]
     pub unaccepted_loss_after_revision: Option<u64>,
     /// No host gets a session, and so no traffic passes, until an operator releases the sessions.
-    #[serde(default)]
     pub are_sessions_held: bool,
     /// The number of tokens from a restore's source that no operator has reviewed.
-    #[serde(default)]
     pub suspended_token_count: usize,
-    /// No dedicated witness set is installed until more hosts have received its announcement. These are the first that have not.
-    #[serde(default)]
-    pub hosts_blocking_witness_set: Vec<Id>,
     pub members: Vec<Member>,
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,
@@ -147,6 +141,8 @@ pub struct LeaseSettings {
     /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
     #[serde(default)]
     pub witness_sets: Vec<WitnessSet>,
+    #[serde(default)]
+    pub witness_slots: super::WitnessSlots,
     /// The hosts that get short leases, because they have delayed changes repeatedly.
     #[serde(default)]
     pub probation_hosts: Vec<Id>,
@@ -165,6 +161,9 @@ pub struct WitnessSet {
     pub kind: WitnessSetKind,
     pub state: WitnessSetState,
     pub members: Vec<Witness>,
+    /// Names the members' current processes, for a fence.
+    #[serde(default)]
+    pub registration: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

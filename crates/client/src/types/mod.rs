@@ -13,6 +13,7 @@ mod ports;
 mod reconciliation;
 mod traffic;
 mod vms;
+mod witness_slots;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +30,7 @@ pub use self::ports::*;
 pub use self::reconciliation::*;
 pub use self::traffic::*;
 pub use self::vms::*;
+pub use self::witness_slots::*;
 
 /// One page of a list.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

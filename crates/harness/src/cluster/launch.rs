@@ -218,7 +218,7 @@ pub(super) fn prepare_nodes(
             Role::Store => {
                 flags.push(("--api-listen", node.get_service_listen_address().to_string()));
                 flags.push(("--api-advertise", node.get_api_url()));
-                flags.push(("--witnesses", options.get_witness_count().to_string()));
+                flags.extend((options.get_witness_count() == 0).then(|| ("--witnesses", "0".to_owned())));
                 &options.store_arguments
             }
             Role::Relay => &options.relay_arguments,
@@ -259,12 +259,15 @@ pub(super) fn initialize_store(
     Ok(fs::read_to_string(token_file)?.trim().to_owned())
 }
 
-/// Returns `store init` for `node`, with the cluster's stores as the voters.
+/// Returns `store init` for `node`, with the cluster's stores as the voters, and a slot for each witness.
 pub(super) fn create_init_command(manifest: &Manifest, binary: &Path, node: &Node, has_proxies: bool) -> Command {
     let mut command = Command::new(binary);
     command.args(["store", "init", "--id", node.id.as_str()]);
     for store in manifest.iter_nodes(Role::Store) {
         command.arg(format!("--voter={}={}", store.id, store.get_advertised_address(has_proxies)));
+    }
+    for witness in manifest.iter_nodes(Role::Witness) {
+        command.arg(format!("--witness={}={}", witness.id, witness.get_advertised_address(has_proxies)));
     }
     command
 }

@@ -1,12 +1,10 @@
 //! Raises the floors of late hosts, and finds out from the witnesses when their leases have ended.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::Az;
-use epochwall_protocol::messages::{SetKind, SetStatus, WitnessSet};
 use epochwall_protocol::{HostIndex, Revision, SessionId, Time, add_drift_margin};
 
 use super::congestion::Congestion;
@@ -77,35 +75,9 @@ struct HostTracker {
     is_forced: bool,
     /// When the last floor or expiry was proposed.
     proposed_at: Option<Time>,
-    /// Set once the session is known to have left the relays of release 0.1: when their last lease for it has ended.
-    inherited_lease_end_at: Option<Time>,
-}
-
-/// Returns the revision at which `set` left the view, if it is the relays of release 0.1.
-fn find_inherited_replacement(set: &WitnessSet) -> Option<Revision> {
-    let (SetKind::Inherited, SetStatus::Replaced { revision }) = (set.kind, set.status) else { return None };
-    Some(revision)
 }
 
 impl HostTracker {
-    /// Only an agent of a later release opens a session or states a revision after the replacement of those relays.
-    fn observe_upgrade(&mut self, table: &LeaseTable, now: Time) {
-        let replacement = table.list_sets().iter().filter_map(find_inherited_replacement).max();
-        if replacement.is_some_and(|revision| self.progress.max(self.session) >= revision) {
-            self.inherited_lease_end_at.get_or_insert(now + add_drift_margin(table.get_longest_lease()));
-        }
-    }
-
-    /// Returns those of the table's `sets` from which the session may hold a lease. The inherited ones answer no fence.
-    fn select_sets<'a>(&self, table: &LeaseTable, sets: &'a [Vec<MemberTag>], now: Time) -> Cow<'a, [Vec<MemberTag>]> {
-        if self.inherited_lease_end_at.is_none_or(|time| now < time) {
-            return sets.into();
-        }
-        let usable_sets =
-            table.list_sets().iter().zip(sets).filter(|(set, _)| find_inherited_replacement(set).is_none());
-        usable_sets.map(|(_, tags)| tags.clone()).collect()
-    }
-
     /// Returns the highest value that a majority of every set reaches. Without any set, no lease exists.
     fn find_quorum_value<T: Ord>(
         &self,
@@ -147,8 +119,7 @@ impl HostTracker {
     /// Follows the table's floor, and announces what the answers prove. Returns whether the floor is new.
     fn evaluate_fence(&mut self, context: &mut Context, host: HostIndex) -> bool {
         let Context { table, sets, now, .. } = *context;
-        self.observe_upgrade(table, now);
-        let (session, sets) = (self.session, &*self.select_sets(table, sets, now));
+        let session = self.session;
         let floor = table.get_floor(host);
         if floor <= (Floor { session, revision: self.progress }) {
             if self.unmet.take().is_some() {
@@ -212,7 +183,7 @@ impl HostTracker {
         is_congested: bool,
     ) -> Option<(Floor, bool)> {
         let Context { table, sets, now, .. } = *context;
-        let (lease, sets) = (table.get_lease(), &*self.select_sets(table, sets, now));
+        let lease = table.get_lease();
         let silence = self.get_silence(sets, lease, now).unwrap_or_default().min(session_age);
         let bar = (Floor::from_barred_session(late.session), false);
         if silence >= silence_limit {
@@ -450,7 +421,7 @@ impl Floors {
             .filter(|(_, tag)| !has_answered(tag) && !tracker.is_fenced())
             .map(|(member, _)| member.id.clone());
         Some(FenceStatus {
-            silence: tracker.get_silence(&tracker.select_sets(table, sets, now), table.get_lease(), now),
+            silence: tracker.get_silence(sets, table.get_lease(), now),
             is_barred: table.get_floor(host).bars_session(tracker.session),
             is_fenced: tracker.is_fenced(),
             blocking_witnesses: blocking_witnesses.collect(),

@@ -10,6 +10,7 @@ mod probation;
 mod recent_leases;
 mod round_trips;
 mod stated_serials;
+mod witness_links;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,27 +20,29 @@ use az::Az;
 use congestion::Congestion;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Member, SetKind};
-use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
+use epochwall_protocol::{HistoryId, HostIndex, LinkId, Revision, SessionId, Time};
 use floors::Floors;
 use membership::Membership;
 
 use super::datagram::SerialDigest;
 use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
+use super::slots::WitnessRefusal;
 use super::table::{LeaseCommand, LeaseTable};
 use super::timing::{
     AGE_LIFETIME, AGE_QUERY_INTERVAL_PER_HOST, BACKLOG_TIMEOUT, MAX_AGE_QUERY_INTERVAL, MAX_TICK_GAP, PROPOSAL_TIMEOUT,
     STATUS_INTERVAL,
 };
 use epochwall_protocol::messages::MemberTag;
-pub use membership::WitnessHealth;
 use probation::{Probation, list_overdue_hosts};
 use recent_leases::RecentLeases;
 use round_trips::RoundTrips;
 use stated_serials::StatedSerials;
+pub use witness_links::WitnessHealth;
+use witness_links::WitnessLinks;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerConfig {
-    /// The most dedicated witnesses in a set. Below 3, only the store voters renew.
+    /// The most dedicated witnesses that get open slots: 0, 3 or 5.
     pub witness_limit: usize,
     /// The lease of a host on probation. `None` turns probation off.
     pub probation_lease: Option<Duration>,
@@ -99,11 +102,13 @@ pub struct FencerInput<'a> {
     pub voters: &'a [Id],
     /// Every change to the witness view at or below this revision is acknowledged.
     pub acknowledged_view_revision: Revision,
-    /// Every voter has stored the log through this revision. `None` below feature level 3, which announces no set.
-    pub stored_revision: Option<Revision>,
-    /// Enough hosts have received each of this leader's announcements to prove its loss.
-    pub are_hosts_informed: bool,
-    /// Two dedicated witnesses then are what is left of a larger set.
+    /// Every voter has stored the log through this revision.
+    pub stored_revision: Revision,
+    /// The state has feature level 4.
+    pub supports_slots: bool,
+    /// The state holds a VM, a policy or an address set.
+    pub has_resources: bool,
+    /// This history or its source has had a dedicated set, so open slots wait for witnesses.
     pub had_dedicated_set: bool,
 }
 
@@ -167,6 +172,7 @@ type ApprovalAges = BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>;
 pub struct Fencer {
     config: FencerConfig,
     floors: Floors,
+    links: WitnessLinks,
     membership: Membership,
     probation: Probation,
     congestion: Congestion,
@@ -177,8 +183,8 @@ pub struct Fencer {
     ticked_at: Time,
     approval_ages: ApprovalAges,
     age_query_at: Time,
-    /// The members of the table's sets, and their tags.
-    sets: (Vec<Vec<Member>>, Vec<Vec<MemberTag>>),
+    /// The history and revision of the table's settings, and the tags of the processes that answer for each set's members.
+    sets: (Option<(HistoryId, Revision)>, Vec<Vec<MemberTag>>),
     actions: VecDeque<FencerAction>,
 }
 
@@ -188,7 +194,8 @@ impl Fencer {
         Self {
             config,
             floors: Floors::default(),
-            membership: Membership::new(now),
+            links: WitnessLinks::new(now),
+            membership: Membership::default(),
             probation: Probation::default(),
             congestion: Congestion::default(),
             round_trips: RoundTrips::default(),
@@ -221,7 +228,8 @@ impl Fencer {
         let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
         let is_store_set_used =
             || 2 * count_store_set_users(&self.sets.1, table, &self.approval_ages) >= input.session_count;
-        self.membership.update_sets(context, input, self.config.witness_limit, is_store_set_used);
+        self.links.handle_tick(table, input, now);
+        self.membership.update_sets(context, &self.links, input, self.config.witness_limit, is_store_set_used);
         self.congestion.record_hosts(list_overdue_hosts(context, input).map(|(late, _)| late), now);
         self.floors.update_hosts(context, input);
         if !self.membership.is_installing(now) {
@@ -239,7 +247,7 @@ impl Fencer {
             queries.extend([StoreToWitness::QueryApprovalAges, StoreToWitness::QueryRoundTrips]);
         }
         for query in queries {
-            for link in self.membership.list_member_links(context.sets) {
+            for link in self.links.list_member_links(context.sets) {
                 context.actions.push_back(FencerAction::Send(link, query.clone()));
             }
         }
@@ -267,9 +275,9 @@ impl Fencer {
         self.update_tags(table);
         let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
         match message {
-            WitnessToStore::Status(status) => self.membership.handle_status(context, link, id, kind, status),
+            WitnessToStore::Status(status) => self.links.handle_status(context, link, id, kind, status),
             WitnessToStore::ApprovalAges(report) => {
-                if let Some(tag) = self.membership.get_tag(link).filter(|_| report.history == table.get_history()) {
+                if let Some(tag) = self.links.get_tag(link).filter(|_| report.history == table.get_history()) {
                     self.approval_ages.insert(tag, (now, report.ages.clone()));
                 }
             }
@@ -280,7 +288,7 @@ impl Fencer {
                 }
             }
             WitnessToStore::Answer(answer) => {
-                if let Some(tag) = self.membership.get_tag(link).filter(|_| answer.history == table.get_history()) {
+                if let Some(tag) = self.links.get_tag(link).filter(|_| answer.history == table.get_history()) {
                     self.floors.handle_answers(context, tag, &answer.hosts);
                 }
             }
@@ -290,7 +298,7 @@ impl Fencer {
     /// Asks the witnesses for the certificates of `hosts`. Unless it `is_urgent`, a query soon after the last is dropped.
     pub fn query_serials(&mut self, hosts: Vec<HostIndex>, is_urgent: bool, now: Time) {
         let Some(query) = self.stated_serials.poll_query(hosts, is_urgent, now) else { return };
-        for link in self.membership.list_member_links(&self.sets.1) {
+        for link in self.links.list_member_links(&self.sets.1) {
             self.actions.push_back(FencerAction::Send(link, query.clone()));
         }
     }
@@ -301,7 +309,7 @@ impl Fencer {
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
-        self.membership.remove_link(link);
+        self.links.remove_link(link);
     }
 
     pub fn handle_session_end(&mut self, host: HostIndex) {
@@ -364,23 +372,23 @@ impl Fencer {
 
     /// Returns the members of every set, and the other witnesses that have a link.
     pub fn list_witnesses(&self, table: &LeaseTable, now: Time) -> Vec<WitnessHealth> {
-        self.membership.list_witnesses(table, now)
+        self.links.list_witnesses(table, now)
     }
 
     /// Returns the time until [`Self::list_witnesses`] can tell a stopped witness from one that has yet to report.
     pub fn get_witness_wait(&self, now: Time) -> Duration {
-        self.membership.get_status_wait(now)
+        self.links.get_status_wait(now)
     }
 
-    /// Returns whether the last tick has chosen a better dedicated set than the current one.
-    pub fn has_chosen_set(&self) -> bool {
-        !self.membership.chosen_members.is_empty()
+    /// Returns the dedicated witnesses that have a link and are not accepted, with the reasons.
+    pub fn list_refused_witnesses(&self) -> Vec<(Member, WitnessRefusal)> {
+        self.links.list_refusals()
     }
 
     fn update_tags(&mut self, table: &LeaseTable) {
-        let members = table.list_sets().iter().map(|set| &set.members);
-        if !members.clone().eq(&self.sets.0) {
-            self.sets = (members.cloned().collect(), compute_tags(table));
+        let revision = Some((table.get_history(), table.get_settings_revision()));
+        if self.sets.0 != revision {
+            self.sets = (revision, compute_tags(table));
         }
     }
 }
@@ -395,7 +403,8 @@ fn count_store_set_users(tags: &[Vec<MemberTag>], table: &LeaseTable, approval_a
 }
 
 fn compute_tags(table: &LeaseTable) -> Vec<Vec<MemberTag>> {
-    table.list_sets().iter().map(|set| set.members.iter().map(Member::compute_tag).collect()).collect()
+    let compute_tag = |member| table.resolve_member(member).compute_tag();
+    table.list_sets().iter().map(|set| set.members.iter().map(compute_tag).collect()).collect()
 }
 
 /// Returns whether a proposal is due, and if so records it.

@@ -2,5 +2,6 @@
 
 mod random_runs;
 mod scenarios;
+mod slots;
 mod units;
 mod world;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use az::SaturatingAs;
 use epochwall_lease::*;
-use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::messages::SetKind;
 
 use crate::world::{LEASE_MS, STORE_COUNT, World};
 
@@ -274,17 +274,6 @@ fn a_lost_set_blocks_a_fence_until_the_operator_attests_or_forces() {
 }
 
 #[test]
-fn a_dead_witness_is_replaced_and_the_old_set_is_retired() {
-    let mut world = World::start(12, 4, 4);
-    let dead_member = world.table.get_witness_view().sets[0].members[0].clone();
-    world.stop_witness(dead_member.address.parse().unwrap());
-    world.run_for(11_000 + 2 * LEASE_MS);
-    assert_eq!(world.table.list_sets().len(), 2);
-    assert!(world.table.list_sets().iter().all(|set| set.members.len() == 3 && !set.members.contains(&dead_member)));
-    assert!(world.hosts.iter().all(|host| host.lapsed_ms == 0));
-}
-
-#[test]
 fn a_restore_waits_until_the_old_witnesses_have_stopped_renewing() {
     let mut world = World::start(13, 3, 4);
     world.hosts[0].is_cut_from_relays = true;
@@ -301,43 +290,6 @@ fn a_restore_waits_until_the_old_witnesses_have_stopped_renewing() {
         assert!(!world.has_lease(0) || world.table.has_leases_of_other_history());
     }
     assert!(!world.table.has_leases_of_other_history() && world.has_lease(1));
-}
-
-#[test]
-fn inherited_relays_block_fences_until_every_host_has_the_new_view() {
-    let relay = Member { id: "relay-0".parse().unwrap(), address: "relay:1".into(), failure_domain: "rack".into() };
-    let table = LeaseTable::from_version_1(1, 50, Duration::from_millis(LEASE_MS), [(0, vec![]), (9, vec![relay])]);
-    let mut world = World::new(14, 0, 4, table);
-    world.hosts[0].is_building = true;
-    world.hosts[0].session = None;
-    world.run_for(5 * LEASE_MS);
-    assert!(world.is_awaited(0) && world.table.list_sets().iter().any(|set| set.kind == SetKind::Inherited));
-    world.hosts[0].is_building = false;
-    world.run_for(2 * LEASE_MS);
-    assert!(world.table.list_sets().iter().all(|set| set.kind == SetKind::Store));
-    assert!((0..4).all(|host| world.has_lease(host)));
-}
-
-#[test]
-fn inherited_relays_delay_the_expiry_of_an_upgraded_host_by_one_lease() {
-    let relay = Member { id: "relay-0".parse().unwrap(), address: "relay:1".into(), failure_domain: "rack".into() };
-    let table = LeaseTable::from_version_1(1, 50, Duration::from_millis(LEASE_MS), [(0, vec![]), (9, vec![relay])]);
-    let mut world = World::new(14, 0, 4, table);
-    // Like an agent of release 0.1, this one has a session from before the new sets, and says nothing.
-    world.hosts[0].session = Some(40);
-    world.hosts[0].is_paused = true;
-    world.hosts[0].needs_expiry = true;
-    world.run_for(3 * LEASE_MS);
-    world.hosts[1].is_paused = true;
-    world.run_for(2 * LEASE_MS);
-    let session = world.hosts[1].session;
-    world.hosts[1].needs_expiry = true;
-    world.run_for(LEASE_MS * 9 / 10);
-    assert!(session.is_some() && world.hosts[1].session == session);
-    world.run_for(LEASE_MS);
-    assert_ne!(world.hosts[1].session, session);
-    assert_eq!(world.hosts[0].session, Some(40));
-    assert!(world.table.list_sets().iter().any(|set| set.kind == SetKind::Inherited));
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn create_registration(nonce: u64, replaces: Option<u64>) -> LeaseCommand {
 
 impl Fixture {
     fn new() -> Self {
-        let witness = Witness::new(create_member(), 1, Time::ZERO);
+        let witness = Witness::new(create_member(), 0, 1, Time::ZERO);
         let mut fixture = Self { table: LeaseTable::new(1, LEASE), witness, feed: WitnessFeed::default() };
         fixture.apply_command(LeaseCommand::InstallSecret([1; 32]));
         fixture.apply_command(create_registration(1, None));
@@ -121,7 +121,7 @@ fn a_refused_renewer_retries_as_soon_as_it_meets_the_floor_and_stops_when_barred
 fn a_restarted_witness_needs_its_registration_and_assumes_the_longest_lease() {
     let mut fixture = Fixture::new();
     let mut renewer = fixture.create_renewer();
-    let mut predecessor = std::mem::replace(&mut fixture.witness, Witness::new(create_member(), 2, Time::ZERO));
+    let mut predecessor = std::mem::replace(&mut fixture.witness, Witness::new(create_member(), 0, 2, Time::ZERO));
     fixture.feed = WitnessFeed::default();
     fixture.apply_command(LeaseCommand::SetLease(LEASE / 2));
     assert_eq!(fixture.renew_lease(&mut renewer, 0, Time::ZERO), None);
@@ -186,8 +186,9 @@ fn an_update_carries_only_what_changed_and_a_gap_or_an_older_one_is_ignored() {
 fn the_table_and_the_renewer_survive_serialization_and_print_no_key() {
     let mut fixture = Fixture::new();
     fixture.apply_command(LeaseCommand::SetProbation { host: 0, lease: Some(LEASE / 10) });
+    fixture.table.fix_slots(SlotList::from_witnesses([(create_member().id, create_member().address)]));
     assert_eq!(
-        postcard::from_bytes::<LeaseTable>(&postcard::to_stdvec(&fixture.table).unwrap()).unwrap(),
+        epochwall_encoding::decode::<LeaseTable>(&epochwall_encoding::encode(&fixture.table)).unwrap(),
         fixture.table
     );
     let mut renewer: Renewer = postcard::from_bytes(&postcard::to_stdvec(&fixture.create_renewer()).unwrap()).unwrap();

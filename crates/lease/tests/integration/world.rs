@@ -37,7 +37,8 @@ impl Clock {
 }
 
 pub struct WitnessNode {
-    member: Member,
+    pub member: Member,
+    pub machine: MachineId,
     clock: Clock,
     process: Option<Witness>,
     /// The link to the store, with the arrival time of its last message.
@@ -131,7 +132,15 @@ impl World {
             let name = format!("witness-{index}");
             let member = Member { id: name.parse().unwrap(), address: index.to_string(), failure_domain: name };
             let clock = Clock::new(&mut random);
-            WitnessNode { member, clock, process: None, link: None, is_cut_from_store: false, is_cut_from_hosts: false }
+            WitnessNode {
+                member,
+                machine: index as u64,
+                clock,
+                process: None,
+                link: None,
+                is_cut_from_store: false,
+                is_cut_from_hosts: false,
+            }
         };
         let witnesses: Vec<_> = (0..STORE_COUNT + dedicated_count).map(create_witness).collect();
         let create_host = |index| Host {
@@ -193,7 +202,12 @@ impl World {
     pub fn restart_witness(&mut self, index: usize) {
         self.close_link(index);
         let node = &mut self.witnesses[index];
-        node.process = Some(Witness::new(node.member.clone(), self.random.random(), node.clock.read(self.now_ms)));
+        node.process =
+            Some(Witness::new(node.member.clone(), node.machine, self.random.random(), node.clock.read(self.now_ms)));
+    }
+
+    pub fn get_refusal(&self, index: usize) -> Option<&str> {
+        self.witnesses[index].process.as_ref()?.get_refusal()
     }
 
     pub fn get_witness_id(&self, index: usize) -> Id {
@@ -456,8 +470,9 @@ impl World {
                 session_count: self.hosts.len(),
                 voters: &self.voters,
                 acknowledged_view_revision: oldest_awaited.map_or(self.revision, |revision| revision - 1),
-                stored_revision: Some(self.revision),
-                are_hosts_informed: true,
+                stored_revision: self.revision,
+                supports_slots: true,
+                has_resources: true,
                 had_dedicated_set: self.witnesses.len() >= STORE_COUNT + 3,
             };
             self.fencer.handle_tick(&self.table, &input, self.leader_clock.read(self.now_ms));

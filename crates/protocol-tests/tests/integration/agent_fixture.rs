@@ -53,7 +53,7 @@ pub fn create_config() -> AgentConfig {
 /// Returns a lease table of history 1, and its only witness.
 pub fn create_witness() -> (LeaseTable, Witness) {
     let member = Member { id: parse_id("witness"), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
-    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 1, Time::ZERO));
+    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 0, 1, Time::ZERO));
     table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
     table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
     table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![member] });

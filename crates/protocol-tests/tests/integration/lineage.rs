@@ -49,10 +49,15 @@ impl World {
     }
 
     fn start_from(state: State) -> Self {
-        let create_witness = |index: u64| {
+        let create_member = |index: u64| {
             let (id, address) = (format!("witness-{index}"), format!("witness-{index}:7400"));
-            Witness::new(Member { id: parse_id(&id), address, failure_domain: id }, index, Time::ZERO)
+            Member { id: parse_id(&id), address, failure_domain: id }
         };
+        let create_witness = |index| Witness::new(create_member(index), 0, index, Time::ZERO);
+        let mut tables = Tables::clone(&state);
+        tables
+            .leases
+            .fix_slots(SlotList::from_witnesses((0..3).map(create_member).map(|member| (member.id, member.address))));
         let mut world = Self {
             node: create_node(),
             term: TERM,
@@ -63,12 +68,14 @@ impl World {
             now: Time::ZERO,
             is_watch_resolved: false,
         };
-        world.elect(state, TERM);
-        // The hosts report the set's announcement, and then its installation.
-        for _ in 0..2 {
-            world.run_for(LEASE / 20);
-            world.report_every_session();
+        world.elect(tables.into(), TERM);
+        world.run_for(LEASE / 20);
+        // Below feature level 4, only a leader of release 0.3 installs a set.
+        if world.get_state().list_dedicated_witnesses().next().is_none() {
+            let (id, members) = (world.get_state().leases.get_revision(), (0..3).map(create_member).collect());
+            world.commit(Command::Lease(LeaseCommand::InstallSet { id, kind: SetKind::Dedicated, members }));
         }
+        world.report_every_session();
         world.run_for(2 * LEASE);
         assert!(world.witnesses.iter().all(Witness::is_member));
         world

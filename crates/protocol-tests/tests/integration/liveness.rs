@@ -73,30 +73,6 @@ fn host_that_has_just_lost_its_routes_is_not_silent() {
 }
 
 #[test]
-fn host_that_inherited_witnesses_may_renew_is_not_silent() {
-    let mut fixture = LeaderFixture::new();
-    fixture.commit(Command::InstallReleasedWitnesses { members: create_witnesses() });
-    fixture.elect();
-    fixture.run_for(2 * LEASE_MS);
-    assert_eq!(get_liveness(&fixture, 0), Liveness::Unknown);
-}
-
-#[test]
-fn source_awaits_its_upgrade_until_it_reports_beside_inherited_witnesses() {
-    let mut fixture = LeaderFixture::new();
-    let epoch = fixture.commit(prepare_migration("vm", 1));
-    let find_source = |fixture: &LeaderFixture| {
-        fixture.get_leader().0.find_source_awaiting_upgrade(fixture.get_state(), &parse_id("vm"), epoch)
-    };
-    fixture.elect();
-    assert_eq!(find_source(&fixture), None);
-    fixture.commit(Command::InstallReleasedWitnesses { members: create_witnesses() });
-    assert_eq!(find_source(&fixture), Some(0));
-    fixture.report(PRIMARY, 0, epoch);
-    assert_eq!(find_source(&fixture), None);
-}
-
-#[test]
 fn applied_revision_does_not_decrease_while_a_change_is_on_its_way() {
     let mut fixture = LeaderFixture::new();
     let unrelated = fixture.commit(put_policy("acme.db", [3]));

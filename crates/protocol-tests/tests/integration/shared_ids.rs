@@ -1,8 +1,9 @@
 //! Nodes whose certificates have one id.
 
-use epochwall_lease::{Witness, WitnessFeed, WitnessToStore};
+use epochwall_lease::{LeaseCommand, SlotCommand, SlotList, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::Location;
 use epochwall_protocol::messages::{Hello, Member, RelayToStore, SetKind};
+use epochwall_state::command::Command;
 
 use crate::fixture::parse_id;
 use crate::leader_fixture::*;
@@ -34,9 +35,11 @@ fn dedicated_witness_cannot_register_under_the_id_of_a_voter() {
         let mut fixture = LeaderFixture::new();
         let (link, id, term) = (2, parse_id(name), fixture.get_leader().0.get_term());
         fixture.node.handle_raft_status(Some(term), vec![parse_id("store-0")], fixture.now);
+        let slots = SlotList::from_witnesses(["store-0", "other"].map(|id| (parse_id(id), "192.0.2.1:1".into())));
+        fixture.commit(Command::Lease(LeaseCommand::Slots(SlotCommand::Change(slots))));
         fixture.run_for(100);
         let member = Member { id: id.clone(), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
-        let mut witness = Witness::new(member, 1, fixture.now);
+        let mut witness = Witness::new(member, 0, 1, fixture.now);
         let table = fixture.get_state().leases.clone();
         let status = WitnessToStore::Status(witness.get_status(fixture.now));
         let update = WitnessFeed::default().handle_message(&table, &status).unwrap();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwall_lease::LeaseCommand;
+use epochwall_lease::{LeaseCommand, SlotCommand};
 use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::SetStatus;
 use epochwall_protocol::{Revision, Term};
@@ -214,6 +214,10 @@ impl Cluster {
             (Command::StopHistory { .. }, _) => return self.count("stopped histories"),
             (Command::VerifyHistory { era: 1.. }, _) => return self.count("verified recoveries"),
             (Command::RecoverSource { .. }, _) => return self.count("source recoveries"),
+            (Command::Lease(LeaseCommand::Slots(SlotCommand::Change(_))), _) => {
+                self.raft.slot_change_revision = revision;
+                return;
+            }
             (Command::Lease(LeaseCommand::RetireSet { .. }), _) => return self.count("witness retirements"),
             (Command::Lease(LeaseCommand::SetProbation { lease: Some(_), .. }), _) => return self.count("probations"),
             _ => return,

@@ -13,6 +13,8 @@ pub struct Config {
     pub store_count: usize,
     pub relay_count: usize,
     pub witness_count: usize,
+    /// The first witnesses have slots from the start. Otherwise the slots are open.
+    pub has_initial_slots: bool,
     pub host_count: usize,
     pub fencer: FencerConfig,
     pub has_zones: bool,
@@ -50,6 +52,7 @@ impl Default for Config {
             store_count: 3,
             relay_count: 3,
             witness_count: 3,
+            has_initial_slots: true,
             host_count: 3,
             fencer: FencerConfig::default(),
             has_zones: false,

@@ -15,6 +15,7 @@ mod replay;
 mod staging;
 mod store_links;
 mod stores;
+mod witness_slots;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use epochwall_lease::Witness;
+use epochwall_lease::{MachineId, SlotList, Witness};
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::WitnessView;
@@ -59,6 +60,7 @@ struct Node {
     store_links: Vec<store_links::StoreLink>,
     relay: Option<Relay>,
     witness: Option<Witness>,
+    machine: MachineId,
     /// A host keeps it on disk, and a store node until its machine loses power.
     witness_record: Option<WitnessView>,
     /// What an agent has written to its position file.
@@ -109,6 +111,7 @@ impl Cluster {
             store_links: Vec::new(),
             relay: None,
             witness: None,
+            machine: 0,
             witness_record: None,
             position: None,
         };
@@ -119,6 +122,14 @@ impl Cluster {
         // The first entry then has revision 1 at every level. Session ids seed the hosts' renewal times.
         tables.lineage.record_last_term(1);
         tables.leases.set_max_lease(config.max_lease.max(config.lease));
+        if config.has_initial_slots {
+            let count =
+                [5, 3, 0].into_iter().find(|&count| count <= config.witness_count.min(config.fencer.witness_limit));
+            let witnesses = nodes[config.store_count + config.relay_count..].iter().take(count.unwrap_or(0));
+            tables
+                .leases
+                .fix_slots(SlotList::from_witnesses(witnesses.map(|node| (node.name.clone(), node.name.to_string()))));
+        }
         let mut cluster = Self {
             random,
             oracle: Oracle::default(),

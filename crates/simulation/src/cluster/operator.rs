@@ -21,6 +21,12 @@ const HISTORY_SPACING: u64 = 1_000_000;
 #[derive(Clone, Debug)]
 pub struct Backup(Tables, Oracle, Vec<Term>);
 
+impl Backup {
+    pub(super) fn get_tables(&self) -> &Tables {
+        &self.0
+    }
+}
+
 impl Cluster {
     pub fn force_expiry(&mut self, host: NodeId) {
         let id = self.get_identity(host).clone();
@@ -112,15 +118,20 @@ impl Cluster {
     /// It also attests the set that the leader's suspension names, if any.
     pub fn fence_unlisted_witnesses(&mut self) -> bool {
         let unlisted_set = self.get_state().leases.find_unlisted_set().map(|set| set.id);
-        if unlisted_set.is_none() && !matches!(self.get_suspension(), Some(Suspension::AbsentHosts { .. })) {
+        if unlisted_set.is_none()
+            && !matches!(self.get_suspension(), Some(Suspension::AbsentHosts { .. } | Suspension::OpenSlots { .. }))
+        {
             return false;
         }
         self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
         if let Some(set) = unlisted_set {
             self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
         }
-        if let Some(Suspension::AbsentHosts { set, .. } | Suspension::ReportedWitnesses { set, .. }) =
-            self.get_suspension().cloned()
+        if let Some(
+            Suspension::AbsentHosts { set, .. }
+            | Suspension::ReportedWitnesses { set, .. }
+            | Suspension::OpenSlots { set },
+        ) = self.get_suspension().cloned()
         {
             let node = self.get_leader().expect("only a leader has a suspension");
             self.drive_store(node, |store, now| {

@@ -31,6 +31,8 @@ pub(super) struct Raft {
     pub supervise_at: Time,
     /// It outlasts this log.
     pub issued: IssuedRevisions,
+    /// The revision of the last change of the witness slots in this log, or 0.
+    pub slot_change_revision: Revision,
     committed: BTreeMap<Revision, Entry>,
     tail: VecDeque<Entry>,
     pub term: Term,
@@ -45,6 +47,7 @@ impl Raft {
             state: tables.clone().into(),
             supervise_at: now,
             issued: IssuedRevisions::default(),
+            slot_change_revision: 0,
             committed: BTreeMap::new(),
             tail: VecDeque::new(),
             term,

@@ -1,6 +1,6 @@
 //! The runtime of a store node: it passes committed entries and Raft's status to the state machine.
 
-use epochwall_lease::LeaseCommand;
+use epochwall_lease::{LeaseCommand, SlotCommand};
 use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Revision, Term, Time};
 use epochwall_state::Tables;
@@ -149,7 +149,9 @@ impl Cluster {
                     Command::ExpireSessions { .. } => self.count("expiry proposals"),
                     Command::Lease(LeaseCommand::RaiseFloors(_)) => self.count("floor proposals"),
                     Command::Lease(LeaseCommand::InstallSet { .. }) => self.count("witness installations"),
-                    Command::Lease(LeaseCommand::RegisterWitness { .. }) => self.count("witness registrations"),
+                    Command::Lease(LeaseCommand::Slots(SlotCommand::Register { .. })) => {
+                        self.count("witness registrations")
+                    }
                     _ => {}
                 }
                 self.propose(node, command.into());

@@ -12,7 +12,8 @@ impl Cluster {
     pub(super) fn start_witness(&mut self, node: NodeId) {
         let Location { address, failure_domain, .. } = self.get_location(node);
         let member = Member { id: self.get_identity(node).clone(), address, failure_domain };
-        self.nodes[node].witness = Some(Witness::new(member, self.random.random(), self.read_clock(node)));
+        self.nodes[node].witness =
+            Some(Witness::new(member, self.nodes[node].machine, self.random.random(), self.read_clock(node)));
         self.get_witness(node).record = self.nodes[node].witness_record.clone();
         self.start_store_links(node, Service::WitnessFeed);
     }

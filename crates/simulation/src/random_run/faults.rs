@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochwall_lease::LeaseCommand;
 use epochwall_state::command::Command;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use strum::VariantArray;
 
 use super::{Profile, Run, choose};
@@ -43,6 +43,9 @@ pub(super) enum Kind {
     Restore,
     LoseDisks,
     ChangeLease,
+    ChangeSlots,
+    /// A witness starts on another machine, and sometimes the operator releases its slot.
+    MoveWitness,
     /// Ends most of the current faults early.
     Repair,
 }
@@ -129,6 +132,8 @@ impl Run {
             | Kind::Restore
             | Kind::LoseDisks
             | Kind::ChangeLease
+            | Kind::ChangeSlots
+            | Kind::MoveWitness
             | Kind::Repair => {
                 self.inject_instant_fault(kind, store, host, node);
                 return Ok(());
@@ -155,6 +160,18 @@ impl Run {
                 }
             }
             Kind::ChangeLease => self.change_lease(&[500, 1_000, 2_000, 5_000]),
+            Kind::ChangeSlots => {
+                let witnesses = cluster.list_dedicated_witnesses();
+                let count = choose(&mut cluster.random, &[0, 3, 3, 5]);
+                let chosen = witnesses.choose_multiple(&mut cluster.random, count);
+                if chosen.len() == count {
+                    cluster.change_slots(chosen);
+                }
+            }
+            Kind::MoveWitness => match cluster.list_dedicated_witnesses().choose(&mut cluster.random) {
+                Some(witness) if cluster.random.random() => cluster.move_witness(witness),
+                _ => _ = cluster.release_refused_slots(),
+            },
             Kind::BreakLink => cluster.break_random_link(node),
             Kind::Replay => {
                 let count = cluster.count_replayable_messages();
@@ -165,7 +182,7 @@ impl Run {
                 }
             }
             Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
-            Kind::LoseDisks => match self.backup.take() {
+            Kind::LoseDisks => match self.backup.take().filter(|image| !cluster.is_image_destroyed(image)) {
                 Some(backup) => cluster.lose_disks(backup),
                 None if cluster.random.random_bool(0.2) => cluster.lose_disks(cluster.take_backup()),
                 None if cluster.random.random() => self.backup = cluster.fork_log(UNCOMMITTED_TAIL_LENGTH),

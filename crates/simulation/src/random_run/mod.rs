@@ -18,8 +18,11 @@ use strum::VariantArray;
 
 use crate::cluster::{Backup, Cluster, Config, Exit, Fault};
 
-/// The time that the cluster has to converge once the faults have ended. Witness replacement alone waits 10 s.
+/// The time that the cluster has to converge once the faults have ended. The withdrawal of a witness set alone waits 10 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// The release of slots, and the attestations of a restore and of a recovery.
+const OPERATOR_STEP_LIMIT: usize = 3;
 
 const RACED_EVENTS: [&str; 9] = [
     "floor proposals",
@@ -118,6 +121,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
     let config = Config {
         relay_count,
         witness_count: choose(random, &[0, 0, 3, 3, 3, 4, 6]),
+        has_initial_slots: random.random(),
         host_count,
         fencer: FencerConfig { witness_limit: choose(random, &[3, 3, 5]), ..defaults.fencer },
         has_zones: random.random(),
@@ -211,21 +215,24 @@ impl Run {
         self.finish_restore()
     }
 
-    /// Converges. After a restore, the operator attests that the witnesses were stopped, and for absent hosts only if one is dead.
+    /// Converges. The operator releases the slots of moved witnesses. After a restore, or a recovery without fixed slots, the
+    /// operator attests that the witnesses were stopped, and for absent hosts only if one is dead.
     fn finish_restore(&mut self) -> Result<(), String> {
         let cluster = &mut self.cluster;
         let mut result = cluster.run_until_converged(RECOVERY_TIMEOUT);
-        let has_dead_host = cluster.has_fault(Fault::Stopped(cluster.list_hosts().start, Exit::PowerLoss));
-        let needs_attestation = match cluster.get_suspension() {
-            Some(Suspension::Unattested { .. }) => true,
-            Some(Suspension::AbsentHosts { .. }) => has_dead_host,
-            _ => false,
-        };
-        if result.is_err()
-            && cluster.oracle.violation.is_none()
-            && needs_attestation
-            && cluster.fence_unlisted_witnesses()
-        {
+        for _ in 0..OPERATOR_STEP_LIMIT {
+            let has_dead_host = cluster.has_fault(Fault::Stopped(cluster.list_hosts().start, Exit::PowerLoss));
+            let needs_attestation = match cluster.get_suspension() {
+                Some(Suspension::Unattested { .. } | Suspension::OpenSlots { .. }) => true,
+                Some(Suspension::AbsentHosts { .. }) => has_dead_host,
+                _ => false,
+            };
+            let is_blocked = result.is_err() && cluster.oracle.violation.is_none();
+            if !is_blocked
+                || !(cluster.release_refused_slots() || needs_attestation && cluster.fence_unlisted_witnesses())
+            {
+                break;
+            }
             result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         }
         result

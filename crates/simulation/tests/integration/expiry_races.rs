@@ -177,6 +177,7 @@ fn retired_witness_set_cannot_renew() {
     run_scenario(configure_spare_witnesses(3), |scenario| {
         let old_members = scenario.list_witness_members();
         scenario.inject(Fault::Partitioned(build_mask(old_members.clone())));
+        scenario.give_slots_to_spares(3);
         scenario.wait(LEASE * 3);
         scenario.wait_for_convergence();
         fence_source(scenario);
@@ -239,6 +240,7 @@ fn fence_outlasts_the_last_lease_of_a_replaced_set() {
     run_scenario(configure_spare_witnesses(3), |scenario| {
         let source = scenario.source;
         scenario.list_witness_members().into_iter().for_each(|member| scenario.block_receivers(member, 0..3));
+        scenario.give_slots_to_spares(3);
         scenario.wait_for_event(TIMEOUT, "witness installations");
         scenario.wait(millis(20));
         scenario.inject(Fault::Isolated(source));

@@ -201,6 +201,9 @@ fn probation_of_a_distant_host_ends_and_that_of_a_stalling_host_does_not() {
             };
             (0..8).for_each(|_| stall_source(scenario));
             assert_eq!(count_probation_hosts(scenario), 1);
+            // The leader that has seen the first delays may put them down to the distance, and end the probation for that.
+            let leader = scenario.get_leader().unwrap();
+            scenario.elect_leader(leader);
             scenario.inject(Fault::Delayed(source, 60));
             for _ in 0..7 {
                 if is_stalling {

@@ -42,6 +42,7 @@ fn replaced_set_outlasts_a_recovery_and_is_retired_as_soon_as_it_ends() {
         };
         let member = scenario.list_witness_members()[0];
         scenario.stop_nodes([member], Exit::Crash);
+        scenario.give_slots_to_spares(1);
         scenario.run_until(TIMEOUT, has_replaced_set).unwrap();
         scenario.wait(LEASE / 5);
         let backup = scenario.take_backup();
@@ -181,6 +182,7 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
     run_scenario(configure_spare_witnesses(3), |scenario| {
         let (source, backup, old_members) = (scenario.source, scenario.take_backup(), scenario.list_witness_members());
         scenario.stop_nodes(old_members.clone(), Exit::Crash);
+        scenario.give_slots_to_spares(3);
         scenario.wait(LEASE * 3);
         scenario.repair_all();
         scenario.wait_for_convergence();
@@ -223,7 +225,6 @@ fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
         remove_silent_host(scenario, target);
         let backup = scenario.take_backup();
         if matches!(view_loss, Some(ViewLoss::Isolation | ViewLoss::Everywhere)) {
-            // A set is installed only once most hosts have its announcement, so the isolated ones must be removed.
             for vm in ["vm", "bystander"] {
                 scenario.accept(Command::DeleteVm { id: parse_id(vm) });
             }
@@ -235,6 +236,7 @@ fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
             scenario.accept(put_vm("vm", &["shared", "web"]));
         }
         scenario.stop_nodes(old_members.clone(), Exit::Crash);
+        scenario.give_slots_to_spares(3);
         scenario.wait(LEASE * 3);
         old_members.iter().chain([&target]).for_each(|&node| scenario.repair(Fault::Stopped(node, Exit::Crash)));
         scenario.wait(LEASE * 2);

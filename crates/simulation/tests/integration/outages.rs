@@ -96,6 +96,8 @@ fn dead_witness_is_replaced_and_the_new_set_renews() {
         scenario.require_full_availability();
         for witness in scenario.list_witness_members().into_iter().take(2) {
             scenario.inject(Fault::Stopped(witness, Exit::PowerLoss));
+            let members = scenario.list_witness_members().into_iter().filter(|&member| member != witness);
+            scenario.change_slots(members.chain([witness + 3]));
             scenario.wait(LEASE * 3);
             assert!(!scenario.list_witness_members().contains(&witness));
         }
@@ -187,6 +189,7 @@ fn traffic_survives_a_store_outage_before_a_new_witness_set_has_its_tables() {
         let (old_members, phase) = (scenario.list_witness_members(), scenario.generate_duration(LEASE / 5));
         scenario.wait(phase);
         scenario.inject(Fault::Stopped(old_members[0], Exit::Crash));
+        scenario.give_slots_to_spares(1);
         scenario.wait_for_event(TIMEOUT, "witness installations");
         for witness in scenario.list_dedicated_witnesses() {
             scenario.block_senders(0..3, witness);

@@ -1,94 +1,165 @@
-//! The witness sets around a recovery.
+//! The witness slots around a recovery.
 
-use epochwall_protocol::messages::WitnessSet;
-use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
+use epochwall_lease::{LeaseCommand, SlotState};
+use epochwall_protocol::messages::SetStatus;
+use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
+use epochwall_state::command::Command;
 use epochwall_store_core::leader::{Condition, Suspension};
 
 use crate::scenario::*;
 
-/// Leaves the cluster without dedicated witnesses.
-pub fn stop_witnesses(scenario: &mut Scenario) -> Vec<NodeId> {
-    let witnesses = Vec::from_iter(scenario.list_dedicated_witnesses());
-    scenario.stop_nodes(witnesses.clone(), Exit::Crash);
+/// Leaves the cluster without a dedicated set.
+fn stop_witnesses(scenario: &mut Scenario) {
+    let witnesses = scenario.list_dedicated_witnesses();
+    scenario.stop_nodes(witnesses, Exit::Crash);
     scenario.run_until(TIMEOUT, |cluster| cluster.get_state().leases.list_sets().len() == 1).unwrap();
-    witnesses
 }
 
-pub fn has_witnesses(cluster: &Cluster) -> bool {
+fn has_witnesses(cluster: &Cluster) -> bool {
     cluster.get_state().list_dedicated_witnesses().next().is_some()
 }
 
-/// Cuts off `hosts` with the witnesses, and restarts the relays, so that no other running node knows of the set.
-pub fn isolate_witnesses(scenario: &mut Scenario, hosts: impl IntoIterator<Item = NodeId>) {
-    let mask = build_mask(scenario.list_dedicated_witnesses().chain(hosts));
+/// Returns the voters to `disk`, while the source renews at the dedicated witnesses and no other node knows of a later entry.
+/// Returns a change that the recovered store must not acknowledge.
+fn roll_back_beside_isolated_source(scenario: &mut Scenario, disk: Backup, stopped_hosts: &[NodeId]) -> Condition {
+    let source = scenario.source;
+    scenario.run_until(LEASE, has_witnesses).unwrap();
+    scenario.wait(LEASE / 2);
+    let mask = build_mask(scenario.list_dedicated_witnesses().chain([source]));
     scenario.inject(Fault::Partitioned(mask));
     let relays = scenario.list_relays();
     relays.for_each(|relay| scenario.inject_for(Fault::Stopped(relay, Exit::PowerLoss), millis(500)));
+    scenario.lose_disks(disk);
+    stopped_hosts.iter().for_each(|&host| scenario.repair(Fault::Stopped(host, Exit::Crash)));
+    let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+    scenario.wait(LEASE * 5);
+    assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
+    change
+}
+
+fn restore_stopped_history(scenario: &mut Scenario) {
+    scenario.repair_all();
+    scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+    let backup = scenario.take_backup();
+    scenario.restore_with_attestation(backup);
+}
+
+fn restart_witnesses(scenario: &mut Scenario) {
+    scenario.list_dedicated_witnesses().for_each(|witness| scenario.repair(Fault::Stopped(witness, Exit::Crash)));
 }
 
 #[test]
-fn no_set_is_installed_until_every_voter_has_stored_its_announcement() {
-    run_scenario(Config::default(), |scenario| {
-        let witnesses = stop_witnesses(scenario);
-        let follower = (scenario.get_leader().unwrap() + 1) % 3;
-        scenario.stop_nodes([follower], Exit::Crash);
-        witnesses.iter().for_each(|&witness| scenario.repair(Fault::Stopped(witness, Exit::Crash)));
-        scenario.wait(LEASE * 3);
-        assert!(!has_witnesses(scenario));
-        scenario.repair_all();
-        scenario.run_until(LEASE, has_witnesses).unwrap();
-    });
+fn recovery_waits_for_slots_whose_set_was_lost_without_evidence_from_any_host() {
+    for is_attested_in_image in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (others, witnesses) = ([scenario.target, scenario.third], scenario.list_dedicated_witnesses());
+            if is_attested_in_image {
+                let set = scenario.get_state().leases.get_witness_view().sets[0].id;
+                scenario.stop_nodes(witnesses, Exit::Crash);
+                scenario.accept(Command::Lease(LeaseCommand::AttestStopped { set }));
+                assert!(scenario.get_state().leases.list_sets().iter().any(|set| set.status == SetStatus::Stopped));
+            } else {
+                stop_witnesses(scenario);
+            }
+            scenario.stop_nodes(others, Exit::Crash);
+            let disk = scenario.take_backup();
+            restart_witnesses(scenario);
+            roll_back_beside_isolated_source(scenario, disk, &others);
+            assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
+            restore_stopped_history(scenario);
+        });
+    }
 }
 
 #[test]
-fn recovery_waits_for_an_announced_set_whose_installation_was_lost() {
+fn recovery_with_pending_slots_waits_for_an_attestation() {
     run_scenario(Config::default(), |scenario| {
-        let source = scenario.source;
+        let (others, witnesses) = ([scenario.target, scenario.third], scenario.list_dedicated_witnesses());
         stop_witnesses(scenario);
-        let others = Vec::from_iter(scenario.list_hosts().filter(|&host| host != source));
-        scenario.repair_all();
-        let has_announcement =
-            |cluster: &Cluster| cluster.get_state().leases.list_sets().iter().any(WitnessSet::is_announced);
-        scenario.run_until(LEASE, has_announcement).unwrap();
+        scenario.stop_nodes(others, Exit::Crash);
+        scenario.change_slots([]);
+        let is_pending =
+            |cluster: &Cluster| matches!(cluster.get_state().leases.get_slot_state(), SlotState::Pending { .. });
+        scenario.run_until(LEASE, is_pending).unwrap();
         let disk = scenario.take_backup();
-        scenario.run_until(LEASE, has_witnesses).unwrap();
-        scenario.stop_nodes(others.clone(), Exit::Crash);
-        scenario.wait(LEASE / 2);
-        isolate_witnesses(scenario, [source]);
-        scenario.lose_disks(disk);
-        others.iter().for_each(|&host| scenario.repair(Fault::Stopped(host, Exit::Crash)));
-        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
-        scenario.wait(LEASE * 5);
-        assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
-        scenario.repair_all();
-        scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
-        let backup = scenario.take_backup();
-        scenario.restore_with_attestation(backup);
-    });
-}
-
-#[test]
-fn recovery_without_any_current_disk_waits_for_half_of_the_hosts_or_an_attestation() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, hosts) = (scenario.source, scenario.list_hosts());
-        stop_witnesses(scenario);
-        let disk = scenario.take_backup();
-        scenario.repair_all();
-        scenario.run_until(LEASE, has_witnesses).unwrap();
-        scenario.wait(LEASE / 2);
-        isolate_witnesses(scenario, hosts);
-        scenario.lose_disks(disk);
-        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
-        scenario.wait(LEASE * 5);
-        assert!(matches!(scenario.get_suspension(), Some(Suspension::AbsentHosts { .. })));
-        assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
+        scenario.change_slots(witnesses);
+        restart_witnesses(scenario);
+        let change = roll_back_beside_isolated_source(scenario, disk, &others);
+        assert!(matches!(scenario.get_suspension(), Some(Suspension::OpenSlots { .. })));
         assert!(scenario.fence_unlisted_witnesses());
         scenario.wait_for(LEASE * 2, change);
+        restore_stopped_history(scenario);
+    });
+}
+
+#[test]
+fn changed_slots_form_no_set_until_every_voter_has_stored_them() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let (old_members, follower) = (scenario.list_witness_members(), (scenario.get_leader().unwrap() + 1) % 3);
+        scenario.stop_nodes([follower], Exit::Crash);
+        scenario.give_slots_to_spares(3);
+        scenario.wait(LEASE * 3);
+        assert_eq!(scenario.list_witness_members(), old_members);
         scenario.repair_all();
-        scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
-        let backup = scenario.take_backup();
-        scenario.restore_with_attestation(backup);
+        scenario.wait(LEASE);
+        assert!(scenario.list_witness_members().iter().all(|member| !old_members.contains(member)));
+    });
+}
+
+#[test]
+fn slots_form_a_set_again_while_a_voter_and_most_hosts_are_down() {
+    run_scenario(Config::default(), |scenario| {
+        stop_witnesses(scenario);
+        let nodes = [(scenario.get_leader().unwrap() + 1) % 3, scenario.target, scenario.third];
+        scenario.stop_nodes(nodes, Exit::Crash);
+        restart_witnesses(scenario);
+        scenario.run_until(LEASE, has_witnesses).unwrap();
+    });
+}
+
+#[test]
+fn recovery_counts_no_witness_on_another_machine_until_its_slot_is_released() {
+    run_scenario(Config::default(), |scenario| {
+        let disk = scenario.take_backup();
+        scenario.list_dedicated_witnesses().for_each(|witness| scenario.move_witness(witness));
+        scenario.lose_disks(disk);
+        scenario.wait(LEASE * 4);
+        assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
+        assert!(scenario.release_refused_slots());
+        scenario.enforce_change("web", LEASE * 4);
+    });
+}
+
+#[test]
+fn a_release_in_a_disk_image_admits_no_machine_after_a_recovery() {
+    run_scenario(Config::default(), |scenario| {
+        let witnesses = scenario.list_dedicated_witnesses();
+        witnesses.clone().for_each(|witness| scenario.move_witness(witness));
+        scenario.wait(LEASE / 5);
+        assert!(scenario.release_refused_slots());
+        scenario.wait(LEASE / 5);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        scenario.wait(LEASE);
+        assert!(scenario.release_refused_slots());
+    });
+}
+
+#[test]
+fn recovery_admits_no_witness_that_its_log_has_never_registered() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let members = scenario.list_witness_members();
+        let spares = Vec::from_iter(scenario.list_dedicated_witnesses().filter(|node| !members.contains(node)));
+        scenario.stop_nodes(spares.clone(), Exit::Crash);
+        scenario.change_slots(spares);
+        scenario.wait(LEASE);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        restart_witnesses(scenario);
+        scenario.wait(LEASE * 4);
+        assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
+        assert!(scenario.release_refused_slots());
     });
 }
 

@@ -101,6 +101,13 @@ impl Scenario {
         self.run_until(timeout, |cluster| find_host(cluster, "vm") == Some(host)).unwrap()
     }
 
+    /// Changes the slots, so that `count` witnesses without one replace the first members.
+    pub fn give_slots_to_spares(&mut self, count: usize) {
+        let members = self.list_witness_members();
+        let spares = self.list_dedicated_witnesses().filter(|node| !members.contains(node)).take(count);
+        self.change_slots(Vec::from_iter(spares.chain(members[count..].iter().copied())));
+    }
+
     #[track_caller]
     pub fn accept(&mut self, command: Command) -> Outcome {
         self.execute(command, TIMEOUT).unwrap().unwrap()

@@ -7,7 +7,7 @@ use epochwall_lease::{
     AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SerialDigest,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::{GrantState, SetStatus};
 use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
@@ -49,7 +49,6 @@ pub(super) struct Fencing {
     pub is_paused: bool,
     /// Every voter has stored the log through this revision.
     pub stored_revision: Revision,
-    pub are_hosts_informed: bool,
     /// When a new agent last asked for a session while another one was live.
     open_requests: BTreeMap<HostIndex, Time>,
     /// Each host's oldest revocation, with the time at which this leader first saw it.
@@ -66,7 +65,6 @@ impl Fencing {
             fencer: Fencer::new(config, now),
             is_paused: false,
             stored_revision: 0,
-            are_hosts_informed: true,
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
             release_times: BTreeMap::new(),
@@ -109,8 +107,9 @@ impl Fencing {
             session_count: state.count_sessions(),
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
-            stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
-            are_hosts_informed: self.are_hosts_informed,
+            stored_revision: self.stored_revision,
+            supports_slots: state.feature_level >= LEVEL_4,
+            has_resources: !state.vms.is_empty() || !state.policies.is_empty() || !state.address_sets.is_empty(),
             had_dedicated_set: state.had_dedicated_set,
         };
         self.fencer.handle_tick(&state.leases, &input, now);

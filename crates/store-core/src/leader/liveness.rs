@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwall_policy::Id;
-use epochwall_protocol::{Epoch, HostIndex, Time};
+use epochwall_protocol::{HostIndex, Time};
 use epochwall_state::State;
 
 use super::Leader;
@@ -86,22 +85,8 @@ impl Leader {
         if self.is_session_active(state, host) { Liveness::Live } else { Liveness::Unknown }
     }
 
-    /// An agent of release 0.1 never reports to this leader, and runs for as long as the inherited witnesses do.
-    pub fn may_await_upgrade(&self, state: &State, host: HostIndex) -> bool {
-        state.leases.has_inherited_set() && self.reports.find_live_report(state, host).is_none()
-    }
-
-    /// Returns the source of the open migration at `epoch`, if it could neither hand off nor be fenced after a cutover.
-    pub fn find_source_awaiting_upgrade(&self, state: &State, id: &Id, epoch: Epoch) -> Option<HostIndex> {
-        let source = state.vms.get(id)?.get_open_migration().filter(|migration| migration.epoch == epoch)?.source;
-        state.get_session_id(source).filter(|_| self.may_await_upgrade(state, source)).map(|_| source)
-    }
-
     /// Returns whether the host has been unreachable for a lease, or has not reported the receipt of a change for as long.
     fn is_unresponsive(&self, state: &State, host: HostIndex, now: Time) -> bool {
-        if self.may_await_upgrade(state, host) {
-            return false;
-        }
         let Observations { session_times, route_loss_times, relay_loss_time, .. } = &self.observations;
         let changed_at =
             session_times.get(&host).into_iter().chain(route_loss_times.get(&host)).fold(relay_loss_time, Ord::max);

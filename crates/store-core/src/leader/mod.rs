@@ -10,7 +10,6 @@ mod fencing;
 mod hedging;
 mod host_events;
 mod host_levels;
-mod host_quorum;
 mod large_states;
 mod liveness;
 mod overload;
@@ -35,7 +34,6 @@ use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
 use self::host_levels::HostLevels;
-use self::host_quorum::HostQuorum;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
 use self::overload::BacklogLimit;
@@ -51,9 +49,11 @@ pub use self::verification::Suspension;
 use self::verification::Verification;
 use self::watches::Watches;
 pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
-use epochwall_lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, WitnessToStore};
+use epochwall_lease::{
+    ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SlotState, WitnessRefusal, WitnessToStore,
+};
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::messages::{Delivery, Effect, Hello, RelayTiming, SetId, SetKind, StoreToRelay};
+use epochwall_protocol::messages::{Delivery, Effect, Hello, Member, RelayTiming, SetId, SetKind, StoreToRelay};
 use epochwall_protocol::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
 use epochwall_protocol::{Epoch, HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::Command;
@@ -93,7 +93,6 @@ pub struct Leader {
     directory: DirectoryPublisher,
     fencing: Fencing,
     host_levels: HostLevels,
-    host_quorum: HostQuorum,
     pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
     skip_timer: ProposalTimer,
@@ -130,7 +129,6 @@ impl Leader {
             directory: DirectoryPublisher::new(now),
             host_levels: HostLevels::default(),
             fencing: Fencing::new(config.fencer, now),
-            host_quorum: HostQuorum::default(),
             verification: Verification::new(state, &Acknowledgements::default(), now),
             secret_timer: ProposalTimer::default(),
             skip_timer: ProposalTimer::default(),
@@ -220,28 +218,19 @@ impl Leader {
         self.fencing.fencer.get_witness_wait(now)
     }
 
-    /// Records that every voter has stored the log through `revision`. No dedicated witness set is installed without this.
+    /// Records that every voter has stored the log through `revision`. Changed witness slots form no set without this.
     pub fn record_stored_revision(&mut self, revision: Revision) {
         self.fencing.stored_revision = self.fencing.stored_revision.max(revision);
     }
 
     /// Returns whether anything can depend on a call of [`Self::record_stored_revision`].
     pub fn needs_stored_revision(&self, state: &State) -> bool {
-        self.fencing.stored_revision < state.leases.get_settings_revision()
+        matches!(*state.leases.get_slot_state(), SlotState::Pending { revision, needs_every_voter: true, .. } if self.fencing.stored_revision < revision)
     }
 
-    /// Returns the revision of a witness set's announcement that too few hosts have received, and one that has not.
-    pub fn find_uninformed_host(&self, state: &State) -> Option<(Revision, Id)> {
-        self.host_quorum.awaited.map(|(revision, host)| (revision, state.get_host(host).id.clone()))
-    }
-
-    /// Returns the first hosts that a witness set's announcement waits for, or none if no set waits for hosts.
-    pub fn list_uninformed_hosts(&self, state: &State) -> Vec<Id> {
-        if !self.fencing.fencer.has_chosen_set() {
-            return Vec::new();
-        }
-        let hosts = self.host_quorum.list_awaited_hosts(state, &self.deliveries);
-        hosts.into_iter().map(|host| state.get_host(host).id.clone()).collect()
+    /// Returns the dedicated witnesses that report to this leader and are not accepted, with the reasons.
+    pub fn list_refused_witnesses(&self) -> Vec<(Member, WitnessRefusal)> {
+        self.fencing.fencer.list_refused_witnesses()
     }
 
     pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
@@ -343,9 +332,6 @@ impl Leader {
             self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_term(state, link)));
         }
         self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
-        if changed.is_notice {
-            self.host_quorum.record_notice(state, &self.deliveries);
-        }
         for &host in &changed.sessions {
             self.routes.register_host(state, host);
             self.deliveries.queue_state(host);
@@ -439,7 +425,6 @@ impl Leader {
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
             self.actions.extend(self.host_levels.plan_log_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
-            self.actions.extend(self.host_quorum.plan_entry(state, &self.deliveries, now).map(StoreAction::Propose));
         }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
     }
@@ -461,7 +446,6 @@ impl Leader {
         let Self { acknowledgements, deliveries, reports, routes, .. } = self;
         // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
         self.fencing.is_paused = self.verification.is_stopped() || deliveries.are_states_held;
-        self.fencing.are_hosts_informed = self.host_quorum.check_announcements(&replica.state, deliveries);
         let progress = Progress { acknowledgements, deliveries, reports, routes };
         self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
         self.perform_fencer_actions(&replica.state, now);

@@ -1,18 +1,17 @@
-//! Looks for witness sets that the log does not list, because a restore or a lost disk has removed their installation.
+//! Looks for witness sets that the log does not list, because its source predates them.
 //!
 //! No fence covers such a set, and no answer proves that there is none. So a restore always needs an operator's attestation.
 //! That attestation can be mistaken, so it overrides no evidence: a set in a node's record and the absence of hosts each
 //! need an attestation of their own. Those last for one term.
 //!
-//! After a recovery, the log lists every set unless no voter has kept its disk, because all of them store a set's announcement
-//! before it is installed. If none has, a host proves the loss, because [most of them](super::host_quorum) receive that announcement
-//! too. So half of the hosts must return, or an operator attests.
+//! A recovery needs an attestation only if its log has no fixed slots. Otherwise the log names every dedicated witness.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochwall_lease::SlotState;
 use epochwall_policy::Id;
-use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::lineage::{Continuity, TERMS_PER_ERA};
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
 use epochwall_protocol::{HostIndex, Time, add_drift_margin};
 use epochwall_state::State;
@@ -27,10 +26,8 @@ const REPORTED_SET_LIMIT: usize = 64;
 #[derive(Clone, Debug)]
 pub(super) struct UnlistedSets {
     started_at: Time,
-    /// The hosts that have not yet shown this leader that they hold no session which the log lacks.
+    /// After a restore, the hosts that have not yet shown this leader that they hold no session which the log lacks.
     absent_hosts: BTreeSet<HostIndex>,
-    /// This many may stay absent without an attestation.
-    absent_host_limit: usize,
     /// The sets in the nodes' records that may still renew an earlier history.
     reported_sets: Vec<WitnessSet>,
     /// When the last lease of each attested set ends. The history's id stands for the sets of the absent hosts.
@@ -39,21 +36,9 @@ pub(super) struct UnlistedSets {
 
 impl UnlistedSets {
     pub fn new(state: &State, now: Time) -> Self {
-        let is_verified = state.lineage.continuity == Continuity::Verified && !is_restoring(state);
-        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| !is_verified && !host.is_removed);
-        let absent_hosts: BTreeSet<_> = hosts.map(|(index, _)| index).collect();
-        let absent_host_limit = match state.lineage.continuity {
-            _ if is_restoring(state) => 0,
-            Continuity::Recovered => absent_hosts.len() / 2,
-            _ => usize::MAX,
-        };
-        Self {
-            started_at: now,
-            absent_hosts,
-            absent_host_limit,
-            reported_sets: Vec::new(),
-            lease_ends: BTreeMap::new(),
-        }
+        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| is_restoring(state) && !host.is_removed);
+        let absent_hosts = hosts.map(|(index, _)| index).collect();
+        Self { started_at: now, absent_hosts, reported_sets: Vec::new(), lease_ends: BTreeMap::new() }
     }
 
     /// Call this once `host` has reported this era, or has asked for a session, which it does only while it has none.
@@ -78,7 +63,8 @@ impl UnlistedSets {
         state.leases.find_unlisted_set().is_some_and(|unlisted| unlisted.id == set)
             || self.lease_ends.contains_key(&set)
             || self.reported_sets.iter().any(|reported| reported.id == set)
-            || set == state.history && (is_restoring(state) || state.lineage.continuity == Continuity::Recovered)
+            || set == state.history && is_restoring(state)
+            || find_open_slots_id(state) == Some(set)
     }
 
     /// Returns when the last lease that `set` can have granted ends.
@@ -93,12 +79,13 @@ impl UnlistedSets {
         has_era: impl Fn(&Member) -> bool,
         now: Time,
     ) -> Option<Suspension> {
-        let unlisted_set = state.leases.find_unlisted_set();
-        match unlisted_set {
-            Some(set) if set.status == SetStatus::Stopped => _ = self.record_attestation(state, set.id, now),
-            Some(_) => {}
-            None if state.lineage.continuity == Continuity::Recovered => self.reported_sets.clear(),
-            None => return None,
+        let Some(unlisted_set) = state.leases.find_unlisted_set() else {
+            let set = find_open_slots_id(state)?;
+            let Some(lease_end) = self.lease_ends.get(&set) else { return Some(Suspension::OpenSlots { set }) };
+            return (now < *lease_end).then_some(Suspension::Leases);
+        };
+        if unlisted_set.status == SetStatus::Stopped {
+            self.record_attestation(state, unlisted_set.id, now);
         }
         let is_attested = |set| self.lease_ends.contains_key(&set);
         let is_fenced = |set| self.lease_ends.get(&set).is_some_and(|end| now >= *end);
@@ -107,19 +94,27 @@ impl UnlistedSets {
             let witnesses = list_unfenced_members(state, set, &has_era);
             return Some(Suspension::ReportedWitnesses { witnesses, set: set.id });
         }
-        let has_absent_hosts = self.absent_hosts.len() > self.absent_host_limit;
+        let has_absent_hosts = !self.absent_hosts.is_empty();
         if has_absent_hosts && !is_attested(state.history) && now >= self.started_at + RECONNECTION_TIMEOUT {
             let hosts = self.absent_hosts.iter().take(NAMED_HOST_LIMIT).map(|&host| state.get_host(host).id.clone());
             return Some(Suspension::AbsentHosts { hosts: hosts.collect(), set: state.history });
         }
-        if let Some(unlisted_set) = unlisted_set.filter(|set| set.status != SetStatus::Stopped) {
+        if unlisted_set.status != SetStatus::Stopped {
             return Some(Suspension::Unattested { set: unlisted_set.id });
         }
-        let is_waiting = unlisted_set.is_some_and(|set| !is_fenced(set.id))
+        let is_waiting = !is_fenced(unlisted_set.id)
             || !self.reported_sets.is_empty()
             || has_absent_hosts && !is_fenced(state.history);
         is_waiting.then_some(Suspension::Leases)
     }
+}
+
+/// Returns the id that stands for the sets that a recovery without fixed slots may have lost. It is the era's first term, so
+/// an attestation holds for no other era.
+fn find_open_slots_id(state: &State) -> Option<SetId> {
+    let is_recovered = state.lineage.continuity == Continuity::Recovered;
+    let are_slots_fixed = matches!(state.leases.get_slot_state(), SlotState::Fixed(_));
+    (is_recovered && !are_slots_fixed).then(|| state.lineage.get_era() * TERMS_PER_ERA)
 }
 
 fn is_restoring(state: &State) -> bool {

@@ -4,7 +4,8 @@
 //! since a majority of every witness set began to refuse divergent positions. The second condition ends the sessions that
 //! only the lost entries knew. A divergent position, from whichever node and however late, stops the history.
 //!
-//! The log may also lack a witness set, which no fence can then cover. [`UnlistedSets`] decides that part.
+//! A recovery lists the witness slots as a set. The log may also lack witnesses, which no fence can then cover.
+//! [`UnlistedSets`] decides that part.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,7 +58,7 @@ pub enum Suspension {
     #[error("after a recovery, the store waits for hosts to report or lose their leases: {}", join_ids(.0))]
     Hosts(Vec<Id>),
     #[error(
-        "after a recovery or a restore, the store waits for hosts that may still renew at witnesses that its log does \
+        "after a restore, the store waits for hosts that may still renew at witnesses that its log does \
          not list: {}; if they stay away, {}",
         join_ids(.hosts),
         describe_attestation(*.set)
@@ -74,6 +75,12 @@ pub enum Suspension {
         describe_attestation(*.set)
     )]
     Unattested { set: SetId },
+    #[error(
+        "after a recovery, the store cannot know every witness that may renew leases, because its disks are from before \
+         the witness slots were fixed; restart every dedicated witness, if there is any, and run `epochwall cluster \
+         fence-witnesses {set} --confirm-stopped`"
+    )]
+    OpenSlots { set: SetId },
     #[error("the store waits out the leases that were granted before its recovery or restore")]
     Leases,
 }
@@ -158,7 +165,7 @@ impl Verification {
     /// A witness that kept running renews no position of an era that it lacks, so hosts must enter one after it.
     pub fn is_era_unknown_to_witnesses(&self, state: &State) -> bool {
         let is_in_use = |set: &&WitnessSet| set.kind == SetKind::Dedicated && set.status == SetStatus::Current;
-        let has_era = |member: &Member| had_era(&self.witnesses, member, Time::MAX);
+        let has_era = |member: &Member| had_era(&self.witnesses, state, member, Time::MAX);
         state.lineage.continuity == Continuity::Recovered
             && state
                 .leases
@@ -183,7 +190,7 @@ impl Verification {
     }
 
     fn record_witness_view(&mut self, state: &State, view: &WitnessView) {
-        self.unlisted_sets.record_view(state, view, |member| had_era(&self.witnesses, member, Time::MAX));
+        self.unlisted_sets.record_view(state, view, |member| had_era(&self.witnesses, state, member, Time::MAX));
     }
 
     pub fn record_abandoned_session(&mut self, state: &State, id: &Id, session: &AbandonedSession) {
@@ -227,7 +234,12 @@ impl Verification {
         if let Some(position) = status.get_position() {
             self.record_position(state, id, position);
             if (position.history, position.era) == (state.history, state.lineage.get_era()) {
-                self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
+                // A process that is not registered may be a second one for its slot.
+                if state.lineage.continuity != Continuity::Recovered
+                    || state.leases.is_process_registered(id, status.nonce)
+                {
+                    self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
+                }
                 // The backup may predate this witness's set.
                 if state.lineage.continuity == Continuity::Restored {
                     let limit = add_drift_margin(state.leases.get_max_lease_of_any_history());
@@ -272,7 +284,7 @@ impl Verification {
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
             self.lease_end = self.lease_end.max(now + add_drift_margin(state.leases.get_longest_lease()));
         }
-        let has_era = |member: &Member| had_era(&self.witnesses, member, Time::MAX);
+        let has_era = |member: &Member| had_era(&self.witnesses, state, member, Time::MAX);
         let unlisted_suspension = self.unlisted_sets.find_suspension(state, has_era, now);
         let fenced_set = state.leases.find_unlisted_set().filter(|_| unlisted_suspension.is_none());
         self.suspension = self.find_suspension(state, acknowledgements, unlisted_suspension, now);
@@ -346,11 +358,12 @@ impl Verification {
     fn find_missing_witnesses(&self, state: &State, time: Time) -> Option<(SetId, Vec<Id>)> {
         let can_answer = |set: &&WitnessSet| set.status != SetStatus::Stopped && set.kind != SetKind::Inherited;
         let sets = state.leases.list_sets().iter().filter(can_answer);
-        sets.map(|set| (set.id, set.list_missing_members(|member| had_era(&self.witnesses, member, time))))
+        sets.map(|set| (set.id, set.list_missing_members(|member| had_era(&self.witnesses, state, member, time))))
             .find(|(_, missing)| !missing.is_empty())
     }
 }
 
-fn had_era(witnesses: &BTreeMap<(Id, String), Time>, member: &Member, time: Time) -> bool {
-    witnesses.get(&(member.id.clone(), member.address.clone())).is_some_and(|since| *since <= time)
+fn had_era(witnesses: &BTreeMap<(Id, String), Time>, state: &State, member: &Member, time: Time) -> bool {
+    let Member { id, address, .. } = state.leases.resolve_member(member);
+    witnesses.get(&(id, address)).is_some_and(|since| *since <= time)
 }

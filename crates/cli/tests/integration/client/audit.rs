@@ -138,16 +138,26 @@ fn each_documented_write_leaves_a_record() {
         ("DELETE /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
         ("DELETE /v1/hosts/{id}", "hosts/host-2", Value::Null),
         ("PUT /v1/cluster/lease", "cluster/lease", json!({"duration_ms": 4000})),
+        (
+            "PUT /v1/cluster/witness-slots",
+            "cluster/witness-slots",
+            json!({"slots": [], "are_old_images_destroyed": true}),
+        ),
         ("PUT /v1/cluster/leader", "cluster/leader", json!({"leader": leader})),
         ("DELETE /v1/cluster/voters/{id}", &voter, Value::Null),
         ("PUT /v1/cluster/voters/{id}", &voter, Value::Null),
     ] {
         check_write(operation, resource, "", body);
     }
-    // These need a restore, so the tests in reconciliation.rs and released_data.rs check their records.
+    // These need a restore or a stopped witness, so reconciliation.rs, released_data.rs and witness_slots.rs check their records.
     assert_eq!(
         Vec::from_iter(untested_operations),
-        ["POST /v1/cluster/witness-sets/{id}/fence", "POST /v1/reconciliation", "POST /v1/reconciliation/accept"]
+        [
+            "POST /v1/cluster/witness-sets/{id}/fence",
+            "POST /v1/cluster/witness-slots/{id}/replace",
+            "POST /v1/reconciliation",
+            "POST /v1/reconciliation/accept"
+        ]
     );
 }
 

@@ -101,7 +101,7 @@ fn data_directory_replays_to_the_state_of_the_backup() {
     for keyed in [operator.with_header("idempotency-key", "fence")].iter().cycle().take(2) {
         keyed.send(&format!("POST /v1/cluster/witness-sets/{}/fence", set.id), Value::Null).expect(200);
     }
-    crate::history::attest_suspension(&operator, "waits for hosts that may still renew");
+    crate::history::attest_suspension(&operator, "from before the witness slots were fixed");
     operator.run("audit list --resource cluster/witness-sets").expect(0, "/fence");
     let vms = expected["responses"]["/v1/vms"]["items"].as_array_mut().unwrap();
     let migrating = vms.iter_mut().find(|vm| vm["id"] == "migrating").unwrap();

@@ -31,6 +31,8 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/cluster/release-sessions", "post", NOBODY),
     ("/cluster/voters/{id}", "put delete", NOBODY),
     ("/cluster/witness-sets/{id}/fence", "post", NOBODY),
+    ("/cluster/witness-slots", "put", NOBODY),
+    ("/cluster/witness-slots/{id}/replace", "post", NOBODY),
     ("/fleet-policies", "get put", NOBODY),
     ("/hosts", "get", ORCHESTRATOR),
     ("/hosts/{id}", "get", ORCHESTRATOR),

@@ -91,7 +91,7 @@ fn restart_witnesses(world: &mut World) -> Vec<Command> {
     for (link, witness) in (0..).zip(&mut world.witnesses) {
         let (id, status) = (parse_id(&format!("witness-{link}")), witness.get_status(world.now));
         let member = Member { id: id.clone(), address: status.address, failure_domain: status.failure_domain };
-        *witness = Witness::new(member, status.nonce + 100, world.now);
+        *witness = Witness::new(member, 0, status.nonce + 100, world.now);
         world.node.handle_witness_link_opened(link, id, SetKind::Dedicated);
     }
     world.is_committing = false;
