@@ -30,6 +30,7 @@ pub(super) struct AgentNode {
     table_files: ConnectionTables,
     /// The encoded state and the connection tables that a graceful restart passes on.
     saved: Option<(Vec<u8>, ConnectionTables)>,
+    connection_attempt_count: u64,
 }
 
 #[derive(Debug)]
@@ -52,6 +53,11 @@ struct AgentProcess {
 }
 
 impl Cluster {
+    /// Returns how often the agents of `host` have dialed a relay.
+    pub fn count_connection_attempts(&self, host: NodeId) -> u64 {
+        self.agents[&host].connection_attempt_count
+    }
+
     pub(super) fn start_agent(&mut self, node: NodeId) {
         let Location { address, failure_domain, zone } = self.get_location(node);
         let first_seed = if self.config.has_store_seeds { 0 } else { self.list_dedicated_relays().start };
@@ -279,6 +285,7 @@ impl Cluster {
                 let relay = self.find_node(&address);
                 let global = self.connect(node, relay, Service::Relay);
                 self.count("agent connections");
+                self.agents.entry(node).or_default().connection_attempt_count += 1;
                 self.get_process(node).links.insert(link, global);
             }
             AgentAction::Disconnect(link) => {

@@ -42,10 +42,14 @@ fn create_restart_config() -> Config {
     Config { relay_capacity: 0, lease: millis(2_000), build_duration: millis(900), ..Config::default() }
 }
 
-fn pause_store_node_after_restart(scenario: &mut Scenario) {
-    let source = scenario.source;
+/// Pauses the source's store node once the gate is open, and the agent has dialed at least `attempt_count` relays.
+fn pause_store_node_after_restart(scenario: &mut Scenario, attempt_count: u64) {
+    let (source, earlier_count) = (scenario.source, scenario.count_connection_attempts(scenario.source));
     scenario.restart_node(source, Exit::Crash);
     scenario.wait_for_gate(LEASE, source);
+    scenario
+        .run_until(LEASE, |cluster| cluster.count_connection_attempts(source) >= earlier_count + attempt_count)
+        .unwrap();
     scenario.require_full_availability();
     let store = scenario.find_primary_relay(source).unwrap();
     scenario.inject(Fault::Paused(store));
@@ -55,7 +59,7 @@ fn pause_store_node_after_restart(scenario: &mut Scenario) {
 
 #[test]
 fn restarted_host_keeps_its_gate_if_its_store_node_hangs_while_the_relays_are_full() {
-    run_scenario(create_restart_config(), pause_store_node_after_restart);
+    run_scenario(create_restart_config(), |scenario| pause_store_node_after_restart(scenario, 2));
 }
 
 /// A known issue. It needs a long `SECOND_LINK_DELAY` jitter and a renewal just before the pause, so few seeds show it.
@@ -63,6 +67,6 @@ fn restarted_host_keeps_its_gate_if_its_store_node_hangs_while_the_relays_are_fu
 #[should_panic(expected = "P6: the healthy host-0 closed the gate")]
 fn host_keeps_its_gate_if_its_relay_hangs_before_its_second_link_opens() {
     for seed in 0..1000 {
-        run_scenario_once(create_restart_config(), seed, pause_store_node_after_restart);
+        run_scenario_once(create_restart_config(), seed, |scenario| pause_store_node_after_restart(scenario, 1));
     }
 }

@@ -2,6 +2,7 @@
 
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::Edit;
+use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
 
@@ -26,6 +27,9 @@ fn host_that_renews_behind_failed_relays_delays_a_change_by_one_lease() {
         let (source, stores) = (scenario.source, scenario.list_stores());
         scenario.block_receivers(source, stores);
         scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Paused(relay)));
-        scenario.enforce_change("web", LEASE + millis(500));
+        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+        scenario.run_until(LEASE + millis(500), |cluster| find_host(cluster, "vm").is_none()).unwrap();
+        // The witnesses' drift margin, and the difference between the clocks, follow the end of the lease.
+        scenario.wait_for(LEASE * 3 / 100 + millis(20), change);
     });
 }
