@@ -1,8 +1,5 @@
 //! The term in the revision: no two entries of an era share one.
 
-use std::collections::BTreeSet;
-
-use epochwall_protocol::Revision;
 use epochwall_protocol::lineage::TERM_STRIDE;
 use epochwall_state::command::{Author, Idempotency, Outcome, Request};
 use epochwall_state::{AuditNote, AuditScope, BulkEdit, Decision, VmEdit};
@@ -80,6 +77,7 @@ fn write_that_a_later_term_has_committed_is_lost_inside_a_stride() {
     let state = recover_log(state);
     let revisions = [common_revision, lost.revision, first_revision - 1, first_revision];
     assert_eq!(revisions.map(|revision| state.is_in_stride(revision)), [false, true, true, false]);
+    assert!(first_sequence > lost_state.audit.get_last_sequence());
     let cursors = [common_sequence, lost_state.audit.get_last_sequence(), first_sequence, first_sequence + 1];
     assert_eq!(cursors.map(|after| state.audit.find_skip_end(after).is_some()), [false, true, false, true]);
     assert_eq!(state.audit.find_skip_end(state.audit.get_last_sequence()), None);
@@ -88,10 +86,11 @@ fn write_that_a_later_term_has_committed_is_lost_inside_a_stride() {
 #[test]
 fn longest_tail_shares_no_revision_with_any_later_term_after_repeated_elections() {
     let common = Fixture::new().state;
-    let (mut tail, mut revisions) = (common.clone(), BTreeSet::<Revision>::new());
+    let (mut tail, mut last_revision) = (common.clone(), common.revision);
     let mut append_entry = |state: &mut State, term| {
         let _ = state.apply(term, None);
-        assert!(revisions.insert(state.revision), "revision {} is shared in term {term}", state.revision);
+        assert!(state.revision > last_revision, "term {term} has revision {}, after {last_revision}", state.revision);
+        last_revision = state.revision;
     };
     (1..TERM_STRIDE).for_each(|_| append_entry(&mut tail, TERM));
     // The tail's node wins two elections of three, and commits nothing. Every other log lacks the tail.
