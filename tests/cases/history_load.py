@@ -69,6 +69,7 @@ class Load(asyncio.DatagramProtocol):
             "probes": [],
             "faults": [],
             "releases": [],
+            "stagings": [],
             "audit": {},
             "restores": [],
             "probation": [],
@@ -76,6 +77,7 @@ class Load(asyncio.DatagramProtocol):
             "terms": [],
             "errors": [],
             "lease": cluster.lease,
+            "has_dedicated_witnesses": bool(cluster.witnesses),
         }
         self.idle_connections, self.pending_probes = collections.defaultdict(list), {}
         self.counter, self.is_running, self.is_paused, self.active_count = itertools.count(1), True, False, 0
@@ -566,7 +568,10 @@ class Load(asyncio.DatagramProtocol):
             await self.write_path(caller, "DELETE", path)
         else:
             self.vm_hosts[vm].append(host)
+            staging = {"vm": vm, "source": view["host"], "sent": read_clock()}
             status, reply = await self.write_path(caller, "POST", f"{path}/migration", {"target": host}, must_wait=True)
+            if status == 200:
+                self.record["stagings"].append({**staging, "received": read_clock()})
             await asyncio.sleep(choose([0, 0.1, 0.5, 1.5]))
             if status == 200:
                 await finish_migration(reply["epoch"], view["host"], host)
@@ -617,6 +622,8 @@ class Load(asyncio.DatagramProtocol):
             "host": [host],
             "rack": generator.sample(cluster.hosts, 2),
         }[scope]
+        if not nodes:
+            return
         duration = generator.choice([0.1, 0.4, 1, 2.5, cluster.lease * 1.4])
         fault = {"kind": kind, "nodes": nodes, "start": read_clock(), "end": INFINITY}
         self.record["faults"].append(fault)
@@ -632,7 +639,9 @@ class Load(asyncio.DatagramProtocol):
                 cluster.clear_runtime_directories(*nodes)
             if action == "empty-disk":
                 cluster.replace_disk(nodes[0])
+            fault["stopped"] = read_clock()
             time.sleep(duration)
+            fault["restarted"] = read_clock()
             cluster.start_nodes(*nodes)
         elif action == "pause":
             cluster.signal_nodes(signal.SIGSTOP, *nodes)
@@ -1447,6 +1456,13 @@ class Judge:
     def is_excused(self, hosts, start, end):
         lease = self.record["lease"]
         for fault in self.record["faults"]:
+            # Without dedicated witnesses, only a majority of the stores renews leases, and after a suspension only once it ends.
+            if not self.record["has_dedicated_witnesses"] and fault["kind"].endswith((":stores", ":majority")):
+                outage_end = fault["end"]
+                for moment in self.record["suspensions"]:
+                    outage_end = moment if outage_end < moment < outage_end + 2 * lease else outage_end
+                if fault["start"] <= end and start <= outage_end + 2 * lease:
+                    return True
             # A restarted store witness renews nothing during a suspension, so both witness sets lack a majority.
             if fault["kind"].endswith(":witnesses") and fault["start"] <= end and start <= fault["end"] + 2 * lease:
                 if any(fault["start"] - lease < moment < fault["end"] + lease for moment in self.record["suspensions"]):
@@ -1506,6 +1522,15 @@ class Judge:
                     else "note NB6 gap after an API cutover"
                 )
                 self.report(kind, closed[0][0][8], f"{vm} from {source} to {staging['host']}: {gap:.2f} s")
+
+    def judge_stagings(self):
+        """A staging needs its source's table. One that began before its source stopped may still be confirmed afterwards."""
+        for staging, fault in itertools.product(self.record["stagings"], self.record["faults"]):
+            if staging["source"] in fault["nodes"] and "restarted" in fault:
+                is_during_stop = fault["stopped"] < staging["sent"] < fault["restarted"]
+                self.counts["stagings_of_a_stopped_source"] += is_during_stop
+                if is_during_stop and staging["received"] < fault["restarted"]:
+                    self.report("B9 staging confirmed without its source", staging["sent"], staging)
 
     def judge_probes(self, writes):
         moves, by_vm, dependency_cache = self.list_moves(writes), collections.defaultdict(list), {}
@@ -1755,6 +1780,7 @@ class Judge:
         self.judge_reads()
         self.judge_latency(writes)
         self.judge_probes(writes)
+        self.judge_stagings()
         for error in self.record["errors"]:
             self.report("B15 recovery", self.origin, error)
         print(

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::port_bitmap::PortBitmap;
 use self::removed_members::RemovedMembers;
-use self::removed_rules::{MatchFields, RemovedRules};
+use self::removed_rules::{MAX_RULE_COUNT, MatchFields, RemovedRules};
 pub use self::timeline::RevisionTimeline;
 use crate::{Action, AddressDelta, Direction, PacketHeader, RuleDelta, RuleFields, protocol};
 
@@ -82,9 +82,10 @@ impl RevocationRecord {
     /// Records an edit of a policy, in time proportional to `delta`.
     pub fn add_rule_edit(&mut self, revision: u64, delta: &RuleDelta) {
         let is_relevant = |rule: &RuleFields| rule.protocol != Some(protocol::TCP);
-        let (mut is_changed, mut removed_rules) = (false, Vec::new());
+        let (mut is_changed, mut removed_rules, mut excess_ports) = (false, Vec::new(), PortBitmap::default());
         delta.added.visit_fields(|rule| is_changed |= is_relevant(rule) && rule.action != Action::Allow);
         delta.removed.visit_fields(|rule| match rule.action {
+            Action::Allow if removed_rules.len() == MAX_RULE_COUNT => excess_ports.add_allow_rule(rule),
             Action::Allow if is_relevant(rule) => removed_rules.push(MatchFields::from(rule)),
             Action::Pass => is_changed |= is_relevant(rule),
             _ => {}
@@ -94,6 +95,9 @@ impl RevocationRecord {
         }
         if !removed_rules.is_empty() {
             self.get_removals_mut().rules.add_rules(revision, &removed_rules);
+        }
+        if !excess_ports.is_empty() {
+            self.get_removals_mut().rules.add_ports(revision, excess_ports);
         }
     }
 

@@ -9,7 +9,7 @@ use super::PortBitmap;
 use crate::{Direction, PacketHeader, PortRange, RuleFields};
 
 /// Bounds the comparisons for one packet.
-const MAX_RULE_COUNT: usize = 64;
+pub(super) const MAX_RULE_COUNT: usize = 64;
 /// With a single bitmap, continual edits would keep its oldest ports from expiring.
 const MAX_BITMAP_COUNT: usize = 8;
 
@@ -71,19 +71,17 @@ impl RemovedRules {
             || bitmaps.any(|(_, bitmap)| bitmap.may_match(direction, header.protocol, header.destination_port))
     }
 
-    /// `revision` must not be below that of an earlier call.
+    /// Takes at most [`MAX_RULE_COUNT`] rules. `revision` must not be below that of an earlier call.
     pub fn add_rules(&mut self, revision: u64, rules: &[MatchFields]) {
-        let (excess_rules, kept_rules) = rules.split_at(rules.len().saturating_sub(MAX_RULE_COUNT));
-        self.rules.retain(|(_, rule)| !kept_rules.contains(rule));
-        let old_count = (self.rules.len() + kept_rules.len()).saturating_sub(MAX_RULE_COUNT);
-        if let Some((old_revision, bitmap)) = fold_rules(self.rules.drain(..old_count)) {
+        self.rules.retain(|(_, rule)| !rules.contains(rule));
+        let old_count = (self.rules.len() + rules.len()).saturating_sub(MAX_RULE_COUNT);
+        if let Some(&(old_revision, _)) = self.rules[..old_count].last() {
+            let old_rules = self.rules.drain(..old_count);
+            let bitmap = old_rules.fold(PortBitmap::default(), |bitmap, (_, rule)| rule.add_to_bitmap(bitmap));
             self.add_ports(old_revision, bitmap);
         }
-        if let Some((_, bitmap)) = fold_rules(excess_rules.iter().map(|rule| (revision, *rule))) {
-            self.add_ports(revision, bitmap);
-        }
-        self.rules.reserve_exact(kept_rules.len());
-        self.rules.extend(kept_rules.iter().map(|rule| (revision, *rule)));
+        self.rules.reserve_exact(rules.len());
+        self.rules.extend(rules.iter().map(|rule| (revision, *rule)));
     }
 
     pub fn add_ports(&mut self, revision: u64, bitmap: PortBitmap) {
@@ -121,11 +119,4 @@ impl RemovedRules {
     pub fn get_size_bytes(&self) -> usize {
         size_of_val(&self.rules[..]) + self.bitmaps.len() * (size_of::<[u64; 4]>() + size_of::<PortBitmap>())
     }
-}
-
-/// Returns the revision of the last of `rules`, and the bitmap of all.
-fn fold_rules(rules: impl Iterator<Item = (u64, MatchFields)>) -> Option<(u64, PortBitmap)> {
-    rules.fold(None, |folded, (revision, rule)| {
-        Some((revision, rule.add_to_bitmap(folded.map(|(_, bitmap)| bitmap).unwrap_or_default())))
-    })
 }

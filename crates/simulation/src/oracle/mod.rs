@@ -65,8 +65,8 @@ pub struct Oracle {
     datapaths: BTreeMap<ProcessId, Datapath>,
     acknowledged: BTreeMap<Subject, u64>,
     truncations: Truncations,
-    /// A restore has lost what was revoked through this revision.
-    pub(crate) unrecorded_revision: Revision,
+    /// The store has no record of what was revoked through this revision.
+    pub unrecorded_revision: Revision,
     /// The greatest revision through which an agent has taken every change for acknowledged.
     reported_revision: Revision,
     /// The greatest version and epoch that each VM has forwarded under.

@@ -5,8 +5,10 @@ use std::time::Duration;
 use az::Az;
 use epochwall_policy::REVOCATION_RETENTION;
 use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
-use epochwall_simulation::workload::{Edit, add_rule};
+use epochwall_simulation::workload::{Edit, add_rule, put_vm};
+use epochwall_state::command::Command;
 
 use crate::scenario::*;
 
@@ -70,5 +72,22 @@ fn removals_expire_after_the_retention_and_an_idle_log_stops_growing() {
         scenario.repair_all();
         scenario.wait_for_convergence();
         assert!(find_acknowledged_revision(scenario, source, REVOCATION_RETENTION / 2) >= revision);
+    });
+}
+
+#[test]
+fn records_cover_the_changes_before_and_after_an_upgrade() {
+    run_scenario(Config { feature_level: LEVEL_3, ..Config::default() }, |scenario| {
+        let change_rules = |scenario: &mut Scenario, policies| {
+            for edit in [Edit::Patch, Edit::Fetch, Edit::Fetch, Edit::Build] {
+                scenario.change_policy("web", edit);
+                scenario.wait_for_convergence();
+            }
+            scenario.accept(put_vm("vm", policies));
+        };
+        change_rules(scenario, &["web", "db"]);
+        scenario.oracle.unrecorded_revision = scenario.accept(Command::RaiseFeatureLevel).revision;
+        change_rules(scenario, &["web"]);
+        scenario.migrate(scenario.source, scenario.target);
     });
 }

@@ -174,7 +174,11 @@ fn apply_random_change(history: &mut History, random: &mut StdRng) {
     let rules = Vec::from_iter(history.policies[policy].rules.iter());
     match random.random_range(0..100) {
         0..38 => {
-            let rule = create_random_rule(create_id(&format!("a{}", history.revision)), policy, random);
+            let rule = create_random_rule(
+                create_id(&format!("{}{}", ["a", "z"].choose(random).unwrap(), history.revision)),
+                policy,
+                random,
+            );
             history.edit_policy(policy, Vec::new(), vec![rule]);
         }
         38..58 => history.edit_policy(policy, rules.choose(random).into_iter().cloned().collect(), Vec::new()),

@@ -1,0 +1,69 @@
+# Revocation records
+
+## The problem
+
+A table that may lack a UDP flow's entry cannot tell a reply from a first packet. If an earlier version of the rules allowed the reverse, forwarding the
+packet reopens a revoked flow. If none did, dropping it cuts DNS and NTP. Release 0.3 answered from three partial copies of the log on each host: saved
+rule versions, `recent-rules` files and a tracker of announced changes. Each had limits (256 rules, 64 dependencies, 8 KiB, no stop of the agent), and each
+repair traded a wrong answer for a drop. `history_load.py` failed with five of five new seeds, with 1,886 permitted probes dropped. The tracker also did work
+for each staged VM at each edit, which stalled hosts (`staged_edits_stall_host`).
+
+Only the store has every version, so it now keeps the answer with the rules.
+
+## What a record holds
+
+| Option | Result |
+|---|---|
+| Ask the store when a gap opens | Not built. Under evictions and a change every second the answer is always stale, and it fails in a store outage |
+| A tombstone for each removed rule, with its sets as covering prefixes, and the ids of new denials | Modelled: sound, and true for 19% of the keys that no version allowed. At 2,000 group removals/s, 256 tombstones last 0.13 s, and merged prefixes then cover the resolver. Detaching 20,000 rules from 50,000 VMs visits 10^9 rules. A match needs a linear scan |
+| 64 removed rules and a port bitmap for a policy, exact removed members for a set, bitmaps for a list | Modelled: sound, true for 31% |
+| The same, with the four refinements below | Built: sound in the property test, and true for 22% in its histories, which resemble the model's |
+
+1. A policy counts as changed only if it gains a rule other than `allow` or loses a `pass` rule, and never for TCP. So ordinary edits leave its denials certain.
+2. A changed set makes a denial uncertain only if a set rule has matched. Otherwise a block list in a policy with a final `deny` would drop NTP.
+3. A changed list makes no policy's own verdict uncertain. It only continues the search beyond a denial.
+4. The bitmap has a second mask, of the port modulo 128. With blocks alone, a rule for port 161 also counted for 123.
+
+One type serves policies, sets and lists. Its pruned revision makes expiry, overflow, restores, upgrades and missing fields one case, in which the
+answer is true. The host's and the store's copies therefore need not be equal, only each an upper bound. A later version's record also serves an earlier
+version, so a body carries the current one, and no old version keeps its own.
+
+The ports of a policy's live rules are in its index, and grow with each patch until the next build. The store computes them at a version's first detachment.
+
+## Ages
+
+A lagging host enforces a rule long after its removal commits, so a removal ages from its acknowledgement.
+
+| Option | Result |
+|---|---|
+| The replicated request clock | Not built. It advances only with the API's writes, so it stands still in an idle cluster. A reading can also be older than the entry before it, which would overstate an age |
+| The acknowledged revision in every effect | Not built. It adds bytes to the fan-out, and an idle host never learns that its last change was acknowledged |
+| Each store node's own clock, with the expired revision replicated | Built |
+
+A node notes when it applied each acknowledgement, and sends those ages with a whole state or a new grant. From then on, the table knows under which version
+it judged each batch. A node that has just started knows only the expired revision, so a gap then considers 16 minutes of removals instead of one timeout.
+`ExpireRevocations` only stores that revision, and each record drops its expired part at its next change. An idle record keeps its memory.
+
+## Wrong guesses
+
+- **A recovery must prune the records.** The first version did, at each verification, which would have dropped new UDP flows in any gap for 3 minutes after
+  a power loss of the store. But a host that has seen a lost entry stops the history, so only a restore continues without entries that were enforced.
+- **The oracle need only check soundness.** A record that is lost on its way counts as pruned, which is sound. The oracle therefore also fails on any pruning that no
+  restore, expiry or large removal explains.
+- **Collecting a large edit's rules is cheap.** With 20,000 removed rules it made the entry 2.5 to 3.3 times as slow. Those beyond 64 now go straight into a bitmap.
+
+## Cost
+
+MEASUREMENTS
+
+An edit's effect has no new byte. The limits are 64 rules and 8 bitmaps for a policy (5.6 KB), 8 bitmaps for a list, 2,000,000 members for a group, and for an address
+set 1,024 members and twice its size. Records count toward no quota.
+
+## What stays imprecise
+
+- Detaching a policy that allows UDP on all ports makes every new UDP flow of the VM suspect in a gap, for one timeout, whatever addresses the rule had. So does
+  removing such a rule if it names a set, or if 64 other removals follow it.
+- A removal of over 8,192 members prunes the set's record, and beyond 256 changed sets of one VM all count as pruned. That matters only for the ports of the policy's `allow` rules.
+- Rules without a record are exact only for a gap that starts at their version or later, as a late table's usually does. A lost table under a store below level 4,
+  or within one timeout of a restore, drops every new UDP flow until its gap ends.
+- A relay of 0.3 removes the records and the ages. The host then keeps what it has derived from edits.
