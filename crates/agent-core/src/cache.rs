@@ -164,10 +164,6 @@ impl<I: RuleIndex> DependencyCache<I> {
         self.entries.get(id)?.derive_content().map(|(_, content)| content)
     }
 
-    pub fn has_dependency(&self, id: &DependencyId) -> bool {
-        self.entries.contains_key(id)
-    }
-
     /// Returns the announced version, and its index if that exists.
     pub fn get_current(&self, id: &DependencyId) -> (Revision, Option<Index<I>>) {
         let Some(entry) = self.entries.get(id) else { return (0, None) };

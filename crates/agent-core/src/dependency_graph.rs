@@ -142,7 +142,7 @@ impl DependencyGraph {
     }
 
     /// Returns the policies that are or name `dependency`.
-    pub fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
+    fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
         let own_policy = if let DependencyId::Policy(policy) = dependency { Some(policy) } else { None };
         let referrers = dependency.to_reference().and_then(|reference| self.referrers.get(&reference));
         own_policy.into_iter().chain(referrers.into_iter().flatten())

@@ -3,12 +3,8 @@
 use epochwall_policy::Id;
 use epochwall_protocol::{Revision, Time};
 
-use super::hosted_vms::HostedVm;
 use super::session::Session;
 use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
-
-/// A VM with more dependencies saves its rule versions only once it may forward.
-const MAX_STAGED_SAVE_DEPENDENCIES: usize = 64;
 
 /// Keeps the last replacement for each VM and position. Each VM's highest version comes last, and becomes its gate's.
 fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
@@ -16,22 +12,6 @@ fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
     replacements.sort_by(|left, right| (&right.vm, right.position).cmp(&(&left.vm, left.position)));
     replacements.dedup_by(|older, newer| older.position == newer.position && older.vm == newer.vm);
     replacements.sort_by_key(|replacement| replacement.version);
-}
-
-impl<I: RuleIndex> HostedVm<I> {
-    /// The actions must precede those that give the datapath a newer version.
-    pub(super) fn take_earlier_rules(&mut self, id: &Id) -> impl Iterator<Item = AgentAction<I>> {
-        let gates = self.versions.take_earlier_gates();
-        gates.map(|gate| AgentAction::AddEarlierRules { vm: id.clone(), gate })
-    }
-
-    /// The action must precede those that give the datapath a newer version.
-    pub(super) fn take_changes(&mut self, id: &Id, now: Time) -> Option<AgentAction<I>> {
-        let predecessors = &self.grants.predecessors;
-        let staged_epoch = predecessors.staged_epoch.filter(|_| predecessors.is_migration_late(now));
-        let (start, summary) = self.versions.take_changes(staged_epoch)?;
-        Some(AgentAction::RecordChanges { vm: id.clone(), start, summary: Box::new(summary) })
-    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -54,7 +34,6 @@ impl<I: RuleIndex> Agent<I> {
         let has_lease = self.has_lease(now);
         let mut closed_count = self.vms.list_outdated().filter(|vm| vm.open_epoch.is_none()).count();
         self.vms.visit_unsettled_vms(|id, vm| {
-            vm.versions.set_history_limit(vm.grants.predecessors.fence_revision.unwrap_or(Revision::MAX));
             // Reports describe the first version, so only the code that also changes the gate may advance it.
             vm.versions.skip_to_newest_complete();
             let permitted_epoch = vm.grants.permitted_epoch;
@@ -70,28 +49,6 @@ impl<I: RuleIndex> Agent<I> {
                     rule_deadline = None;
                     vm.versions.skip_to_current();
                 }
-            }
-            let is_table_late = vm.grants.predecessors.is_migration_late(now);
-            vm.versions.set_history_kept(permitted_epoch.is_none() || is_table_late);
-            if permitted_epoch.is_some() {
-                self.actions.extend(vm.take_earlier_rules(id));
-            }
-            // Many staged VMs with many sets would make each change of a shared policy too slow.
-            let is_saved = permitted_epoch.is_some() || vm.dependencies.ids.len() <= MAX_STAGED_SAVE_DEPENDENCIES;
-            if is_table_late
-                && is_saved
-                && let Some(gate) = vm.versions.take_unsaved_gate()
-            {
-                // The table must know that this process has the version before a packet is judged under it.
-                let action = AgentAction::SaveRules { vm: id.clone(), gate };
-                match permitted_epoch {
-                    Some(_) => self.actions.push_back(action),
-                    None => self.deferred_actions.push(action),
-                }
-            }
-            match permitted_epoch {
-                Some(_) => self.actions.extend(vm.take_changes(id, now)),
-                None => self.deferred_actions.extend(vm.take_changes(id, now)),
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));

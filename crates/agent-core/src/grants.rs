@@ -80,7 +80,6 @@ impl GrantTracker {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
             let earlier = inherited.filter(|inherited| inherited.epoch < own.epoch);
             let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
-            self.predecessors.fence_revision = inherited.and_then(|inherited| inherited.fence_revision);
             self.predecessors.undecided_target = inherited.and_then(|inherited| inherited.undecided_target.clone());
             self.predecessors.loss_deadline = inherited.and_then(|inherited| inherited.loss_deadline);
             self.predecessors.staged_epoch = match inherited {
@@ -343,12 +342,6 @@ impl<I: RuleIndex> Agent<I> {
         {
             grants.predecessors.undecided_target = Some((peer.host.clone(), *epoch));
         }
-        // A target that has the handoff forwards while its grant is still staged.
-        let has_other_holder = grants.predecessors.undecided_target.is_some()
-            || view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
-        let fence_revision =
-            grants.predecessors.fence_revision.or(self.session.as_ref().map(|session| session.received));
-        grants.predecessors.fence_revision = fence_revision.filter(|_| !has_other_holder);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {
@@ -386,7 +379,6 @@ impl<I: RuleIndex> Agent<I> {
             Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),
             Some(GrantView { epoch, state, peer: Some(peer) }) => {
                 grants.predecessors.undecided_target = (*state == Staged).then(|| (peer.host.clone(), *epoch));
-                grants.predecessors.fence_revision = None;
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);

@@ -1,17 +1,15 @@
 //! The VMs in the agent's view. An agent wakes with a cold cache, so an event must not visit the VMs that it leaves alone.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use epochwall_policy::{ChangeSummary, Id, PortBlocks};
-use epochwall_protocol::content::{Delta, DependencyId};
-use epochwall_protocol::messages::{Announcement, ContentSource, GrantState, RuleChanges, VmView};
+use epochwall_policy::Id;
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::{GrantState, RuleChanges, VmView};
 use epochwall_protocol::{Epoch, Revision};
 
 use super::RuleIndex;
-use super::cache::{DependencyCache, Index, RecordedIndex};
-use super::change_tracker::RuleChange;
+use super::cache::{DependencyCache, RecordedIndex};
 use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
@@ -75,16 +73,14 @@ pub(super) struct HostedVms<I> {
     incoming_scheduler: TurnScheduler<Id>,
     /// For the other deferrable VMs, with a single queue, because the host's report waits for the last of them.
     resident_scheduler: TurnScheduler<()>,
-    /// The VMs that summarize their rule changes for a late table.
-    tracking_ids: BTreeSet<Id>,
     pub graph: DependencyGraph,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        let (vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, tracking_ids, graph) =
+        let (vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph) =
             Default::default();
-        Self { vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, tracking_ids, graph }
+        Self { vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph }
     }
 }
 
@@ -135,7 +131,6 @@ impl<I> HostedVms<I> {
     pub fn remove(&mut self, id: &Id) -> Option<Box<HostedVm<I>>> {
         self.unsettled_ids.remove(id);
         self.outdated_revisions.remove(id);
-        self.tracking_ids.remove(id);
         let vm = self.vms.remove(id)?;
         self.graph.replace_uses(id, &self.graph.list_uses(&vm.view), &BTreeSet::new());
         Some(vm)
@@ -208,83 +203,12 @@ impl<I> HostedVms<I> {
             }
             let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
             vm.is_inherited &= vm.grants.permitted_epoch.is_some();
-            let (was_tracking, is_settled) = (vm.versions.is_tracking_changes(), visit(id, vm));
-            match (was_tracking, vm.versions.is_tracking_changes()) {
-                (false, true) => _ = self.tracking_ids.insert(id.clone()),
-                (true, false) => _ = self.tracking_ids.remove(id),
-                _ => {}
-            }
-            !is_settled
+            !visit(id, vm)
         });
     }
 }
 
 impl<I: RuleIndex> HostedVms<I> {
-    /// Records the changes of the lists of policies in `changes`. Call this before the views and the graph get them.
-    pub fn record_list_changes(&mut self, changes: &RuleChanges, is_whole_state: bool, previous_revision: Revision) {
-        if self.tracking_ids.is_empty() {
-            return;
-        }
-        let change = if is_whole_state { RuleChange::Gap } else { RuleChange::Replacement };
-        let mut record_change = |id: &Id, get_change: &dyn Fn(&VmView) -> Option<RuleChange>| {
-            if let Some(vm) = self.vms.get_mut(id)
-                && let Some(change) = get_change(&vm.view)
-            {
-                vm.versions.record_change(change, previous_revision);
-            }
-        };
-        if changes.fleet.as_ref().is_some_and(|fleet| fleet.version != self.graph.fleet.version) {
-            self.tracking_ids.iter().for_each(|id| record_change(id, &|_| Some(change)));
-        }
-        for (id, view) in &changes.vms {
-            record_change(id, &|old| {
-                let has_same_lists = (&old.tenant, &old.policies, old.operator_policy_count)
-                    == (&view.tenant, &view.policies, view.operator_policy_count);
-                (!has_same_lists || is_whole_state && old.spec_version != view.spec_version).then_some(change)
-            });
-        }
-    }
-
-    /// Records a new version of a dependency for its users.
-    pub fn record_announcement(
-        &mut self,
-        Announcement { body, source, .. }: &Announcement,
-        cache: &DependencyCache<I>,
-        is_whole_state: bool,
-        previous_revision: Revision,
-    ) {
-        if self.tracking_ids.is_empty() {
-            return;
-        }
-        let delta = if let ContentSource::Edit(edit) = source { Some(&edit.delta) } else { None };
-        let (reference, group_tenant) = match &body.id {
-            DependencyId::Group { tenant, .. } => (body.id.to_reference(), Some(tenant)),
-            id => (id.to_reference(), None),
-        };
-        for policy in self.graph.list_using_policies(&body.id) {
-            let policy = DependencyId::Policy(policy.clone());
-            let change = LazyCell::new(|| match (delta, &reference) {
-                _ if is_whole_state => RuleChange::Gap,
-                (Some(Delta::Rules(delta)), None) => RuleChange::from_delta(delta),
-                (_, None) => RuleChange::Replacement,
-                (_, Some(reference)) => {
-                    RuleChange::Edit(ChangeSummary::from_revocation(match (delta, cache.get_current(&policy).1) {
-                        (Some(Delta::Addresses(delta)), Some(Index::Rules(index))) => {
-                            index.find_revocable_ports(reference, delta)
-                        }
-                        _ => PortBlocks::ALL,
-                    }))
-                }
-            });
-            for id in self.graph.list_users(&policy).filter(|id| self.tracking_ids.contains(*id)) {
-                let vm = self.vms.get_mut(id).expect("a user of a dependency is hosted");
-                if group_tenant.is_none_or(|tenant| *tenant == vm.view.tenant) {
-                    vm.versions.record_change(*change, previous_revision);
-                }
-            }
-        }
-    }
-
     /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as one turn of each scheduler allows.
     pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
         if self.outdated_revisions.is_empty() {

@@ -8,7 +8,6 @@
 mod body_requests;
 mod builds;
 mod cache;
-mod change_tracker;
 mod completed_releases;
 mod dependency_graph;
 mod fetches;
@@ -31,12 +30,11 @@ mod uplinks;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_policy::{ChangeSummary, Id, PortBlocks, Reference, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
+use epochwall_address_set::AddressSet;
+use epochwall_policy::{Id, Reference, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
-pub use self::change_tracker::TrackingStart;
 pub use self::completed_releases::CompletedReleases;
 pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
@@ -57,14 +55,6 @@ pub trait RuleIndex: Clone {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self>;
     /// Whether a full build would search faster. The index is correct either way.
     fn needs_rebuild(&self) -> bool;
-    /// Returns a superset of the ports of the `allow` rules.
-    fn get_allowed_ports(&self) -> PortBlocks {
-        PortBlocks::ALL
-    }
-    /// Returns a superset of the ports of the connections that a change of the set or group `_reference` can revoke.
-    fn find_revocable_ports(&self, _reference: &Reference, _delta: &AddressDelta) -> PortBlocks {
-        PortBlocks::ALL
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -152,25 +142,6 @@ pub enum AgentAction<I> {
     LabelTable {
         vm: Id,
         label: Box<TableLabel>,
-    },
-    /// The VM's table lacks entries that another host may have created under the rules of `gate`, which is not to be
-    /// opened.
-    AddEarlierRules {
-        vm: Id,
-        gate: Gate<I>,
-    },
-    /// Another host may create entries under the rules of `gate`, and they may be late. Keep the rules with the VM's table,
-    /// because a later process or host gets no [`Self::AddEarlierRules`] for them.
-    SaveRules {
-        vm: Id,
-        gate: Gate<I>,
-    },
-    /// Keep `summary` with the VM's late table. `start` is set once, if the VM's rules had changed since the staging when
-    /// this process first saw them.
-    RecordChanges {
-        vm: Id,
-        start: Option<TrackingStart>,
-        summary: Box<ChangeSummary>,
     },
     /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
     SetGates {

@@ -20,8 +20,8 @@ pub(super) struct Predecessors {
     pub staged_epoch: Option<Epoch>,
     /// Set if a source was fenced during the staging. Its last entries never arrive, and count as late until then.
     pub loss_deadline: Option<Time>,
-    /// No other host has forwarded under a rule version after this revision. `None` while one may forward.
-    pub fence_revision: Option<Revision>,
+    /// Unused. The labels of release 0.3 have it.
+    fence_revision: Option<Revision>,
     /// The host and staged epoch that `epoch` was released to, until the cutover. An abort makes that host a predecessor.
     pub undecided_target: Option<(Id, Epoch)>,
 }
@@ -46,11 +46,6 @@ impl Predecessors {
         }
         self.staged_epoch =
             [self.staged_epoch, late_epoch, target.map(|(_, epoch)| *epoch)].into_iter().flatten().min();
-    }
-
-    /// Whether a live migration's entries are missing at `now`. After a cold move the guest has no connection to continue.
-    pub fn is_migration_late(&self, now: Time) -> bool {
-        self.staged_epoch.is_some() && self.get_delivery_deadline().is_some_and(|deadline| now < deadline)
     }
 
     /// Returns the time until which the table counts as late, or `None` if it is complete.

@@ -4,17 +4,13 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_policy::{ChangeSummary, PortBlocks, RevocationRecord, VmIdentity};
+use epochwall_policy::{RevocationRecord, VmIdentity};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::{Epoch, Revision};
 
 use super::cache::{DependencyCache, Index, RecordedIndex};
-use super::change_tracker::{ChangeTracker, RuleChange, TrackingStart};
 use super::dependency_graph::{Dependencies, find_positions};
 use super::{Gate, RuleIndex, Tiers};
-
-/// Bounds the memory of a VM's superseded versions. The oldest are dropped.
-const MAX_HISTORY_LENGTH: usize = 32;
 
 #[derive(Clone, Debug)]
 struct RuleVersion<I> {
@@ -62,61 +58,23 @@ impl<I: Clone> RuleVersion<I> {
     }
 }
 
-impl<I: RuleIndex> RuleVersion<I> {
-    /// The version must be complete.
-    fn get_allowed_ports(&self) -> PortBlocks {
-        let policy_ports = self.dependencies.iter().map_while(|(_, _, index)| match index {
-            Some((Index::Rules(index), _)) => Some(index.get_allowed_ports()),
-            _ => None,
-        });
-        policy_ports.fold(PortBlocks::default(), PortBlocks::merge_ports)
-    }
-}
-
 #[derive(Clone, Debug)]
 pub(super) struct RuleVersions<I> {
     /// Oldest first. The gate uses the first.
     versions: VecDeque<RuleVersion<I>>,
     /// The first version or one of its indexes has changed since the gate was built.
     has_changed: bool,
-    /// The superseded versions that the datapath has not got, oldest first. Kept while another host may forward under
-    /// them, or has not delivered its table.
-    history: Option<VecDeque<RuleVersion<I>>>,
-    /// No later version is added to `history`.
-    history_limit: Revision,
-    /// The last version that [`Self::take_unsaved_gate`] has returned.
-    saved_version: Option<Revision>,
-    /// Exists with `history`, from the first [`Self::set_history_kept`] on.
-    tracker: Option<Box<ChangeTracker>>,
 }
 
 impl<I> Default for RuleVersions<I> {
     fn default() -> Self {
-        Self {
-            versions: VecDeque::with_capacity(2),
-            has_changed: false,
-            history: Some(VecDeque::new()),
-            history_limit: Revision::MAX,
-            saved_version: None,
-            tracker: None,
-        }
+        Self { versions: VecDeque::with_capacity(2), has_changed: false }
     }
 }
 
 impl<I> RuleVersions<I> {
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty()
-    }
-
-    pub fn is_tracking_changes(&self) -> bool {
-        self.tracker.is_some()
-    }
-
-    /// `previous_revision` is that of the view before the effect with `change`.
-    pub fn record_change(&mut self, change: RuleChange, previous_revision: Revision) {
-        if let Some(tracker) = &mut self.tracker {
-            tracker.record_change(change, previous_revision.saturating_add(1), self.history_limit);
-        }
     }
 }
 
@@ -129,7 +87,6 @@ impl<I: RuleIndex> RuleVersions<I> {
         cache: &DependencyCache<I>,
         previous_revision: Revision,
     ) {
-        self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
         let describe_dependency = |id: &DependencyId| {
             let (version, index) = cache.get_recorded_index(id);
             (id.clone(), version, index)
@@ -163,10 +120,6 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
     pub fn replace_index(&mut self, position: usize, index_version: Revision, index: RecordedIndex<I>) -> Revision {
         assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
-        self.tracker.iter_mut().for_each(|tracker| tracker.clear_pending_change());
-        if let Some(history) = self.history.as_mut().filter(|_| self.versions[0].version <= self.history_limit) {
-            history.push_back(self.versions[0].clone());
-        }
         let RuleVersion { version, dependencies, .. } = &mut self.versions[0];
         (dependencies[position].1, dependencies[position].2) = (index_version, Some(index));
         *version = index_version.max(*version);
@@ -203,25 +156,12 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.skip_versions(self.versions.len().saturating_sub(1));
     }
 
-    /// Gives up every version, and keeps the history.
     pub fn discard_versions(&mut self) {
         self.skip_versions(self.versions.len());
     }
 
     fn skip_versions(&mut self, count: usize) {
-        for version in self.versions.drain(..count) {
-            if !version.is_complete() {
-                let limit = self.history_limit;
-                self.tracker.iter_mut().for_each(|tracker| tracker.record_skipped_version(version.version, limit));
-            } else if let Some(history) = self.history.as_mut().filter(|_| version.version <= self.history_limit) {
-                if let Some(tracker) = &mut self.tracker {
-                    let is_saved = self.saved_version == Some(version.version);
-                    tracker.record_indexed_version(version.version, version.get_allowed_ports(), is_saved);
-                }
-                history.push_back(version);
-                history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
-            }
-        }
+        self.versions.drain(..count);
         self.has_changed |= count > 0;
     }
 
@@ -253,56 +193,5 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Returns `None` unless the first version is complete and at least `minimum_version`.
     pub fn build_gate(&self, epoch: Epoch, minimum_version: Revision) -> Option<Gate<I>> {
         self.versions.front().filter(|first| first.version >= minimum_version)?.build_gate(epoch)
-    }
-
-    /// Keeps no superseded version after `limit`.
-    pub fn set_history_limit(&mut self, limit: Revision) {
-        self.history_limit = limit;
-    }
-
-    /// Starts or continues to keep the superseded versions, or forgets them.
-    pub fn set_history_kept(&mut self, is_kept: bool) {
-        // Only a new VM has a history without a tracker.
-        let first_version = self.history.as_ref().map(|_| self.get_current_version());
-        let is_lagging = self.versions.len() > 1;
-        let create_tracker = || Box::new(ChangeTracker::new(first_version, is_lagging));
-        self.tracker = is_kept.then(|| self.tracker.take().unwrap_or_else(create_tracker));
-        self.history = is_kept.then(|| self.history.take().unwrap_or_default());
-        // A complete table has discarded its saved versions.
-        self.saved_version = self.saved_version.filter(|_| is_kept);
-    }
-
-    /// Returns the first version once, if it is complete and within the limit of the history.
-    pub fn take_unsaved_gate(&mut self) -> Option<Gate<I>> {
-        let first = self.versions.front().filter(|first| first.version <= self.history_limit)?;
-        let gate = (self.saved_version != Some(first.version)).then(|| first.build_gate(0))??;
-        self.saved_version = Some(gate.version);
-        Some(gate)
-    }
-
-    /// Returns what the table has yet to record. Call this after [`Self::take_unsaved_gate`], and before the gate changes.
-    /// `staged_epoch` is `None` unless the table is late.
-    pub fn take_changes(&mut self, staged_epoch: Option<Epoch>) -> Option<(Option<TrackingStart>, ChangeSummary)> {
-        let (tracker, limit) = (self.tracker.as_mut()?, self.history_limit);
-        let Some(staged_epoch) = staged_epoch else {
-            tracker.forget_recorded_summary();
-            return None;
-        };
-        if let Some(first) = self.versions.front().filter(|first| first.is_complete()) {
-            let (version, ports) = (first.version, first.get_allowed_ports());
-            if version <= limit {
-                tracker.record_indexed_version(version, ports, self.saved_version == Some(version));
-            }
-            let covers_fence = first.superseded.is_none() && limit != Revision::MAX;
-            tracker.cover_version(version, ports, if covers_fence { version.max(limit) } else { version });
-        }
-        let summary = tracker.take_summary()?;
-        let first_version = tracker.first_version.take().filter(|&version| version > staged_epoch);
-        Some((first_version.map(|version| TrackingStart { version, fence_revision: limit }), summary))
-    }
-
-    /// Returns the versions that were superseded since the last call.
-    pub fn take_earlier_gates(&mut self) -> impl Iterator<Item = Gate<I>> {
-        self.history.iter_mut().flat_map(std::mem::take).filter_map(|version| version.build_gate(0))
     }
 }

@@ -84,14 +84,13 @@ impl<I: RuleIndex> Agent<I> {
             })
         };
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_still_held(id)).cloned().collect();
-        self.vms.record_list_changes(&state.rules, true, previous_revision);
         removed_vms.iter().for_each(|id| self.discard_vm(id));
         self.vms.clear_graph(&state.rules, previous_revision);
         self.set_views(&state.rules, previous_revision, now);
         let cached_ids = self.cache.list_announced_versions().into_iter().map(|(id, _)| id);
         let known_ids = cached_ids.chain(self.fetches.list_keys().map(|key| key.id.clone()));
         self.remove_dependencies(&known_ids.filter(|id| !self.vms.graph.is_used(id)).collect());
-        self.apply_announcements(&state.rules, true, previous_revision, now);
+        self.apply_announcements(&state.rules, previous_revision, now);
     }
 
     /// A session that has seen lost entries gets no lease once the log is verified without them.
@@ -116,13 +115,12 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
-        self.vms.record_list_changes(changes, false, previous_revision);
         if !changes.vms.is_empty() || !changes.removed_vms.is_empty() {
             self.set_views(changes, previous_revision, now);
         } else if changes.fleet.is_some() || !changes.references.is_empty() {
             self.update_dependencies(changes, previous_revision);
         }
-        self.apply_announcements(changes, false, previous_revision, now);
+        self.apply_announcements(changes, previous_revision, now);
     }
 
     fn set_views(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
@@ -148,28 +146,17 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Gives each affected VM its new version, and then follows the changed grants.
-    fn apply_announcements(
-        &mut self,
-        changes: &RuleChanges,
-        is_whole_state: bool,
-        previous_revision: Revision,
-        now: Time,
-    ) {
+    fn apply_announcements(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         let mut indexed_ids = Vec::new();
         for announcement in &changes.dependencies {
-            // A dependency that is new to this host comes with the change of the policy or the list that names it.
-            let is_known = self.cache.has_dependency(&announcement.body.id);
             match (&announcement.body.id, self.announce_dependency(announcement)) {
                 (id, Some(true)) if self.has_expected_kind(id) => indexed_ids.push(id),
                 (id, Some(_)) => self.vms.mark_users(id, previous_revision),
-                (_, None) => continue,
-            }
-            if is_known {
-                self.vms.record_announcement(announcement, &self.cache, is_whole_state, previous_revision);
+                (_, None) => {}
             }
         }
         // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
-        indexed_ids.into_iter().for_each(|id| self.replace_index(id, previous_revision, now));
+        indexed_ids.into_iter().for_each(|id| self.replace_index(id, previous_revision));
         self.vms.add_eager_versions(&self.cache, changes);
         changes.vms.iter().for_each(|(id, _)| self.follow_grants(id, now));
     }
@@ -199,13 +186,11 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Changes the gates of settled VMs in place, without visiting their other dependencies.
-    fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision, now: Time) {
+    fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision) {
         let (index_version, Some(recorded)) = self.cache.get_recorded_index(dependency) else { return };
         self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
             let version = vm.versions.replace_index(position, index_version, recorded.clone());
             vm.grants.minimum_version = version;
-            self.actions.extend(vm.take_earlier_rules(id));
-            self.actions.extend(vm.take_changes(id, now));
             let (index, record) = recorded.clone();
             self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index, record });
         });

@@ -65,8 +65,6 @@ impl AgentNode {
             AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
-            AgentAction::AddEarlierRules { .. } | AgentAction::SaveRules { .. } | AgentAction::RecordChanges { .. } => {
-            }
             AgentAction::SetGates { lease_deadline, gates } => {
                 gates.iter().for_each(|(vm, _)| core.follow_tenant(vm));
                 // A label's action follows its gate, and the first packet needs the late gap.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwall_agent_core::{BuildPriority, EditJob, RuleIndex};
 use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Action, AddressDelta, PortBlocks, Reference, RuleDelta, RuleSet};
+use epochwall_policy::{RuleDelta, RuleSet};
 use tokio::sync::oneshot;
 
 use crate::AgentNode;
@@ -16,28 +16,8 @@ const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
 const REBUILD_NICE_INCREMENT: i32 = 10;
 
-/// The index, and supersets of its rules' ports.
 #[derive(Clone)]
-pub struct Index(pub Arc<PolicyIndex>, RulePorts);
-
-#[derive(Clone, Copy, Default)]
-struct RulePorts {
-    allowed: PortBlocks,
-    /// Of the rules that name a set or a group.
-    referencing: PortBlocks,
-}
-
-impl RulePorts {
-    fn add_rules(self, rules: &RuleSet) -> Self {
-        let referencing = match rules.get_references().len() {
-            0 => self.referencing,
-            _ => self.referencing.add_selected_rules(rules, |rule| {
-                rule.source_reference.is_some() || rule.destination_reference.is_some()
-            }),
-        };
-        Self { allowed: self.allowed.add_rules(rules), referencing }
-    }
-}
+pub struct Index(pub Arc<PolicyIndex>);
 
 impl Index {
     /// Patches the index of `base` unless most of the rules are new.
@@ -46,30 +26,17 @@ impl Index {
             let delta = base_rules.compute_delta(rules);
             (delta.added.len() <= rules.len() / 2).then(|| index.0.apply_large_delta(&delta))?
         });
-        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))), RulePorts::default().add_rules(rules))
+        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))))
     }
 }
 
 impl RuleIndex for Index {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        Some(Self(Arc::new(self.0.apply_delta(delta)?), self.1.add_rules(&delta.added)))
+        Some(Self(Arc::new(self.0.apply_delta(delta)?)))
     }
 
     fn needs_rebuild(&self) -> bool {
         self.0.needs_rebuild()
-    }
-
-    fn get_allowed_ports(&self) -> PortBlocks {
-        self.1.allowed
-    }
-
-    fn find_revocable_ports(&self, reference: &Reference, delta: &AddressDelta) -> PortBlocks {
-        let can_revoke = self.0.iter_reference_uses(reference).any(|reference_use| match reference_use.action {
-            Action::Allow => !delta.removed.is_empty(),
-            Action::Deny | Action::AllowStateless => !delta.added.is_empty(),
-            Action::Pass => true,
-        });
-        if can_revoke { self.1.referencing } else { PortBlocks::default() }
     }
 }
 
@@ -123,31 +90,4 @@ async fn build_on_thread(rules: RuleSet, base: Option<(RuleSet, Index)>, nice_in
     };
     std::thread::Builder::new().name("index-builder".into()).spawn(run_build).ok()?;
     result.await.ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use epochwall_policy::{Direction, PortRange, Rule, protocol};
-
-    use super::*;
-
-    #[test]
-    fn a_change_of_a_set_can_revoke_only_the_ports_of_the_rules_that_name_a_set() {
-        let reference = Reference::Set("peers".parse().unwrap());
-        let members = vec!["192.0.2.0/24".parse().unwrap()];
-        let addition = AddressDelta { added: members.clone(), removed: Vec::new() };
-        let removal = AddressDelta { added: Vec::new(), removed: members };
-        for (action, expected) in [(Action::Allow, [false, true]), (Action::Deny, [true, false])] {
-            let rule = Rule {
-                source_reference: Some(reference.clone()),
-                destination_ports: PortRange::single(53),
-                ..Rule::new("peers".parse().unwrap(), 1, Direction::Ingress, action)
-            };
-            let other_rule = Rule::new("all".parse().unwrap(), 2, Direction::Ingress, Action::Allow);
-            let index = Index::build(&RuleSet::from_rules(vec![rule, other_rule]).unwrap(), None);
-            let ports = [&addition, &removal].map(|delta| index.find_revocable_ports(&reference, delta));
-            let has_port = |port| ports.map(|ports| ports.has_port(Direction::Ingress, protocol::UDP, port));
-            assert_eq!((has_port(53), has_port(40_000)), (expected, [false; 2]), "{action:?}");
-        }
-    }
 }

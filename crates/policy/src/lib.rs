@@ -6,7 +6,6 @@
 #![forbid(unsafe_code)]
 
 pub mod address_array;
-mod change_summary;
 pub mod classbench;
 #[cfg(feature = "files")]
 pub mod convert;
@@ -18,7 +17,6 @@ pub mod files;
 mod id;
 mod identity;
 mod matching;
-mod port_blocks;
 mod record;
 mod reference;
 mod revocations;
@@ -32,7 +30,6 @@ mod schema;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use change_summary::ChangeSummary;
 pub use description::Description;
 pub use epochwall_address_set::{AddressDelta, AddressSet};
 pub use error::{RuleError, RuleErrorKind};
@@ -41,7 +38,6 @@ pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, NicIdentity, VmIdentity};
 pub use ipnet;
 pub use matching::{PolicyMatch, Tier, TieredMatch, find_policy_match, find_tiered_match};
-pub use port_blocks::PortBlocks;
 pub use reference::{Reference, ReferenceNumber, ReferenceTable};
 pub use revocations::{PortBitmap, REVOCATION_RETENTION, RevisionTimeline, RevocationRecord};
 pub use rule::{Action, Direction, PacketHeader, PortRange, Rule, protocol};

@@ -87,8 +87,6 @@ pub struct AgentFixture {
     /// The records of each gate's dependencies, and then those of its lists.
     pub records: BTreeMap<Id, Vec<RevocationRecord>>,
     pub replacement_count: usize,
-    /// The last summary that each VM's table has got.
-    pub summaries: BTreeMap<Id, epochwall_policy::ChangeSummary>,
 }
 
 impl AgentFixture {
@@ -110,7 +108,6 @@ impl AgentFixture {
             gates: BTreeMap::new(),
             records: BTreeMap::new(),
             replacement_count: 0,
-            summaries: BTreeMap::new(),
         };
         fixture.poll();
         fixture
@@ -336,7 +333,6 @@ impl AgentFixture {
                     self.agent.handle_timeout(self.now);
                 }
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
-                AgentAction::RecordChanges { vm, summary, .. } => drop(self.summaries.insert(vm, *summary)),
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {
                         self.gates.remove(&vm);

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
-use epochwall_agent_core::{
-    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TrackingStart, TransferAdmission,
-};
+use epochwall_agent_core::{Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TransferAdmission};
 use epochwall_lease::Datagram;
-use epochwall_policy::{ChangeSummary, Id, RuleSet};
+use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, SessionSecret};
-use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
+use epochwall_protocol::{Epoch, LinkId, Location, Time};
 use rand::Rng;
 
 use super::events::{Machine, STALL_POLL_INTERVAL};
@@ -44,12 +42,6 @@ struct AgentProcess {
     handoffs: Vec<(NodeId, Handoff, BTreeSet<Epoch>)>,
     /// The handoffs that are ahead of the agent's view.
     early_handoffs: Vec<usize>,
-    /// The versions of each [`AgentAction::AddEarlierRules`].
-    earlier_versions: BTreeMap<Id, Vec<Revision>>,
-    /// The versions of each [`AgentAction::SaveRules`].
-    saved_versions: BTreeMap<Id, Vec<Revision>>,
-    /// The fields of each [`AgentAction::RecordChanges`].
-    recorded_changes: BTreeMap<Id, Vec<(Option<TrackingStart>, ChangeSummary)>>,
 }
 
 impl Cluster {
@@ -93,18 +85,8 @@ impl Cluster {
         if let Some(position) = position {
             agent.inherit_position(position);
         }
-        let (links, datagrams, handoffs, early_handoffs, earlier_versions, saved_versions, recorded_changes) =
-            Default::default();
-        machine.process = Some(AgentProcess {
-            agent,
-            links,
-            datagrams,
-            handoffs,
-            early_handoffs,
-            earlier_versions,
-            saved_versions,
-            recorded_changes,
-        });
+        let (links, datagrams, handoffs, early_handoffs) = Default::default();
+        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -139,24 +121,6 @@ impl Cluster {
     /// Returns the last label that the node's agent has given the table of `vm`.
     pub fn get_table_label(&self, node: NodeId, vm: &str) -> &TableLabel {
         &self.agents[&node].table_labels[vm]
-    }
-
-    /// Returns the earlier rule versions that the node's process has given the table of `vm`.
-    pub fn list_earlier_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
-        let process = self.agents[&node].process.as_ref();
-        process.and_then(|process| process.earlier_versions.get(vm)).cloned().unwrap_or_default()
-    }
-
-    /// Returns the rule versions that the node's process has saved with the table of `vm`.
-    pub fn list_saved_versions(&self, node: NodeId, vm: &str) -> Vec<Revision> {
-        let process = self.agents[&node].process.as_ref();
-        process.and_then(|process| process.saved_versions.get(vm)).cloned().unwrap_or_default()
-    }
-
-    /// Returns the fields of each [`AgentAction::RecordChanges`] for `vm` in the agent's current process.
-    pub fn list_recorded_changes(&self, node: NodeId, vm: &str) -> Vec<(Option<TrackingStart>, ChangeSummary)> {
-        let process = self.agents[&node].process.as_ref();
-        process.and_then(|process| process.recorded_changes.get(vm)).cloned().unwrap_or_default()
     }
 
     /// Returns whether the host has no process, and no session that a successor could resume.
@@ -314,15 +278,6 @@ impl Cluster {
             AgentAction::RecordLoss(vm) => self.get_agent_node(node).table_losses.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
-            AgentAction::AddEarlierRules { vm, gate } => {
-                self.get_process(node).earlier_versions.entry(vm).or_default().push(gate.version);
-            }
-            AgentAction::SaveRules { vm, gate } => {
-                self.get_process(node).saved_versions.entry(vm).or_default().push(gate.version);
-            }
-            AgentAction::RecordChanges { vm, start, summary } => {
-                self.get_process(node).recorded_changes.entry(vm).or_default().push((start, *summary));
-            }
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }

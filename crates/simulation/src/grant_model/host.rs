@@ -166,9 +166,6 @@ impl Host {
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::LabelTable { .. }
             | AgentAction::RecordLoss(_)
-            | AgentAction::AddEarlierRules { .. }
-            | AgentAction::SaveRules { .. }
-            | AgentAction::RecordChanges { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

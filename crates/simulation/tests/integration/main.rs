@@ -1,6 +1,5 @@
 //! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
 
-mod change_summaries;
 mod distant_hosts;
 mod distribution;
 mod expiry_races;

@@ -1,4 +1,4 @@
-//! What a table lacks is still awaited at the VM's next epoch, and no earlier rule version is kept without a cause.
+//! What a table lacks is still awaited at the VM's next epoch.
 
 use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
@@ -84,45 +84,6 @@ fn source_that_is_down_at_an_abort_awaits_the_table_of_its_target() {
             assert_eq!(scenario.get_table_label(source, "vm").get_delivery_deadline(), None);
         });
     }
-}
-
-#[test]
-fn table_of_a_cold_move_gets_no_earlier_version() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
-        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
-        scenario.place("vm", target);
-        scenario.wait_for_gate(LEASE * 3, target);
-        scenario.enforce_change("web", LEASE);
-        assert!(scenario.list_earlier_versions(target, "vm").is_empty());
-    });
-}
-
-#[test]
-fn late_table_gets_no_version_from_after_its_source_lost_the_grant() {
-    run_scenario(Config::default(), |scenario| {
-        lose_handoff(scenario);
-        let (_, version) = scenario.get_gate("vm").unwrap();
-        (0..3).for_each(|_| _ = scenario.enforce_change("web", LEASE));
-        assert_eq!(scenario.list_earlier_versions(scenario.target, "vm"), [version]);
-    });
-}
-
-#[test]
-fn aborted_source_gets_the_versions_that_its_target_forwarded_under() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
-        scenario.enforce_change("web", LEASE);
-        let epoch = scenario.stage(target);
-        scenario.release(source, epoch);
-        scenario.wait_for_gate(LEASE, target);
-        let (_, version) = scenario.get_gate("vm").unwrap();
-        scenario.enforce_change("web", LEASE);
-        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
-        scenario.finish(epoch, Abort);
-        scenario.wait_for_gate(LEASE * 3, source);
-        assert_eq!(scenario.list_earlier_versions(source, "vm"), [version]);
-    });
 }
 
 #[test]

@@ -284,6 +284,24 @@ fn dns_and_ntp_stay_certain_while_a_block_list_groups_and_other_rules_change() {
 }
 
 #[test]
+fn an_unchanged_denial_is_uncertain_if_an_earlier_policy_of_its_tier_may_have_passed() {
+    let (set, pass_rule) = (Some(list_references()[0].clone()), create_rule(1, Action::Pass, Some(NTP_PORT), None));
+    for is_rule_removed in [false, true] {
+        let mut history = History { lists: [vec![0, 1], vec![], vec![4]], ..History::default() };
+        history.edit_policy(0, Vec::new(), vec![create_rule(0, Action::Deny, None, set.clone()), pass_rule.clone()]);
+        history.edit_policy(1, Vec::new(), vec![create_rule(0, Action::Deny, None, None)]);
+        history.edit_policy(4, Vec::new(), vec![create_rule(0, Action::Allow, Some(NTP_PORT), None)]);
+        let first_revision = history.revision;
+        match is_rule_removed {
+            true => history.edit_policy(0, vec![pass_rule.clone()], Vec::new()),
+            false => history.replace_set(0, [RESOLVER], MEMBER_LIMIT),
+        }
+        assert_eq!(history.list_suspect_ports(first_revision), [NTP_PORT]);
+        assert_eq!(history.list_suspect_ports(history.revision), [0u16; 0]);
+    }
+}
+
+#[test]
 fn a_detachment_counts_for_the_ports_of_its_policy_until_it_expires() {
     for (port, expected) in [(SNMP_PORT, &[][..]), (NTP_PORT, &[NTP_PORT])] {
         let mut history = History::new();

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use epochwall_address_set::AddressSet;
 use epochwall_agent_core::TransferAdmission;
-use epochwall_policy::{Action, PortBlocks, PortRange, Rule, RuleDelta, RuleSet, protocol};
-use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
+use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{GrantState, *};
 
 use super::agent::{append_reference_edit, list_references, load_named_vms};
@@ -290,56 +289,6 @@ fn handoff_opens_a_deferred_gate_in_the_same_event() {
         assert_eq!(admission, TransferAdmission::Accepted);
         fixture.poll();
         assert_eq!(fixture.get_gate(vm.as_str()), Some((version, vec![1, 2])));
-    }
-}
-
-/// A deferred VM gets one version for all changes since its last turn.
-#[test]
-fn late_table_knows_a_version_that_a_deferred_target_skipped() {
-    let mut fixture = load_staged_vms(80, false);
-    let rule = Rule {
-        protocol: Some(protocol::UDP),
-        destination_ports: PortRange::single(51_820),
-        ..build_rules([2]).iter().next().unwrap()
-    };
-    let rules = RuleSet::from_rules(vec![Rule { action: Action::Allow, ..rule }]).unwrap();
-    let grant = RuleDelta { added: rules.clone(), removed: RuleSet::default() };
-    let edit_policy = |fixture: &mut AgentFixture, base, delta| {
-        let edit = Edit { base, version: fixture.revision + 1, delta: Delta::Rules(delta) };
-        fixture.announce_version(POLICY, ContentSource::Edit(std::sync::Arc::new(edit)));
-    };
-    edit_policy(&mut fixture, 10, grant.clone());
-    let version = fixture.revision;
-    let is_deferred = |id: &String| fixture.agent.get_staged_version(&parse_id(id), STAGED_EPOCH) < Some(version);
-    let id = parse_id(&(0..80).map(|index| format!("vm-{index:03}")).filter(is_deferred).nth(35).unwrap());
-    edit_policy(&mut fixture, version, grant.invert());
-    (0..80).for_each(|_| fixture.run_timer());
-    fixture.finish_build(&[1]);
-    finish_update(&mut fixture);
-    let summary = fixture.summaries[&id];
-    assert_eq!((summary.first_missing_version, summary.covered_revision), (0, fixture.revision));
-    assert_eq!(summary.revocable_ports, PortBlocks::default().add_rules(&rules));
-    assert_eq!(summary.allowed_ports.merge_ports(summary.revocable_ports), summary.allowed_ports);
-}
-
-#[test]
-fn late_table_knows_that_a_whole_state_has_merged_versions() {
-    for (has_change, expected_version) in [(false, u64::MAX), (true, 0)] {
-        let mut fixture = AgentFixture::open_session();
-        let mut state = fixture.describe_vm("vm", &[POLICY]);
-        let grants = &mut state.vms[0].1.grants;
-        grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
-        grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
-        fixture.send_changes(state.clone());
-        fixture.supply_rules(&[1]);
-        fixture.revision += 5;
-        if has_change {
-            state.dependencies[0].body.revision = fixture.revision;
-        }
-        fixture.send_state(state);
-        let summary = fixture.summaries[&parse_id("vm")];
-        assert_eq!(summary.first_missing_version, expected_version);
-        assert_eq!(summary.revocable_ports == PortBlocks::ALL, has_change);
     }
 }
 
