@@ -52,9 +52,30 @@ it judged each batch. A node that has just started knows only the expired revisi
   restore, expiry or large removal explains.
 - **Collecting a large edit's rules is cheap.** With 20,000 removed rules it made the entry 2.5 to 3.3 times as slow. Those beyond 64 now go straight into a bitmap.
 
+## The record check
+
+`history_load.py` has no check of stagings, so the old report of one that was confirmed while its source was stopped came from another checker, whose record is gone. By reading, the leader
+needs the source's report that it has copied its table for that epoch, and the target may become ready after the source has stopped. So only a staging that also began during the stop
+would be wrong, and the script now checks that.
+
+With seed 7114 the script reported a closed gate on a host that had been killed while the store was suspended after a power loss. It took the store's outage to end one lease after the fault,
+3 s before the store served again. It now takes the first accepted write.
+
 ## Cost
 
-MEASUREMENTS
+`measure_revocations` applies the same entries at feature level 3, which keeps no record, and at level 4, alternately three times in one process. These are the means of
+each run, on a busy machine and without LTO. The row for 20,000 rules is from a later and noisier run, after the fix above.
+
+| Entry | Level 3 | Level 4 | Snapshot |
+|---|---|---|---|
+| Replace one TCP rule of 800 | 8.1, 8.5, 7.8 µs | 8.2, 9.2, 8.0 µs | 12 bytes more for each policy |
+| Replace one UDP rule of 800 | 7.7, 8.0, 7.5 µs | 10.0, 10.2, 10.3 µs | 1.8 KB more for each full record |
+| Replace 20,000 UDP rules | 2.0, 2.3, 2.2 ms | 3.0, 3.4, 3.5 ms | 1.8 KB more |
+| Detach 20,000 UDP rules from one of 50,000 VMs | 4.7, 4.5, 4.1 µs | 5.2, 4.9, 4.2 µs; the longest 0.6 ms | 50 bytes more for each VM |
+| Replace one of a group's 50,000 members | 32, 31, 38 µs | 35, 38, 39 µs | 1.4 MB more after 360,000 removals |
+
+On a host, once for all of its VMs, recording the removal of a TCP rule took 0.05 µs, and of a UDP rule 1.9 µs, most of it probably to copy the 4.7 KB that a gate still shares.
+A member took 4.9 µs, averaged over 1,920,000 removals, which then occupied 19 MB, and 4 MB in a body. A whole update and the time for a packet in a gap were not measured.
 
 An edit's effect has no new byte. The limits are 64 rules and 8 bitmaps for a policy (5.6 KB), 8 bitmaps for a list, 2,000,000 members for a group, and for an address
 set 1,024 members and twice its size. Records count toward no quota.

@@ -1453,15 +1453,24 @@ class Judge:
                 )
         return {vm: sorted(items, key=lambda move: move["sent"]) for vm, items in moves.items()}
 
+    def find_outage_end(self, fault):
+        """Returns when the store first accepted a write after `fault` had stopped its majority, or else the fault's end.
+
+        `judge_latency` bounds that time."""
+        if not fault["kind"].endswith((":stores", ":majority")):
+            return fault["end"]
+        if "outage_end" not in fault:
+            attempts = (attempt for write in self.record["writes"] for attempt in write["attempts"])
+            accepted = [item for item in attempts if item["received"] > fault["end"] and "revision" in item["reply"]]
+            fault["outage_end"] = min((item["received"] for item in accepted), default=fault["end"])
+        return fault["outage_end"]
+
     def is_excused(self, hosts, start, end):
         lease = self.record["lease"]
         for fault in self.record["faults"]:
-            # Without dedicated witnesses, only a majority of the stores renews leases, and after a suspension only once it ends.
+            # Without dedicated witnesses, only a majority of the stores renews leases.
             if not self.record["has_dedicated_witnesses"] and fault["kind"].endswith((":stores", ":majority")):
-                outage_end = fault["end"]
-                for moment in self.record["suspensions"]:
-                    outage_end = moment if outage_end < moment < outage_end + 2 * lease else outage_end
-                if fault["start"] <= end and start <= outage_end + 2 * lease:
+                if fault["start"] <= end and start <= self.find_outage_end(fault) + 2 * lease:
                     return True
             # A restarted store witness renews nothing during a suspension, so both witness sets lack a majority.
             if fault["kind"].endswith(":witnesses") and fault["start"] <= end and start <= fault["end"] + 2 * lease:
@@ -1472,8 +1481,9 @@ class Judge:
                 and set(hosts) & set(fault["nodes"])
                 and not fault["kind"].startswith(("take-over", "cut-hosts", "cut-dedicated-relays"))
             ):
+                # No session opens until the store serves again.
                 outages = [
-                    other["end"] + lease
+                    max(other["end"] + lease, self.find_outage_end(other))
                     for other in self.record["faults"]
                     if other["start"] < fault["end"] + lease and not other["nodes"][0].startswith("host")
                 ]

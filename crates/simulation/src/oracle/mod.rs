@@ -66,7 +66,7 @@ pub struct Oracle {
     acknowledged: BTreeMap<Subject, u64>,
     truncations: Truncations,
     /// The store has no record of what was revoked through this revision.
-    pub unrecorded_revision: Revision,
+    pub(crate) unrecorded_revision: Revision,
     /// The greatest revision through which an agent has taken every change for acknowledged.
     reported_revision: Revision,
     /// The greatest version and epoch that each VM has forwarded under.

@@ -86,7 +86,7 @@ fn records_cover_the_changes_before_and_after_an_upgrade() {
             scenario.accept(put_vm("vm", policies));
         };
         change_rules(scenario, &["web", "db"]);
-        scenario.oracle.unrecorded_revision = scenario.accept(Command::RaiseFeatureLevel).revision;
+        scenario.accept(Command::RaiseFeatureLevel);
         change_rules(scenario, &["web"]);
         scenario.migrate(scenario.source, scenario.target);
     });
