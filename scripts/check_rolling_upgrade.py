@@ -128,6 +128,16 @@ def send_keyed_write(cluster: UpgradingCluster) -> int:
     return int(reply["revision"])
 
 
+def check_witness_slots(cluster: UpgradingCluster) -> None:
+    """The witnesses of release 0.3 get the slots without an operator, and keep them through their own upgrade."""
+    wait_until(
+        lambda: cluster.call_api("GET", "cluster")["lease"]["witness_slots"]["state"] == "fixed", "the slots are fixed"
+    )
+    slots = cluster.call_api("GET", "cluster")["lease"]["witness_slots"]
+    is_complete = [slot["id"] for slot in slots["slots"]] == cluster.list_ids("witness")
+    check_condition(is_complete and not slots["refused_witnesses"], f"the witness slots are {slots}")
+
+
 def check_long_ids(cluster: UpgradingCluster, expected_statuses: set[int]) -> None:
     """A node of release 0.3 cannot decode an id of over 63 characters, in a path, a body or an upload."""
     long_rules = [{**RULES[0], "id": f"{index:x<64}"} for index in range(2000)]
@@ -208,6 +218,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     check_condition(read_feature_level(cluster) == 3, "the feature level rose beside a node of release 0.3")
     restart_node(cluster, "store-2", binary)
     wait_until(lambda: read_feature_level(cluster) == 4, "the feature level is 4")
+    check_witness_slots(cluster)
     check_step("store nodes upgraded")
     check_condition(send_keyed_write(cluster) == keyed_revision, "a repeat from before the upgrade was applied again")
     check_replicas_agree(cluster)
@@ -215,6 +226,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     for node in (*cluster.list_ids("witness"), *cluster.list_ids("relay")):
         restart_node(cluster, node, binary)
         check_step(f"{node} upgraded")
+    check_witness_slots(cluster)
     check_condition(set(read_host_levels(cluster)) == {3}, "an agent of release 0.3 has feature level 4")
     check_long_ids(cluster, {409})
     check_condition(
