@@ -86,10 +86,13 @@ pub struct Cluster {
     #[serde(default)]
     pub suspension: Option<String>,
     /// The last revision of a restore's source, until an operator accepts the loss of the later changes.
+    #[serde(default)]
     pub unaccepted_loss_after_revision: Option<u64>,
     /// No host gets a session, and so no traffic passes, until an operator releases the sessions.
+    #[serde(default)]
     pub are_sessions_held: bool,
     /// The number of tokens from a restore's source that no operator has reviewed.
+    #[serde(default)]
     pub suspended_token_count: usize,
     pub members: Vec<Member>,
     /// Includes the relay in each store node.
