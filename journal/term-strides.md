@@ -58,15 +58,21 @@ VMs is refused. A larger stride for sequences would outrun a restore's id.
 - **A request can outlast a recovery,** and commit between the era's first entry and its skip. The renumbering had hidden that. The log now refuses it with 503.
 - **The era's first entry is no longer the previous era's last plus one.** The verification looks up the hosts that this entry awaits, and would have found none.
 - **One committed term is the wrong proof of the upgrade.** It can take months to come. A second entry, proposed once the first is applied, takes one tick.
+- **A staging's repeat with its own epoch worked only in a skipped range,** which a surviving staging no longer is in. `skipped_staging_forgets_idempotency_key` showed it.
+  It now works for any staging from before a recovery.
 - **A starting node predicted revisions from positions in its log,** to tell which tokens it had applied. It now counts entries.
 
 Other arithmetic on revisions needed no change: chains and deliveries name their predecessor, lagging ranges are only tested for membership, and backlogs count changes.
 `top` showed an election as a burst of writes, and now shows no rate across one.
 
+Session ids seed the hosts' renewal times, so a stride before the simulation's first entry changed every scenario's timing, and two failed: a change behind failed relays
+was not acknowledged within its limit of 5.5 s, and a probation ended although its host stalled for 1 s in every 11 s. The simulation and the shared fixture therefore
+start without a stride, as before. Both scenarios depend on the phase of the renewals.
+
 ## Cost
 
 - 16 bytes of revisions and 16 of sequences for each election, in memory and in each snapshot, until a restore clears the former.
-- A second election within 100 ms waits for the rest of that time.
+- A second election within 100 ms waits for the rest of that time. A sole voter's first start takes 200 ms longer.
 - The history check cannot see uncommitted entries. It already fails if two answers share a revision.
 
 ## What remains of release 0.3
