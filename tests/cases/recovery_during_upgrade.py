@@ -8,6 +8,7 @@ ready, and then 410. Its repeat keeps its result after the cutover, and the leve
 
 import concurrent.futures
 import os
+import re
 import time
 
 from api_driver import require, run_script
@@ -49,6 +50,10 @@ def check_promise(_):
         vars(cluster.connections).clear()
         cluster.previous_nodes = ()
         cluster.start_nodes(*cluster.stores)
+        # A log of release 0.3 has no witness slots, so the operator attests that no other witness runs.
+        find_set = lambda: re.search(r"slots were fixed.*fence-witnesses (\d+)", str(cluster.get_status()))
+        require(wait_until(find_set, 30) is not None, "the store asks for no attestation")
+        cluster.run_client("cluster", "fence-witnesses", find_set()[1], "--confirm-stopped")
         cluster.wait_until_ready(live_host_count=1)
         migration = cluster.call_api("GET", "/v1/vms/web")["migration"]
         require(migration, "the staging did not survive")
