@@ -11,6 +11,7 @@ mod file;
 mod gaps;
 mod index;
 mod merge;
+mod reclaim;
 mod released;
 mod slot;
 mod store;

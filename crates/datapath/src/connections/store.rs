@@ -1,10 +1,10 @@
-//! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
+//! One VM's entries: lookup, insertion and state changes. Times are milliseconds of the clock.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::path::Path;
 use std::task::Waker;
 
-use az::{Az, WrappingAs};
+use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
@@ -17,6 +17,7 @@ use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
 use super::export::Removal;
 use super::gaps::LateGap;
 use super::index::HashIndex;
+use super::reclaim::ReclaimCursors;
 use super::slot::Slot;
 use crate::ConnectionConfig;
 use crate::flow::tcp_flag::SYN;
@@ -25,17 +26,8 @@ use crate::memory::prefetch;
 
 /// The entries checked for expiry before the table grows by one.
 const SWEEP_STEP: u32 = 2;
-/// A table that is full of established entries is scanned for expired ones at most this often.
-const FULL_SWEEP_INTERVAL: u64 = 1000;
-/// How many entries ahead of a cursor their buckets are prefetched. The entries themselves are twice as far ahead.
-const PREFETCH_DISTANCE: usize = 8;
 /// The index of a larger table moves to huge pages. It must be a capacity of [`HashIndex`].
 const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
-/// The step of the search for revoked entries. It is a prime above any table's limit, so the search visits every entry
-/// once. Neighbors tend to share a rule, and a linear search could spend many batches among permitted ones.
-const REVOCATION_STRIDE: u64 = 2_654_435_761;
-/// Excess streams yield to the other evictable entries until those have the table's limit divided by this.
-const EVICTABLE_RESERVE_DIVISOR: usize = 16;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
 const MAX_SLOTS: usize = 1 + MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS;
@@ -51,12 +43,12 @@ pub(crate) struct ConnectionStore {
     /// The entries from this index on have never been used.
     pub(super) used_count: u32,
     free_indexes: Vec<u32>,
-    index: HashIndex,
+    pub(super) index: HashIndex,
     /// Secret, so that a sender cannot choose colliding keys.
     seeds: [u64; 6],
     pub(super) timeouts: Timeouts,
     /// Indexed by [`EvictionClass`].
-    evictable: [Bitmap; EvictionClass::COUNT],
+    pub(super) evictable: [Bitmap; EvictionClass::COUNT],
     /// The inbound streams that are not [`EvictionClass::ExcessStream`].
     protected_streams: Bitmap,
     /// The entries that the next export must include.
@@ -91,12 +83,7 @@ pub(crate) struct ConnectionStore {
     pub(super) late_gap: Option<LateGap>,
     /// The TCP connections that have closed during the late gap. The late records must not revive them.
     pub(super) closed_keys: HashSet<FlowKey>,
-    eviction_cursors: [u32; EvictionClass::COUNT],
-    sweep_cursor: u32,
-    next_full_sweep: u64,
-    revocation_cursor: u32,
-    /// The end of the indexes that the search for revoked entries visits, and how many are left. `None` until it starts.
-    revocation_search: Option<(u32, u32)>,
+    pub(super) cursors: ReclaimCursors,
     pub created_count: u64,
     pub evicted_count: u64,
     /// The number of entries with [`FORMER_TENANT`].
@@ -135,11 +122,7 @@ impl ConnectionStore {
             exported_version: 0,
             exported_removals: VecDeque::new(),
             export_waker: None,
-            eviction_cursors: Default::default(),
-            sweep_cursor: 0,
-            next_full_sweep: 0,
-            revocation_cursor: 0,
-            revocation_search: Some((0, 0)),
+            cursors: ReclaimCursors::default(),
             created_count: 0,
             evicted_count: 0,
             former_tenant_count: 0,
@@ -368,7 +351,7 @@ impl ConnectionStore {
     }
 
     #[inline]
-    fn count_evictable(&self) -> usize {
+    pub(super) fn count_evictable(&self) -> usize {
         self.evictable.iter().map(Bitmap::get_count).sum()
     }
 
@@ -482,76 +465,6 @@ impl ConnectionStore {
                 self.index.insert(self.hash_key(&entry.key), index);
             }
         }
-    }
-
-    /// Frees the expired entries among the next `entry_count`.
-    #[inline]
-    fn sweep(&mut self, entry_count: u32, now: u64) {
-        for _ in 0..entry_count.min(self.used_count) {
-            self.sweep_cursor = if self.sweep_cursor + 1 < self.used_count { self.sweep_cursor + 1 } else { 0 };
-            if let Some(upcoming) = self.entries.get(self.sweep_cursor as usize + 2 * PREFETCH_DISTANCE) {
-                prefetch(upcoming);
-            }
-            if (1..=now).contains(&self.get(self.sweep_cursor).expiry) {
-                self.remove(self.sweep_cursor);
-            }
-        }
-    }
-
-    /// Frees an entry of the largest eviction class, in rotation, or else the expired ones. A flood thus displaces
-    /// its own entries. Excess streams count only while the other classes are below their reserve.
-    #[inline]
-    fn evict(&mut self, now: u64) {
-        let stream_class = EvictionClass::ExcessStream as usize;
-        let other_count = self.count_evictable() - self.evictable[stream_class].get_count();
-        let has_reserve = other_count >= self.limit.div_ceil(EVICTABLE_RESERVE_DIVISOR);
-        let classes = (0..EvictionClass::COUNT).rev().filter(|&class| class != stream_class || !has_reserve);
-        let class = classes.max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
-        let set = &self.evictable[class];
-        if let Some(index) = set.find_from(self.eviction_cursors[class]).or_else(|| set.find_from(0)) {
-            if let Some([later_entry, .., latest_entry]) =
-                self.entries.get(index as usize + PREFETCH_DISTANCE..=index as usize + 2 * PREFETCH_DISTANCE)
-            {
-                prefetch(latest_entry);
-                self.index.prefetch_bucket(self.hash_key(&later_entry.key));
-            }
-            self.eviction_cursors[class] = index + 1;
-            self.evict_entry(index, now);
-        } else if now >= self.next_full_sweep {
-            self.next_full_sweep = now + FULL_SWEEP_INTERVAL;
-            self.sweep(self.used_count, now);
-        }
-    }
-
-    /// Call this when entries may have become revoked.
-    pub fn restart_revocation_search(&mut self) {
-        self.revocation_search = None;
-    }
-
-    /// Returns the next entry to check for revocation, while the table is full and short of evictable entries.
-    #[inline]
-    pub fn find_revocation_candidate(&mut self) -> Option<u32> {
-        if self.get_entry_count() < self.limit || self.count_evictable() > self.limit / 2 {
-            return None;
-        }
-        let (end, unsearched_count) = self.revocation_search.get_or_insert((self.used_count, self.used_count));
-        while *unsearched_count > 0 {
-            *unsearched_count -= 1;
-            self.revocation_cursor =
-                ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(*end)).az::<u32>();
-            if self.entries[self.revocation_cursor as usize].expiry != 0 {
-                return Some(self.revocation_cursor);
-            }
-        }
-        None
-    }
-
-    #[inline]
-    pub fn evict_entry(&mut self, index: u32, now: u64) {
-        let entry = *self.get(index);
-        self.record_eviction(&entry, now);
-        self.evicted_count += 1;
-        self.remove(index);
     }
 
     pub(super) fn mark_former_tenant(&mut self) {

@@ -100,7 +100,10 @@ pub fn predict_verdict(
             (false, _)
                 if is_icmp_error(header.source.is_ipv6(), header.protocol, header.source_port.wrapping_as::<u8>()) =>
             {
-                exceptions.push("it quotes a permitted connection of the VM")
+                exceptions.push(match action {
+                    Some(Action::Deny) => "it quotes a permitted connection of the VM, and the denial is a tenant's",
+                    _ => "it quotes a permitted connection of the VM",
+                })
             }
             _ => {}
         }

@@ -57,6 +57,8 @@ struct ReferenceFlow {
     is_uncopied: bool,
     /// Only the late table may have the entry.
     is_late: bool,
+    /// The tick of `entry` at the last cutover. An expired record shows no origin.
+    cutover_tick: Option<u32>,
     /// Through this tick, the real entry may have both origins.
     ambiguous_until: Option<u32>,
     /// Only the late gap is the cause of that, and its delivery must end it.
@@ -83,6 +85,8 @@ struct Target {
 struct World {
     random: SmallRng,
     vm: TestVm,
+    /// The only flow of this run, if it has one. That reaches longer sequences of events.
+    focus: Option<usize>,
     tick: u32,
     /// By the index of the first flow that shares the rules, and by direction.
     actions: [[Option<Action>; 2]; 4],
@@ -131,6 +135,7 @@ impl World {
         let mut world = Self {
             random: SmallRng::seed_from_u64(seed),
             vm: TestVm::with_config(&[], get_config()),
+            focus: [None, Some(0), Some(0), Some(2)][usize::try_from(seed % 4).unwrap()],
             tick: 0,
             actions: Default::default(),
             allowed_ticks: Default::default(),
@@ -168,9 +173,13 @@ impl World {
     }
 
     fn change_rule(&mut self) {
-        let (index, direction) = (self.random.random_range(0..4), self.random.random_range(0..2));
+        let (index, direction) = (self.focus.unwrap_or(self.random.random_range(0..4)), self.random.random_range(0..2));
         let choices = [Some(Action::Allow), Some(Action::Allow), None, Some(Action::AllowStateless)];
         let action = *choices[..if FLOWS[index].0 == Kind::Tcp { 3 } else { 4 }].choose(&mut self.random).unwrap();
+        self.set_action(index, direction, action);
+    }
+
+    fn set_action(&mut self, index: usize, direction: usize, action: Option<Action>) {
         self.trace.push(format!("rule {index} {:?} = {action:?}", Direction::ALL[direction]));
         if [std::mem::replace(&mut self.actions[index][direction], action), action].contains(&Some(Action::Allow)) {
             self.allowed_ticks[index][direction] = Some(self.tick);
@@ -304,8 +313,6 @@ impl World {
     fn restart_table(&mut self, table: &ConnectionTable, is_released: bool) -> Arc<ConnectionTable> {
         let (restarted, mut bytes) = (create_table(), Vec::new());
         restarted.set_released(is_released);
-        self.vm.pipeline.now += Duration::from_millis(1);
-        TEST_TIME.set(Some(self.vm.pipeline.now));
         if self.random.random() {
             table.write_file(&mut bytes).unwrap();
             restarted.import_file(Cursor::new(bytes)).unwrap();
@@ -317,6 +324,9 @@ impl World {
 
     fn restart_agent(&mut self, is_table_lost: bool) {
         self.trace.push(format!("restart, lost: {is_table_lost}"));
+        // Stamps rely on a process taking longer than this to start.
+        self.vm.pipeline.now += Duration::from_millis(1);
+        TEST_TIME.set(Some(self.vm.pipeline.now));
         let table = if is_table_lost { create_table() } else { self.restart_table(&self.get_table(), false) };
         if is_table_lost {
             table.record_loss();
@@ -365,7 +375,9 @@ impl World {
             self.late = Some(LateTables { gap, fence_tick: self.tick, tables, has_dead_host });
             self.flows.iter_mut().for_each(|flow| flow.is_late |= flow.is_uncopied && flow.entry.is_some());
         }
-        self.flows.iter_mut().for_each(|flow| flow.is_provisional = false);
+        for flow in &mut self.flows {
+            (flow.is_provisional, flow.cutover_tick) = (false, flow.entry.map(|(_, tick)| tick));
+        }
         self.previous_table = self.late.is_none().then(|| source.clone());
         self.late.iter_mut().for_each(|late| late.tables.push(source.clone()));
         self.install_table(target.table, target.epoch);
@@ -381,7 +393,8 @@ impl World {
             copy_chunks(source.export_all(), &pair[1]);
         }
         for flow in &mut self.flows {
-            if std::mem::take(&mut flow.is_provisional) && is_direct && self.target.is_none() {
+            let is_expired = flow.cutover_tick.is_some_and(|tick| self.tick > tick + 1);
+            if std::mem::take(&mut flow.is_provisional) && !is_expired && is_direct && self.target.is_none() {
                 flow.ambiguous_until = None;
             }
             (flow.is_late, flow.is_uncopied) = (flow.is_late && late.has_dead_host, true);
@@ -398,23 +411,60 @@ impl World {
         }
     }
 
+    /// Runs one late migration of the first flow, in which each step may be left out. Uniform steps rarely take this order,
+    /// in which a late table can narrow an entry's origins.
+    fn run_late_migration(&mut self) {
+        let send_packet: fn(&mut Self) = |world| {
+            let direction = *Direction::ALL.choose(&mut world.random).unwrap();
+            world.send_packet(0, direction);
+        };
+        let [tick, change_rule]: [fn(&mut Self); 2] = [Self::advance_time, Self::change_rule];
+        (0..2).for_each(|direction| self.set_action(0, direction, Some(Action::Allow)));
+        let steps: [(u32, fn(&mut Self)); 17] = [
+            (50, Self::copy_table),
+            (90, send_packet),
+            (20, |world| world.evict_flow(0)),
+            (60, tick),
+            (100, |world| world.cut_over(false)),
+            (90, send_packet),
+            (20, change_rule),
+            (20, |world| world.restart_agent(false)),
+            (20, |world| world.set_action(0, 0, Some(Action::AllowStateless))),
+            (60, tick),
+            (50, send_packet),
+            (100, Self::deliver_late_tables),
+            (30, tick),
+            (30, |world| world.set_action(0, 0, Some(Action::Allow))),
+            (100, change_rule),
+            (100, send_packet),
+            (100, send_packet),
+        ];
+        for (percent, take_step) in steps {
+            if self.random.random_range(0..100) < percent {
+                take_step(self);
+            }
+        }
+    }
+
     /// Returns the outcome of a packet.
     fn take_step(&mut self, fault_percent: u32) -> Option<(Kind, &'static str)> {
         let (index, direction) =
             (self.random.random_range(0..FLOWS.len()), Direction::ALL[self.random.random_range(0..2)]);
+        let (is_rare, index) = (index == 0, self.focus.unwrap_or(index));
         let (kind, is_fault) = (FLOWS[index].0, self.random.random_range(0..100) < fault_percent);
         match (is_fault, self.random.random_range(0..16)) {
             (false, 0..=3) => self.change_rule(),
             (false, 4) => self.advance_time(),
+            (false, 5..=6) if self.focus.is_some() => self.advance_time(),
             (false, 5..=8) if kind == Kind::Tcp => return Some((kind, self.connect(index, direction))),
             (false, _) => return Some((kind, self.send_packet(index, direction))),
             (true, 0) => self.evict_flow(index % 2),
-            (true, 1) => self.restart_agent(index == 0),
+            (true, 1) => self.restart_agent(is_rare),
             (true, 2) => self.restart_agent(false),
             (true, 3..=5) => self.copy_table(),
             (true, 6..=7) => self.cut_over(true),
             (true, 8..=10) => self.cut_over(false),
-            (true, 11) if index == 0 => self.lose_late_tables(),
+            (true, 11) if is_rare => self.lose_late_tables(),
             (true, _) => self.deliver_late_tables(),
         }
         None
@@ -423,13 +473,17 @@ impl World {
 
 #[test]
 fn real_table_agrees_with_a_lossless_one() {
-    let seed_count = std::env::var("EPOCHWALL_TEST_SEED_COUNT").map_or(1000, |count| count.parse().unwrap());
+    let seed_count = std::env::var("EPOCHWALL_TEST_SEED_COUNT").map_or(6000, |count| count.parse().unwrap());
     let mut outcome_counts = BTreeMap::new();
     for seed in 0..seed_count {
         let mut world = World::new(seed);
         world.trace.push(format!("seed {seed}"));
-        let fault_percent = [5, 15, 30][world.random.random_range(0..3)];
-        for outcome in (0..300).filter_map(|_| world.take_step(fault_percent)) {
+        let (fault_percent, step_count) =
+            ([10, 20, 30][world.random.random_range(0..3)], if world.focus.is_some() { 50 } else { 150 });
+        if seed % 4 == 1 {
+            world.run_late_migration();
+        }
+        for outcome in (0..step_count).filter_map(|_| world.take_step(fault_percent)) {
             *outcome_counts.entry(outcome).or_insert(0) += 1;
         }
     }
