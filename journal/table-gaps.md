@@ -45,8 +45,10 @@ It is a separate array in the same file, which a hit never reads. A union of ori
 
 ## What the checks found
 
-- `gap_model.rs` has no violation, and a counterexample for each of ten mutations. Its searches are in the test's output.
-- `lossless.rs` runs the real filter against a table that loses nothing. Every difference must have a named cause. Its first failure was the test's own: with a frozen clock, two processes issued the same stamp.
+- `gap_model.rs` has no violation in 1,750,387 states with migrations and 21,572 with a lagging host, and a counterexample for each of ten mutations.
+- `lossless.rs` runs the real filter against a table that loses nothing. Every difference must have a named cause. Its three failures were the test's own: twice a frozen clock gave two processes one stamp, and once it expected an expired record to show an origin.
+- Uniform steps over five flows missed 4 of 21 mutations, all in the narrowing of origins. Following one flow did not help. A scripted late migration with optional steps catches all 21.
+- `history_load.py` passes with seeds 7101 to 7103, 7114 and 7115, each alone on four cores. Three at once on those cores broke its time limits.
 - The unit tests found an overflow on the deadline of a staged table, which is `Duration::MAX`.
 - A first version added 5 s to the timeout for the transit of records. A case with an 8 s timeout then dropped DNS. The allowance protected nothing: transit prolongs a real entry, not a missing one.
 
