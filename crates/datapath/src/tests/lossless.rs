@@ -76,6 +76,8 @@ struct LateTables {
     has_dead_host: bool,
 }
 
+type Step = fn(&mut World);
+
 struct Target {
     table: Arc<ConnectionTable>,
     epoch: u64,
@@ -414,13 +416,13 @@ impl World {
     /// Runs one late migration of the first flow, in which each step may be left out. Uniform steps rarely take this order,
     /// in which a late table can narrow an entry's origins.
     fn run_late_migration(&mut self) {
-        let send_packet: fn(&mut Self) = |world| {
+        let send_packet: Step = |world| {
             let direction = *Direction::ALL.choose(&mut world.random).unwrap();
             world.send_packet(0, direction);
         };
-        let [tick, change_rule]: [fn(&mut Self); 2] = [Self::advance_time, Self::change_rule];
+        let [tick, change_rule]: [Step; 2] = [Self::advance_time, Self::change_rule];
         (0..2).for_each(|direction| self.set_action(0, direction, Some(Action::Allow)));
-        let steps: [(u32, fn(&mut Self)); 17] = [
+        let steps: [(u32, Step); 17] = [
             (50, Self::copy_table),
             (90, send_packet),
             (20, |world| world.evict_flow(0)),
