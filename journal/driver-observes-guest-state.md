@@ -46,8 +46,12 @@ No QMP command reports a link. `info mtree -f -o` names the address of each NIC'
 following its back end in `postmigrate`: in a probe, its status went from 0 to 1 when the port was attached again, while the target's stayed 0. So the source's present
 state is the answer, whether or not anybody watched the copy. The flat view is read while the guest is paused, so a guest that remaps its device cannot choose what the driver reads.
 
-A disconnection overwrites the owner's setting in QEMU itself: after `set_link off`, `port detach` and `port attach`, the link is up. The driver records the links that are down before the
-copy, and keeps them down. One that is set down during the copy and then loses its back end is raised, as it would be on the source.
+A disconnection overwrites the owner's setting in QEMU itself: after `set_link off`, `port detach` and `port attach`, the link is up. The first version recorded the links that were down before the
+copy, and kept them down. That was still an inference, wrong in both directions for a `set_link` during the copy (`disconnection_raises_disabled_link`). So the driver samples the links
+every 250 ms and keeps the result in the source's tag. A repeat that finds a disconnection which no run has seen requires `--link-state`.
+
+One interval remains. `set_link` has no event, and QEMU's state after `set_link off` and a disconnection is the same as after the disconnection alone, so no driver can tell the two apart
+between two samples. Leaving every disconnected link down would be exact in the safe direction, but would cut off each guest whose source agent dies during its migration.
 
 ## Capabilities
 

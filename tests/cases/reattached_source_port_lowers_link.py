@@ -28,6 +28,7 @@ def run_case(testbed, arguments):
     if not arguments.control:
         testbed.attach_vhost_user_port("host-0", "web")
         time.sleep(3)
+    command += ["--link-state", "up"] * arguments.control
     exit_code, _ = testbed.finish_client(testbed.start_client(*command, "--run-state", "running"))
     driver.require_condition(exit_code == 0, "the repeat failed")
     is_reachable = driver.is_guest_reachable(20)

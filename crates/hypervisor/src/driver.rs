@@ -31,6 +31,7 @@ use tokio::time::timeout;
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
 use crate::firewall::{Firewall, is_nic_in_use};
 use crate::identity::{NicPort, VmNetwork, check_identity};
+use crate::links::LinkSetting;
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
 use crate::qmp::COMMAND_TIMEOUT;
@@ -53,6 +54,8 @@ pub struct DriverOptions {
     pub pause_timeout: Duration,
     /// The state in which to leave a guest whose state at the switchover is unknown.
     pub run_state: Option<RunState>,
+    /// The state in which to leave a link whose source back end has disconnected while no driver ran.
+    pub link_setting: Option<LinkSetting>,
 }
 
 #[derive(Debug, Serialize)]
@@ -139,6 +142,7 @@ impl<F: Firewall> Driver<F> {
             }
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
+                self.source.resume_link_sampling(self.options.link_setting).await?;
                 // The first run has checked that the target had each of the source's ports.
                 let mut ports = self.firewall.list_source_ports().await;
                 ports.iter_mut().for_each(|port| port.backend = None);

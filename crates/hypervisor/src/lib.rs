@@ -16,4 +16,5 @@ mod tag;
 pub use self::driver::{Driver, DriverOptions, MigrationReport};
 pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_aborted_error, convert_late_error};
 pub use self::identity::{Backend, NicPort, VmNetwork};
+pub use self::links::LinkSetting;
 pub use self::run_state::RunState;

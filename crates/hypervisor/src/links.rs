@@ -2,18 +2,28 @@
 //!
 //! QEMU lowers such a link when its back end disconnects, and raises it when one connects. The link's state migrates, so
 //! a disconnection on the source would last forever on the target. The source keeps following its back end after the
-//! copy, so its present state shows what the target's must be.
+//! copy, so its present state shows what the target's must be. A disconnection overwrites the owner's setting, and
+//! `set_link` has no event, so the driver samples the links during the copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Context as _;
 use serde_json::json;
 
 use crate::qemu::{Qemu, Result, find_chardev_filename, parse_vhost_user_line};
 use crate::qmp::QmpError;
+use crate::tag::Notes;
 
 /// The offset of `status` in `virtio_net_config`, and its bit `VIRTIO_NET_S_LINK_UP` (virtio 1.2, section 5.1.4).
 const STATUS_OFFSET: u64 = 6;
 const LINK_UP_BIT: u8 = 1;
+
+/// The state that the guest's owner has given a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkSetting {
+    Up,
+    Down,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LinkState {
@@ -30,10 +40,14 @@ pub struct Links(BTreeMap<String, LinkState>);
 impl Links {
     /// On a source, only the guest's owner can have lowered these.
     pub fn list_down(&self) -> BTreeSet<String> {
-        self.0.iter().filter(|(_, state)| **state == LinkState::Down).map(|(netdev, _)| netdev.clone()).collect()
+        self.list_netdevs(LinkState::Down)
     }
 
-    /// Returns the links of this source that must be up on its target. `disabled` were down before the copy.
+    fn list_netdevs(&self, expected: LinkState) -> BTreeSet<String> {
+        self.0.iter().filter(|(_, state)| **state == expected).map(|(netdev, _)| netdev.clone()).collect()
+    }
+
+    /// Returns the links of this source that must be up on its target. `disabled` were down before their disconnection.
     pub fn list_enabled<'a>(&'a self, disabled: &'a BTreeSet<String>) -> impl Iterator<Item = &'a str> {
         self.0.iter().filter_map(|(netdev, state)| match state {
             LinkState::Up => Some(netdev.as_str()),
@@ -43,7 +57,54 @@ impl Links {
     }
 }
 
+impl Notes {
+    pub fn record_links(&mut self, links: &Links) {
+        for (netdev, state) in &links.0 {
+            match state {
+                LinkState::Up => self.record_link_setting(netdev, LinkSetting::Up),
+                LinkState::Down => self.record_link_setting(netdev, LinkSetting::Down),
+                LinkState::Disconnected => {}
+            }
+        }
+        self.disconnected_links = links.list_netdevs(LinkState::Disconnected);
+    }
+
+    fn record_link_setting(&mut self, netdev: &str, setting: LinkSetting) {
+        match setting {
+            LinkSetting::Up => self.disabled_links.remove(netdev),
+            LinkSetting::Down => self.disabled_links.insert(netdev.to_owned()),
+        };
+    }
+}
+
 impl Qemu {
+    /// Stores in this source's tag how its links have changed since the last sample.
+    pub async fn sample_links(&mut self) -> Result<()> {
+        let (links, previous_notes) = (self.read_links().await?, self.notes.clone());
+        self.notes.record_links(&links);
+        match self.tag.clone() {
+            Some(tag) if self.notes != previous_notes => self.write_tag(&tag).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the first sample of a repeat. `setting` applies to each link that no earlier run saw disconnected.
+    pub async fn resume_link_sampling(&mut self, setting: Option<LinkSetting>) -> anyhow::Result<()> {
+        let links = self.read_links().await?;
+        for netdev in &links.list_netdevs(LinkState::Disconnected) - &self.notes.disconnected_links {
+            let setting = setting.with_context(|| {
+                format!(
+                    "the back end of netdev {netdev} has disconnected from the source QEMU, and no command has observed \
+                     its link until then; repeat this command with `--link-state up`, or with `--link-state down` if \
+                     the guest's owner has set that link down"
+                )
+            })?;
+            self.notes.record_link_setting(&netdev, setting);
+        }
+        self.notes.record_links(&links);
+        Ok(())
+    }
+
     /// No command lists the network back ends or a link's state, so this reads the status that the guest would read.
     pub async fn read_links(&mut self) -> Result<Links> {
         let network = self.run_human_command("info network").await?;
@@ -51,11 +112,7 @@ impl Qemu {
         if netdevs.is_empty() {
             return Ok(Links::default());
         }
-        let chardevs = self.monitor.execute_command("query-chardev", json!({})).await?;
-        let is_disconnected =
-            |label| find_chardev_filename(&chardevs, label).is_some_and(|name| name.starts_with("disconnected:"));
-        let disconnected = netdevs.iter().filter(|(_, label)| is_disconnected(label));
-        let mut links: BTreeMap<_, _> = disconnected.map(|(id, _)| (id.to_string(), LinkState::Disconnected)).collect();
+        let mut links = self.read_disconnected_links(&netdevs).await?;
         for (device, address) in list_configuration_regions(&self.run_human_command("info mtree -f -o").await?) {
             let netdev = self.monitor.execute_command("qom-get", json!({"path": device, "property": "netdev"})).await?;
             let Some(id) = netdev.as_str().filter(|id| netdevs.contains_key(id) && !links.contains_key(*id)) else {
@@ -66,7 +123,20 @@ impl Qemu {
                 links.insert(id.to_owned(), if status & LINK_UP_BIT == 0 { LinkState::Down } else { LinkState::Up });
             }
         }
+        // A disconnection since the first query must not pass for the owner's setting.
+        if links.values().any(|state| *state == LinkState::Down) {
+            links.extend(self.read_disconnected_links(&netdevs).await?);
+        }
         Ok(Links(links))
+    }
+
+    /// `netdevs` has the chardev's label for each netdev's id.
+    async fn read_disconnected_links(&mut self, netdevs: &BTreeMap<&str, &str>) -> Result<BTreeMap<String, LinkState>> {
+        let chardevs = self.monitor.execute_command("query-chardev", json!({})).await?;
+        let is_disconnected =
+            |label| find_chardev_filename(&chardevs, label).is_some_and(|name| name.starts_with("disconnected:"));
+        let disconnected = netdevs.iter().filter(|(_, label)| is_disconnected(label));
+        Ok(disconnected.map(|(id, _)| (id.to_string(), LinkState::Disconnected)).collect())
     }
 
     /// Does nothing if this QEMU has another id for the netdev.

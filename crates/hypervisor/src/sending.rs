@@ -10,8 +10,8 @@ use tokio::time::timeout;
 use crate::qemu::{CopyState, Qemu, Result};
 use crate::tag::{Notes, Tag};
 
-/// QEMU sends an event for each change of the migration status, so this interval is only a fallback.
-const COPY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// QEMU sends an event for each change of the migration status, and none for `set_link`.
+const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The run state follows the migration status without an event.
 const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// With `return-path`, a source completes only once its target has loaded the VM, and otherwise resumes it. The target
@@ -21,7 +21,7 @@ const CAPABILITIES: [&str; 2] = ["events", "return-path"];
 impl Qemu {
     /// Tags this source before it changes anything, so that any later run can undo the changes.
     pub async fn start_sending(&mut self, tag: &Tag, uri: &str) -> Result<()> {
-        let disabled_links = self.read_links().await?.list_down();
+        let links = self.read_links().await?;
         let states = self.monitor.execute_command("query-migrate-capabilities", json!({})).await?;
         let is_enabled = |name: &str| {
             states.as_array().into_iter().flatten().any(|entry| entry["capability"] == name && entry["state"] == true)
@@ -29,7 +29,8 @@ impl Qemu {
         // An earlier run may have been killed with its capabilities enabled.
         let mut enabled_capabilities = self.notes.enabled_capabilities.clone();
         enabled_capabilities.extend(CAPABILITIES.into_iter().filter(|name| !is_enabled(name)).map(str::to_owned));
-        self.notes = Notes { run_state: None, enabled_capabilities, disabled_links };
+        self.notes = Notes { enabled_capabilities, ..Notes::default() };
+        self.notes.record_links(&links);
         self.write_tag(tag).await?;
         self.set_noted_capabilities(true).await?;
         self.run_command("migrate", json!({"uri": uri})).await
@@ -78,10 +79,24 @@ impl Qemu {
     /// Returns `None` once the source has not been seen before the last part of the copy for `pause_timeout`.
     async fn poll_copy(&mut self, pause_timeout: Duration) -> Option<Result<CopyState>> {
         let mut pause_start = Instant::now();
+        // An event causes no sample, because one directly precedes the pause, which a sample would prolong.
+        let mut last_sample = Instant::now();
         loop {
             let remaining = pause_timeout.checked_sub(pause_start.elapsed())?;
-            match timeout(remaining, self.read_state()).await.ok()? {
-                Ok(CopyState::Copying) => self.monitor.wait_for_event(COPY_POLL_INTERVAL).await,
+            let query = async {
+                if last_sample.elapsed() >= LINK_SAMPLE_INTERVAL {
+                    if !self.is_in_final_phase {
+                        // The next query reports a source that has failed.
+                        let _ = self.sample_links().await;
+                    }
+                    last_sample = Instant::now();
+                }
+                self.read_state().await
+            };
+            match timeout(remaining, query).await.ok()? {
+                Ok(CopyState::Copying) => {
+                    self.monitor.wait_for_event(LINK_SAMPLE_INTERVAL.saturating_sub(last_sample.elapsed())).await;
+                }
                 Ok(CopyState::Finishing) => self.monitor.wait_for_event(TRANSITION_POLL_INTERVAL).await,
                 result => return Some(result),
             }

@@ -40,9 +40,12 @@ pub struct Notes {
     /// The migration capabilities that a driver has enabled on this source, and has not disabled again.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub enabled_capabilities: BTreeSet<String>,
-    /// The netdevs whose links the guest's owner had lowered before the copy.
+    /// The netdevs whose links the guest's owner had lowered when a driver last saw their back ends connected.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub disabled_links: BTreeSet<String>,
+    /// The netdevs whose back ends a driver last saw disconnected. For any other, `disabled_links` may be outdated.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub disconnected_links: BTreeSet<String>,
 }
 
 /// What the QEMU object holds.

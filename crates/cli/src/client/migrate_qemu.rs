@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use epochwall_client::local::AgentClient;
-use epochwall_hypervisor::{ClusterFirewall, Driver, DriverOptions, RunState};
+use epochwall_hypervisor::{ClusterFirewall, Driver, DriverOptions, LinkSetting, RunState};
 use epochwall_policy::Id;
 
 use super::Context;
@@ -43,6 +43,9 @@ pub struct QemuArgs {
     /// The state in which to leave the guest if no command has observed its state at the end of the copy
     #[arg(long, value_name = "STATE")]
     run_state: Option<RunStateArg>,
+    /// The state in which to leave a vhost-user link whose source back end has disconnected while no command ran
+    #[arg(long, value_name = "STATE")]
+    link_state: Option<LinkStateArg>,
     /// Roll back if the last part of the copy keeps the guest paused for longer [default: 20s]
     #[arg(long, value_name = "DURATION", value_parser = parse_pause_timeout)]
     pause_timeout: Option<Duration>,
@@ -52,6 +55,12 @@ pub struct QemuArgs {
 enum RunStateArg {
     Running,
     Paused,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LinkStateArg {
+    Up,
+    Down,
 }
 
 fn parse_pause_timeout(text: &str) -> Result<Duration> {
@@ -74,6 +83,10 @@ impl QemuArgs {
             run_state: self.run_state.map(|run_state| match run_state {
                 RunStateArg::Running => RunState::Running,
                 RunStateArg::Paused => RunState::Paused,
+            }),
+            link_setting: self.link_state.map(|link_state| match link_state {
+                LinkStateArg::Up => LinkSetting::Up,
+                LinkStateArg::Down => LinkSetting::Down,
             }),
         };
         let driver = Driver::new(firewall, vm.clone(), self.source_qmp, self.target_qmp, options);

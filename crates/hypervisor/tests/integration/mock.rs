@@ -320,7 +320,7 @@ impl Testbed {
             placement: Placement::OnSource,
             network: VmNetwork { macs: [MAC.parse().unwrap()].into(), ..VmNetwork::default() },
             next_epoch: EPOCH,
-            options: DriverOptions { pause_timeout: Duration::from_secs(600), run_state: None },
+            options: DriverOptions { pause_timeout: Duration::from_secs(600), run_state: None, link_setting: None },
             owner_run_state: RunState::Running,
             remaining_pass_count: 0,
             is_target_agent_down: false,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwall_hypervisor::{Placement, RunState};
+use epochwall_hypervisor::{LinkSetting, Placement, RunState};
 
 use crate::faults::{count_steps, run_test};
 use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
@@ -143,6 +143,8 @@ fn target_gets_the_link_state_that_the_source_shows() {
         ([true, false, false], CONNECTED, false),
         ([false, true, true], CONNECTED, true),
         ([true, false, false], DISCONNECTED, true),
+        ([true, false, false], DISCONNECTED, false),
+        ([false, false, false], DISCONNECTED, true),
         ([false, false, false], DISCONNECTED, false),
         ([true, false, true], CONNECTED, true),
     ];
@@ -159,11 +161,53 @@ fn target_gets_the_link_state_that_the_source_shows() {
                     (world.copies[SOURCE].is_link_up, world.copies[SOURCE].chardev_filenames[0]) = (links[2], chardev);
                     (world.is_handoff_lost, world.options.run_state) = (is_handoff_lost, Some(RunState::Running));
                 }
+                if chardev == DISCONNECTED {
+                    let error = testbed.run_driver_once().await.unwrap().unwrap_err();
+                    assert!(error.to_string().contains("--link-state down"), "{error:#}");
+                    assert_eq!(get_run_states(&testbed), ["postmigrate", "paused"]);
+                }
+                // The option counts only for a link whose setting is unknown.
+                let is_up = expected == (chardev == DISCONNECTED);
+                testbed.world.lock().options.link_setting =
+                    Some(if is_up { LinkSetting::Up } else { LinkSetting::Down });
                 let report = testbed.create_driver().migrate_vm("tcp:192.0.2.1:4444", std::future::pending()).await;
                 assert_eq!(testbed.world.lock().copies[TARGET].is_link_up, expected, "{links:?}, {chardev}");
                 assert_eq!(report.unwrap().down_links.contains("net"), !expected);
             });
         }
+    }
+}
+
+#[test]
+fn disconnected_link_gets_the_setting_of_its_last_sample() {
+    for (is_up, is_driver_killed) in [(false, false), (true, false), (false, true), (true, true)] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.world.lock().copies[SOURCE].is_link_up = !is_up;
+            testbed.world.lock().remaining_pass_count = usize::MAX;
+            let wait_for_tag = async |text: &str, is_present: bool| {
+                let read_tag = || testbed.world.lock().copies[SOURCE].tag.as_ref().map(|tag| tag.to_string());
+                while read_tag().is_none_or(|tag| tag.replace('\\', "").contains(text) != is_present) {
+                    tokio::task::yield_now().await;
+                }
+            };
+            let change_link = async {
+                wait_for_tag("disabled_links", is_up).await;
+                testbed.world.lock().copies[SOURCE].is_link_up = is_up;
+                wait_for_tag("disabled_links", !is_up).await;
+                {
+                    let source = &mut testbed.world.lock().copies[SOURCE];
+                    (source.is_link_up, source.chardev_filenames[0]) = (false, DISCONNECTED);
+                }
+                wait_for_tag(r#""disconnected_links":["net""#, true).await;
+                let mut world = testbed.world.lock();
+                world.faults = Vec::from_iter(is_driver_killed.then_some((world.step_count, Fault::CrashDriver)));
+                world.remaining_pass_count = 1;
+            };
+            assert_eq!(tokio::join!(testbed.run_driver_once(), change_link).0.is_none(), is_driver_killed);
+            testbed.run_driver().await.unwrap().unwrap();
+            assert_eq!(testbed.world.lock().copies[TARGET].is_link_up, is_up, "killed: {is_driver_killed}");
+        });
     }
 }
 

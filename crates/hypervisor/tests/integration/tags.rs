@@ -8,7 +8,8 @@ use crate::mock::{EPOCH, SOURCE, TARGET, Testbed};
 
 fn create_tag(vm: &str, epoch: u64, role: &str) -> Option<Value> {
     let run_state = (role == "target").then_some("running");
-    Some(json!({"vm": vm, "epoch": epoch, "role": role, "run_state": run_state}).to_string().into())
+    let tag = json!({"vm": vm, "epoch": epoch, "role": role, "run_state": run_state, "disconnected_links": ["unused"]});
+    Some(tag.to_string().into())
 }
 
 pub fn get_run_states(testbed: &Testbed) -> [&'static str; 2] {
