@@ -41,9 +41,9 @@ pub struct FinalView {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct FinalViews {
     views: BTreeMap<HistoryId, Arc<FinalView>>,
-    /// The latest history of which the agent has had a state, with or without a session.
+    /// The latest history of which the agent has had a state or a query, with or without a session.
     #[serde(skip)]
-    pub offered_history: Option<HistoryId>,
+    offered_history: Option<HistoryId>,
 }
 
 /// The views decide nothing, so they must not distinguish the states of a model check, which hashes this output.
@@ -82,6 +82,10 @@ impl<I: RuleIndex> Agent<I> {
         for view in self.final_views.views.values_mut().filter(|view| view.unix_deadline.is_none()) {
             Arc::make_mut(view).unix_deadline = view.lease_deadline.map(&convert_time);
         }
+    }
+
+    pub fn record_store_history(&mut self, history: HistoryId) {
+        self.final_views.offered_history = self.final_views.offered_history.max(Some(history));
     }
 
     /// Returns the session's history, or else the one in which the agent awaits a session.

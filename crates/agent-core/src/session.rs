@@ -192,7 +192,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Compares the host's live session, at or after the agent's revision, with the agent's own. Returns whether the state
     /// that came with it is to be applied.
     pub(super) fn adopt_session(&mut self, history: HistoryId, offer: Option<&SessionOffer>) -> bool {
-        self.final_views.offered_history = self.final_views.offered_history.max(Some(history));
+        self.record_store_history(history);
         let offered_key = offer.map(|offer| SessionKey { history, id: offer.terms.session });
         if self.session.as_ref().is_some_and(|session| Some(session.key) != offered_key) {
             self.abandon_session();

@@ -56,6 +56,9 @@ impl AgentNode {
                 Box::new(move || encode(&Some(summary.select_differing(endpoint.list_revoked_serials()))))
             }
             HostQuery::Inventories { first, history } => {
+                // An agent that starts while the sessions are held gets no state, so only this query names the history.
+                core.agent.record_store_history(history);
+                self.final_view_file.follow_history(&mut core.agent);
                 let views = core.agent.list_final_views(first..history);
                 let build_inventories = move || {
                     views.iter().map(|view| view.build_inventory(read_lease_clock(), read_unix_time())).collect()
