@@ -4,7 +4,8 @@
 Trigger: each voter moves to a new machine in turn, with its id, address and data directory. Another --runtime-directory stands for
 that machine. host-0 is then cut off, and a quarantine is enforced. The store is restored on the former machines, which have not rebooted.
 Expected (docs/operations.md, Reconcile): the command names host-0 and exits with 1. --control: the store is restored on the new machines.
---only-host: there is no other host, whose lease would show that the store outlasted that of host-0.
+--only-host: there is no other host, whose lease would show that the store outlasted that of host-0, so the command must exit with 1
+until the lost changes are accepted.
 """
 
 import signal
@@ -48,7 +49,8 @@ def list_violations():
         time.sleep(15)
         cluster.block_links([])
         cluster.wait_until_ready()
-        result = cluster.run_cli("cluster", "reconcile", input_text="yes\n")
+        flags = [] if "--only-host" in sys.argv else cluster.build_acceptance_flags()
+        result = cluster.run_cli("cluster", "reconcile", *flags, input_text="yes\n")
         print(result.stderr, result.stdout, f"exit code {result.returncode}")
         is_lost = result.returncode == 0 and cluster.is_forwarded("host-0", "web", 1000)
         return ["exit code 0, and host-0 forwards for the quarantined VM"] * is_lost
