@@ -1,6 +1,7 @@
 //! Reads the links from relays and witnesses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Time};
@@ -10,10 +11,14 @@ use serde::de::DeserializeOwned;
 
 use crate::Machine;
 
+/// A relay resets its backoff after each handshake, so it would repeat a closed link about 40 times per second.
+const REFUSAL_DELAY: Duration = Duration::from_secs(5);
+
 impl Machine {
     pub(crate) async fn serve_relay(self: Arc<Self>, link: Link) {
         if !link.sender.carries_extensions() && self.core.lock().requires_extensions() {
-            return tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+            tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+            return tokio::time::sleep(REFUSAL_DELAY).await;
         }
         let (id, is_embedded) = (link.peer.id.clone(), link.peer.role == Role::Store);
         let open_link = |node: &mut StoreNode, link, now| node.handle_relay_link_opened(link, id, is_embedded, now);
