@@ -66,13 +66,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A witness is down and has not been replaced, which weakens leases during a store outage."
+          summary: "A witness is down, which weakens leases during a store outage."
       - alert: EpochwallNoDedicatedWitnessSet
         expr: max(epochwall_store_witnesses) == 0 and count(up{job="epochwall-witness"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "The dedicated witnesses form no set, so a store outage would stop all traffic; see `epochwall cluster status`."
+      - alert: EpochwallWitnessSlotsNotFixed
+        expr: max(epochwall_store_witness_slots_are_fixed) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The witness slots are not fixed, so a recovery would need an attestation; see `epochwall cluster status`."
       - alert: EpochwallWitnessesUnreachable
         expr: epochwall_agent_witnesses_unreachable == 1
         for: 5m
@@ -84,7 +90,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The witness on {{ $labels.instance }} may renew no leases: it is cut off from the store, or another witness or a store node has its id."
+          summary: "The witness on {{ $labels.instance }} may renew no leases: it is cut off from the store, or refused; see `epochwall cluster status`."
       - alert: EpochwallOldWitnessSet
         expr: max(epochwall_store_old_witness_sets) > 0
         for: 10m
@@ -96,13 +102,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Host {{ $labels.host }} keeps delaying changes. It gets short leases, so its VMs lose traffic in each stall."
-      - alert: EpochwallSilentHosts
-        # The range bridges a leader change, after which a silence is counted anew.
-        expr: max(max_over_time(epochwall_leader_silent_hosts[1m])) > 0
-        for: 3m
-        labels: {severity: warning}
+      - alert: EpochwallHostSilent
+        # The range bridges a leader change, after which a silence is counted anew. The wait exceeds it, so that a restart
+        # of an agent raises no alert.
+        expr: max by (host) (max_over_time(epochwall_leader_host_silent[1m]))
+        for: 90s
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} hosts do not renew their leases; `epochwall cluster status` names them. Repair or remove them."
+          summary: "Host {{ $labels.host }} does not renew its lease, so its VMs have no traffic. Repair or remove it."
       - alert: EpochwallCertificateNotRenewed
         expr: epochwall_certificate_renewal_overdue == 1
         labels: {severity: warning}

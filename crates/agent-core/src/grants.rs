@@ -80,7 +80,6 @@ impl GrantTracker {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
             let earlier = inherited.filter(|inherited| inherited.epoch < own.epoch);
             let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
-            self.predecessors.fence_revision = inherited.and_then(|inherited| inherited.fence_revision);
             self.predecessors.undecided_target = inherited.and_then(|inherited| inherited.undecided_target.clone());
             self.predecessors.loss_deadline = inherited.and_then(|inherited| inherited.loss_deadline);
             self.predecessors.staged_epoch = match inherited {
@@ -271,6 +270,18 @@ impl<I: RuleIndex> Agent<I> {
         TransferAdmission::Accepted
     }
 
+    /// `sender` has stopped forwarding for good without a handoff, and this host has merged its whole table, which lacks no
+    /// late entries.
+    pub fn handle_final_copy(&mut self, sender: &Id, history: HistoryId, id: &Id, epoch: Epoch, now: Time) {
+        if self.admit_sender(sender, history, id, epoch, now) == TransferAdmission::Accepted
+            && let Some(vm) = self.vms.get_mut(id).filter(|vm| vm.grants.predecessors.epoch == epoch)
+        {
+            vm.grants.predecessors.hosts.remove(sender);
+            self.update_table_label(id);
+            self.reconcile(now);
+        }
+    }
+
     pub fn handle_peer_contacted(&mut self, vm: &Id, epoch: Epoch, now: Time) {
         self.set_contact(vm, epoch, true, now);
     }
@@ -331,12 +342,6 @@ impl<I: RuleIndex> Agent<I> {
         {
             grants.predecessors.undecided_target = Some((peer.host.clone(), *epoch));
         }
-        // A target that has the handoff forwards while its grant is still staged.
-        let has_other_holder = grants.predecessors.undecided_target.is_some()
-            || view.grants.iter().any(|grant| grant.peer.is_some() && grant.state != Staged);
-        let fence_revision =
-            grants.predecessors.fence_revision.or(self.session.as_ref().map(|session| session.received));
-        grants.predecessors.fence_revision = fence_revision.filter(|_| !has_other_holder);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {
@@ -368,16 +373,12 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(GrantView { epoch, peer: None, .. }) = successor {
             // No other host has forwarded in between, so an aborted target has no table to deliver.
             grants.predecessors.epoch = *epoch;
-            if let Some(record) = self.table_records.get_mut(id) {
-                record.record_consecutive_epochs(released_epoch, *epoch);
-            }
         }
         match successor {
             None => {}
             Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),
             Some(GrantView { epoch, state, peer: Some(peer) }) => {
                 grants.predecessors.undecided_target = (*state == Staged).then(|| (peer.host.clone(), *epoch));
-                grants.predecessors.fence_revision = None;
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);

@@ -56,6 +56,9 @@ impl AgentNode {
                 Box::new(move || encode(&Some(summary.select_differing(endpoint.list_revoked_serials()))))
             }
             HostQuery::Inventories { first, history } => {
+                // An agent that starts while the sessions are held gets no state, so only this query names the history.
+                core.agent.record_store_history(history);
+                self.final_view_file.follow_history(&mut core.agent);
                 let views = core.agent.list_final_views(first..history);
                 let build_inventories = move || {
                     views.iter().map(|view| view.build_inventory(read_lease_clock(), read_unix_time())).collect()
@@ -69,9 +72,10 @@ impl AgentNode {
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
-                let table = status.and_then(|_| core.tables.get(&vm).cloned());
-                let version = self.datapath.get_gate(vm.as_str()).map_or(0, |gate| gate.version);
-                Box::new(move || encode(&table.map(|table| table.has_connection(origin, &header, is_revoked, version))))
+                let gate = status.and_then(|_| self.datapath.get_gate(vm.as_str()));
+                Box::new(move || {
+                    encode(&gate.map(|gate| gate.connections.has_connection(&gate, origin, &header, is_revoked)))
+                })
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
@@ -9,7 +10,9 @@ use az::SaturatingAs;
 use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
+use epochwall_encoding::Extension;
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
 use epochwall_state::{PlacementWrite, Tables};
@@ -49,6 +52,7 @@ pub struct Attempt<'a> {
     idempotency: Option<Idempotency>,
     predecessor: Option<u128>,
     slot: Option<Slot<'a>>,
+    pub is_rollback: bool,
 }
 
 impl Attempt<'_> {
@@ -101,6 +105,7 @@ impl Attempt<'_> {
         Request {
             idempotency: self.idempotency,
             predecessor: self.predecessor,
+            is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0),
             ..self.call.build_bare_request(command)
@@ -267,7 +272,7 @@ impl Call {
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot };
+        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false };
         let is_busy = self.admission.as_ref().is_some_and(|admission| !admission.acquire_guaranteed_write());
         if is_busy && is_backlog_full.unwrap_or(false) {
             attempt.refuse_unless_repeated()?;
@@ -280,8 +285,33 @@ impl Call {
                 format!("token {} has used more idempotency keys in 30 minutes than the store can hold", author.name);
             return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
+        attempt.run_until_deadline(self.require_level_for_long_ids()).await??;
         attempt.wait_for_predecessor().await?;
         Ok(attempt)
+    }
+
+    /// A node of release 0.3 cannot decode a long id. Uploads and staging reach the log and the hosts before their write
+    /// does, so an entry that changes nothing else first bars such nodes.
+    async fn require_level_for_long_ids(&self) -> Result<()> {
+        if !self.has_long_id.load(Ordering::Relaxed)
+            || self.read_local_state(|state| Ok(state.get_required_level()))? >= LEVEL_4
+        {
+            return Ok(());
+        }
+        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        match self
+            .api
+            .store
+            .submit(Request { required_level: Extension::new(LEVEL_4), ..no_change.into() }, || ())
+            .await
+        {
+            Err(StoreError::Refused(refusal)) => {
+                let mut error = ApiError::from(refusal);
+                error.0.detail += &format!("; the request has an id of over {} characters", Id::MAX_SHORT_LENGTH);
+                Err(error)
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 
     /// Commits a deletion. If its subject is already deleted, but that is not yet enforced, the request repeats that change:

@@ -18,6 +18,8 @@ define_tags! {
     REQUIRED_LEVEL = 2,
 
     // Connection tables, from 10.
+    VM_ARRIVAL = 10,
+    MIGRATION_REVERTED_EPOCH = 11,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,
@@ -30,8 +32,11 @@ define_tags! {
     SAVED_ENFORCEMENT = 37,
 
     // Revisions, from 50.
+    IS_ROLLBACK = 50,
 
     // Witnesses, from 60.
+    WITNESS_SLOTS = 60,
+    WITNESS_MACHINE = 61,
 
     // Restores and credentials, from 80.
 

@@ -55,6 +55,8 @@ pub struct Request {
     /// The request is refused unless every host's agent has this level. Once it is accepted, no agent or relay of a lower
     /// one is served.
     pub required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
+    /// Marks a rollback, which is an upload if it is large.
+    pub is_rollback: Extension<bool, { tags::IS_ROLLBACK }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -123,6 +125,7 @@ impl From<Command> for Request {
             audit: None,
             origin: None,
             required_level: Extension::NONE,
+            is_rollback: Extension::NONE,
         }
     }
 }
@@ -371,7 +374,7 @@ pub enum Command {
         id: Id,
         edit: Box<NicEdit>,
     },
-    /// Advances the position of every session. Nothing waits for it.
+    /// Advances the position of every session. Only release 0.3 proposes it and the next command.
     InformHosts,
     /// Drops the [`Tables::recent_joins`](crate::Tables::recent_joins) up to the revision `through`.
     RecordInformedHosts {

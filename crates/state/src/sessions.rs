@@ -5,9 +5,9 @@ use std::sync::Arc;
 use az::Az;
 use epochwall_lease::{Floor, LeaseCommand, LeaseTable};
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::lineage::{Continuity, Lineage};
-use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind, SetStatus, WitnessSet};
+use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind};
 use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 use super::{Host, Session, State, Tables, Vm};
@@ -23,8 +23,7 @@ impl Session {
 impl Tables {
     /// Returns the members of the current set of dedicated witnesses.
     pub fn list_dedicated_witnesses(&self) -> impl Iterator<Item = &Member> {
-        let is_current = |set: &&WitnessSet| set.kind == SetKind::Dedicated && set.status == SetStatus::Current;
-        self.leases.list_sets().iter().filter(is_current).flat_map(|set| &set.members)
+        self.leases.get_current_members(SetKind::Dedicated).iter()
     }
 
     /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
@@ -58,7 +57,7 @@ impl State {
             Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false, feature_level },
         );
         self.tables.lineage.record_session(host);
-        if known_host.is_none() && self.feature_level >= LEVEL_3 {
+        if known_host.is_none() && (LEVEL_3..LEVEL_4).contains(&self.feature_level) {
             self.tables.recent_joins.insert(host, self.tables.revision);
         }
         // A source must reconnect to this host, possibly at a new handoff address.
@@ -133,6 +132,9 @@ impl State {
         {
             return Err(Refusal::Void);
         }
+        if matches!(command, LeaseCommand::Slots(_)) && self.feature_level < LEVEL_4 {
+            return Err(Refusal::Void);
+        }
         let had_secret = self.leases.has_secret();
         self.tables.had_dedicated_set |=
             self.feature_level >= LEVEL_3 && self.list_dedicated_witnesses().next().is_some();
@@ -180,6 +182,10 @@ impl State {
         self.tables.released_witness_sets.clear();
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.
         for (id, vm) in self.tables.vms.clone() {
+            // A host keeps the connection table of a VM that existed when it labeled the table.
+            if !vm.is_deleted {
+                self.tables.first_spec_versions.entry(id.clone()).or_insert(vm.spec_version);
+            }
             let mut vm = Vm { spec_version: history, modified: history, ..Vm::clone(&vm) };
             for (age, grant) in (0..).zip(vm.grants.iter_mut().rev()) {
                 (grant.epoch, grant.since, vm.latest_epoch) = (history - age, history, history);

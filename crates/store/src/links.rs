@@ -1,19 +1,24 @@
 //! Reads the links from relays and witnesses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_store_core::StoreNode;
-use epochwall_transport::{Link, Role, services};
+use epochwall_transport::{Link, Role};
 use serde::de::DeserializeOwned;
 
 use crate::Machine;
 
+/// A relay resets its backoff after each handshake, so it would repeat a closed link about 40 times per second.
+const REFUSAL_DELAY: Duration = Duration::from_secs(5);
+
 impl Machine {
     pub(crate) async fn serve_relay(self: Arc<Self>, link: Link) {
         if !link.sender.carries_extensions() && self.core.lock().requires_extensions() {
-            return tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+            tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+            return tokio::time::sleep(REFUSAL_DELAY).await;
         }
         let (id, is_embedded) = (link.peer.id.clone(), link.peer.role == Role::Store);
         let open_link = |node: &mut StoreNode, link, now| node.handle_relay_link_opened(link, id, is_embedded, now);
@@ -30,14 +35,13 @@ impl Machine {
 
     async fn serve_link<M: DeserializeOwned>(
         &self,
-        Link { sender, mut receiver, service, .. }: Link,
+        Link { sender, mut receiver, .. }: Link,
         open_link: impl FnOnce(&mut StoreNode, LinkId, Time),
         handle_message: impl Fn(&mut StoreNode, LinkId, M, Time),
     ) {
         let link = self.update(|core, now| {
             let link = core.allocate_id();
             core.senders.insert(link, sender);
-            core.previous_feed_links.extend((service == services::PREVIOUS_WITNESS_FEED.name).then_some(link));
             open_link(&mut core.node, link, now);
             link
         });
@@ -46,7 +50,6 @@ impl Machine {
         }
         self.update(|core, now| {
             core.senders.remove(&link);
-            core.previous_feed_links.remove(&link);
             core.node.handle_link_closed(link, now);
         });
     }

@@ -31,6 +31,7 @@ pub struct Host {
     pub state: HostState,
     /// The revision that opened the live session.
     pub session: Option<u64>,
+    /// Its primary relay, or its other one while it has none.
     pub relay: Option<Id>,
     /// The host enforces every change through this revision. 0 without a session, and null if the leader does not know.
     pub applied_revision: Option<u64>,
@@ -93,9 +94,6 @@ pub struct Cluster {
     /// The number of tokens from a restore's source that no operator has reviewed.
     #[serde(default)]
     pub suspended_token_count: usize,
-    /// No dedicated witness set is installed until more hosts have received its announcement. These are the first that have not.
-    #[serde(default)]
-    pub hosts_blocking_witness_set: Vec<Id>,
     pub members: Vec<Member>,
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,
@@ -146,6 +144,8 @@ pub struct LeaseSettings {
     /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
     #[serde(default)]
     pub witness_sets: Vec<WitnessSet>,
+    #[serde(default)]
+    pub witness_slots: super::WitnessSlots,
     /// The hosts that get short leases, because they have delayed changes repeatedly.
     #[serde(default)]
     pub probation_hosts: Vec<Id>,
@@ -164,6 +164,9 @@ pub struct WitnessSet {
     pub kind: WitnessSetKind,
     pub state: WitnessSetState,
     pub members: Vec<Witness>,
+    /// Names the members' current processes, for a fence.
+    #[serde(default)]
+    pub registration: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

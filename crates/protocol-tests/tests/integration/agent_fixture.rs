@@ -53,7 +53,7 @@ pub fn create_config() -> AgentConfig {
 /// Returns a lease table of history 1, and its only witness.
 pub fn create_witness() -> (LeaseTable, Witness) {
     let member = Member { id: parse_id("witness"), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
-    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 1, Time::ZERO));
+    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 0, 1, Time::ZERO));
     table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
     table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
     table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![member] });
@@ -87,8 +87,6 @@ pub struct AgentFixture {
     /// The records of each gate's dependencies, and then those of its lists.
     pub records: BTreeMap<Id, Vec<RevocationRecord>>,
     pub replacement_count: usize,
-    /// The last summary that each VM's table has got.
-    pub summaries: BTreeMap<Id, epochwall_policy::ChangeSummary>,
 }
 
 impl AgentFixture {
@@ -110,7 +108,6 @@ impl AgentFixture {
             gates: BTreeMap::new(),
             records: BTreeMap::new(),
             replacement_count: 0,
-            summaries: BTreeMap::new(),
         };
         fixture.poll();
         fixture
@@ -201,6 +198,7 @@ impl AgentFixture {
         let grants = vec![GrantView { epoch: 8, state: GrantState::Active, peer: None }];
         let (policies, identity) = (policies.iter().copied().map(parse_id).collect(), Default::default());
         let view = VmView {
+            arrival: Default::default(),
             modified: revision,
             spec_version: revision,
             tenant: parse_id("acme"),
@@ -335,7 +333,6 @@ impl AgentFixture {
                     self.agent.handle_timeout(self.now);
                 }
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
-                AgentAction::RecordChanges { vm, summary, .. } => drop(self.summaries.insert(vm, *summary)),
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {
                         self.gates.remove(&vm);

@@ -31,6 +31,8 @@ pub(super) struct Raft {
     pub supervise_at: Time,
     /// It outlasts this log.
     pub issued: IssuedRevisions,
+    /// The revision of the last change of the witness slots in this log, or 0.
+    pub slot_change_revision: Revision,
     committed: BTreeMap<Revision, Entry>,
     tail: VecDeque<Entry>,
     pub term: Term,
@@ -45,6 +47,7 @@ impl Raft {
             state: tables.clone().into(),
             supervise_at: now,
             issued: IssuedRevisions::default(),
+            slot_change_revision: 0,
             committed: BTreeMap::new(),
             tail: VecDeque::new(),
             term,
@@ -152,6 +155,10 @@ impl Cluster {
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
             self.oracle.record_result(self.raft.issued.record_entry(&self.raft.state, entry.term));
+            if !self.raft.state.has_unique_revisions() {
+                // Revocation records begin with the same upgrade.
+                self.oracle.unrecorded_revision = self.oracle.unrecorded_revision.max(self.raft.state.revision);
+            }
             self.raft.committed.insert(self.raft.state.revision, entry);
             if let Some(request) = request {
                 if matches!(request.command, Command::VerifyHistory { .. }) && result.is_ok() {

@@ -1,11 +1,11 @@
 //! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
 
-mod change_summaries;
 mod distant_hosts;
 mod distribution;
 mod expiry_races;
 mod fence_progress;
 mod full_relays;
+mod gap_model;
 mod grant_model;
 mod independence;
 mod known_faults;
@@ -21,18 +21,17 @@ mod one_way_links;
 mod outages;
 mod random_runs;
 mod recoveries;
-mod recovery_model;
 mod releases;
 mod restore_model;
 mod restore_review;
 mod review_model;
 mod revocations;
 mod revoked_hosts;
-mod rollback_model;
-mod rollbacks;
 mod scenario;
 mod sessions;
+mod slot_model;
 mod stride_model;
+mod table_gaps;
 mod tables;
 mod takeovers;
 mod tentative_floors;

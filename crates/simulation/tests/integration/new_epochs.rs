@@ -1,4 +1,4 @@
-//! What a table lacks is still awaited at the VM's next epoch, and no earlier rule version is kept without a cause.
+//! What a table lacks is still awaited at the VM's next epoch.
 
 use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
@@ -63,27 +63,6 @@ fn late_table_is_admitted_after_the_vm_has_left_and_returned() {
 }
 
 #[test]
-fn label_continues_an_epoch_only_if_no_other_host_can_have_forwarded() {
-    for is_released in [false, true] {
-        run_scenario(Config::default(), |scenario| {
-            let (target, third) = (scenario.target, scenario.third);
-            lose_handoff(scenario);
-            let earlier_epoch = scenario.get_table_label(target, "vm").epoch;
-            let staged_epoch = scenario.stage(third);
-            if is_released {
-                scenario.release(target, staged_epoch);
-                scenario.wait_for_gate(LEASE, third);
-            }
-            scenario.finish(staged_epoch, Abort);
-            scenario.wait_for_convergence();
-            let label = scenario.get_table_label(target, "vm");
-            assert!(label.epoch > staged_epoch && label.get_delivery_deadline().is_some());
-            assert_eq!(label.continues_epoch(earlier_epoch), !is_released);
-        });
-    }
-}
-
-#[test]
 fn source_that_is_down_at_an_abort_awaits_the_table_of_its_target() {
     for exit in [Exit::Crash, Exit::Shutdown] {
         run_scenario(Config::default(), |scenario| {
@@ -105,46 +84,6 @@ fn source_that_is_down_at_an_abort_awaits_the_table_of_its_target() {
             assert_eq!(scenario.get_table_label(source, "vm").get_delivery_deadline(), None);
         });
     }
-}
-
-#[test]
-fn table_of_a_cold_move_gets_no_earlier_version() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
-        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
-        scenario.place("vm", target);
-        scenario.wait_for_gate(LEASE * 3, target);
-        scenario.enforce_change("web", LEASE);
-        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
-        assert!(scenario.list_earlier_versions(target, "vm").is_empty());
-    });
-}
-
-#[test]
-fn late_table_gets_no_version_from_after_its_source_lost_the_grant() {
-    run_scenario(Config::default(), |scenario| {
-        lose_handoff(scenario);
-        let (_, version) = scenario.get_gate("vm").unwrap();
-        (0..3).for_each(|_| _ = scenario.enforce_change("web", LEASE));
-        assert_eq!(scenario.list_earlier_versions(scenario.target, "vm"), [version]);
-    });
-}
-
-#[test]
-fn aborted_source_gets_the_versions_that_its_target_forwarded_under() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
-        scenario.enforce_change("web", LEASE);
-        let epoch = scenario.stage(target);
-        scenario.release(source, epoch);
-        scenario.wait_for_gate(LEASE, target);
-        let (_, version) = scenario.get_gate("vm").unwrap();
-        scenario.enforce_change("web", LEASE);
-        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
-        scenario.finish(epoch, Abort);
-        scenario.wait_for_gate(LEASE * 3, source);
-        assert_eq!(scenario.list_earlier_versions(source, "vm"), [version]);
-    });
 }
 
 #[test]

@@ -128,22 +128,36 @@ fn each_documented_write_leaves_a_record() {
         // The revocation below would end the session by itself, and leave the fence nothing to change.
         ("POST /v1/hosts/{id}/fence", "hosts/host-2", json!({"session": session})),
         ("POST /v1/tokens", "tokens", json!({"id": "scheduler", "role": "orchestrator"})),
+        ("POST /v1/tokens/{id}/approve", "tokens/scheduler", Value::Null),
+        ("POST /v1/suspended-tokens/approve", "suspended-tokens/approve", Value::Null),
+        ("DELETE /v1/suspended-tokens", "suspended-tokens", Value::Null),
+        ("POST /v1/cluster/release-sessions", "cluster/release-sessions", Value::Null),
         ("DELETE /v1/tokens/{id}", "tokens/scheduler", Value::Null),
         ("POST /v1/revoked-certificates", "revoked-certificates", json!({"serial": "0badcafe"})),
         ("PUT /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
         ("DELETE /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
         ("DELETE /v1/hosts/{id}", "hosts/host-2", Value::Null),
         ("PUT /v1/cluster/lease", "cluster/lease", json!({"duration_ms": 4000})),
+        (
+            "PUT /v1/cluster/witness-slots",
+            "cluster/witness-slots",
+            json!({"slots": [], "are_old_images_destroyed": true}),
+        ),
         ("PUT /v1/cluster/leader", "cluster/leader", json!({"leader": leader})),
         ("DELETE /v1/cluster/voters/{id}", &voter, Value::Null),
         ("PUT /v1/cluster/voters/{id}", &voter, Value::Null),
     ] {
         check_write(operation, resource, "", body);
     }
-    // These need a restore, so the tests in reconciliation.rs and released_data.rs check their records.
+    // These need a restore or a stopped witness, so reconciliation.rs, released_data.rs and witness_slots.rs check their records.
     assert_eq!(
         Vec::from_iter(untested_operations),
-        ["POST /v1/cluster/witness-sets/{id}/fence", "POST /v1/reconciliation"]
+        [
+            "POST /v1/cluster/witness-sets/{id}/fence",
+            "POST /v1/cluster/witness-slots/{id}/replace",
+            "POST /v1/reconciliation",
+            "POST /v1/reconciliation/accept"
+        ]
     );
 }
 
