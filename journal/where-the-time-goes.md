@@ -24,7 +24,7 @@ operations that timed out after 5 s, and omit refusals. No run had a promise vio
 | Rate of narrow changes | 2,000/s stable; 2,600/s at most | About 25,000/s | Not measured here: an earlier profile's 38 µs per entry on the Raft thread |
 | Load | 255 to 266 s | 20 s | The 39 GB that the store nodes wrote, at the disk's 2.0 GB/s. The 38 GB to the relays need 5 s, at 2.4 GB/s from each of three nodes |
 
-The load's limit counts the bytes that this design writes. A design that writes less has a lower one.
+The load's limit counts the bytes that this design writes. A design that writes less has a lower one. Two more loads, whose runs have no report, took 294 and 311 s.
 
 ## The region collapses, even in its calm phase
 
@@ -58,6 +58,14 @@ A second run's `calm` accepted 904 of 1,433/s. In the last two rows the swarm is
 On 20,000 hosts, 3,000 changes/s took 7.4 / 19. So the fleet's size, and not only the rate, sets the limit.
 A witness used 0.47 to 0.55 cores. A store node had 2.8 to 4.7 GiB, the swarm 26, the real agents 7 to 8, and the driver 5.
 
+**The highest stable rate of the whole mix is not measured.** A run at a quarter and at half of `calm`'s rates was cut off by a timeout of 400 s before its report. Allow 10 minutes:
+
+```sh
+scripts/measure_time_table.py --timeout-ms 5000 --profile 4 \
+    --phase calm,changes=250,vms=50,patches=1.25,migrations-per-hour=6750 --phase calm,changes=500,vms=100,patches=2.5,migrations-per-hour=13500 \
+    --phase calm,patches=0 --phase narrow,changes=2000
+```
+
 ## When the hosts had finished
 
 | Step | Relays had it | 50% | 90% | Last | Acknowledged | Why the last were last |
@@ -90,6 +98,7 @@ So at stable rates the tail is a few stalls of the centre. What stalls it was no
 ## Computing, sending, disk and waiting on the leader
 
 Mean numbers of threads in 2 s of `perf` samples. The leader has eight runtime workers, one `raft` thread and one `raft-log` thread. The rest of their time was asleep.
+These profiles do not tell a sleep on the lock from an idle one. The script now tries to, which has not been checked at full size. The profiled phases had collapsed, apart from the load.
 
 | Phase | Threads | Computing | Allocating | Sending | Wake-ups and locks | Disk: running, waiting | Runnable, without a core |
 |---|---|---|---|---|---|---|---|
@@ -109,12 +118,12 @@ Mean numbers of threads in 2 s of `perf` samples. The leader has eight runtime w
 
 ## Bottlenecks, ranked
 
-1. **The store's one lock.** The leader collapses while it uses 2.6 to 3.6 cores of its ten threads, and the swarm is under half busy. Its workers spend as much on wake-ups and locks (1.11) as on computing (1.19). `Machine::update` runs for only 0.56 to 0.64 threads in all three saturated phases.
-2. **The mix.** 1,000 changes/s alone take 9.5 ms, and the block list's patches alone 0.6 cores. With 400 VM writes/s they collapse together, at half the rate of narrow changes alone.
+1. **The store's one lock,** by inference: its hold and wait times were not measured here. The leader collapses while it uses 2.6 to 3.6 cores of its ten threads, and the swarm is under half busy. Its workers spend as much on wake-ups and locks (1.11) as on computing (1.19). `Machine::update` runs for only 0.56 to 0.64 threads in all three saturated phases.
+2. **The mix.** 1,000 changes/s alone take 9.5 ms, and the block list's patches alone 0.6 cores. Together with 400 creations and deletions of VMs per second they collapse, at half the stable rate of narrow changes alone. Which part matters most is open.
 3. **Overload amplifies itself.** In `calm`, a third of `Machine::update` is timers, mostly `Fencing::handle_tick`, and retransmissions are in the typical change. Most of the wait is `client`, before any admission check.
 4. **Group churn.** 2,000 creations/s in the largest group are each an effect for about 63,000 hosts. The store accepted 250/s, then nothing.
 5. **Wide changes stall narrow ones.** One every 2 s raises the p99 from 47 to 173. The leader needs 41 to 45 ms to reach its last relay.
-6. **The load,** at 13 times its limit. The VMs take 230 s, on the same lock. The store nodes write 39 GB and send 38 GB, for under 2 GB of rules.
+6. **The load,** at 13 times its limit. The VMs take 230 s, on the same lock. The store nodes write 39 GB and send 38 GB, for an estimated 2 GB of rules.
 7. **Commit and report batching at low load.** `commit` is 4.8 ms against about 0.3, and `relay-batch` 3.6 ms. On 20,000 hosts, with 24 relays, they are 2.4 ms and under 0.2.
 8. **Failover:** a p99 of 1.0 s in the phase of a killed leader.
 9. **Witnesses** use half a core each at the default lease.
