@@ -51,6 +51,8 @@ it judged each batch. A node that has just started knows only the expired revisi
 - **The oracle need only check soundness.** A record that is lost on its way counts as pruned, which is sound. The oracle therefore also fails on any pruning that no
   restore, expiry or large removal explains.
 - **Collecting a large edit's rules is cheap.** With 20,000 removed rules it made the entry 2.5 to 3.3 times as slow. Those beyond 64 now go straight into a bitmap.
+- **Merge the two bitmaps with the closest revisions.** Under continual edits those are always the newest two, so one bitmap gathered the ports of a whole retention. The pair with the
+  shortest merged interval is merged instead.
 
 ## The record check
 

@@ -90,9 +90,10 @@ impl RemovedRules {
         let position = self.bitmaps.partition_point(|(other_revision, _)| *other_revision <= revision);
         self.bitmaps.insert(position, (revision, Arc::new(bitmap)));
         if self.bitmaps.len() > MAX_BITMAP_COUNT {
-            // Merging the two with the closest revisions delays an expiry least.
-            let get_distance = |position: &usize| self.bitmaps[position + 1].0.abs_diff(self.bitmaps[*position].0);
-            let position = (0..MAX_BITMAP_COUNT).min_by_key(get_distance).unwrap_or(0);
+            // A bitmap's ports were removed since the revision of the one before it. The shortest merged interval delays an
+            // expiry least.
+            let get_length = |position: &usize| self.bitmaps[position + 1].0.abs_diff(self.bitmaps[position - 1].0);
+            let position = (1..MAX_BITMAP_COUNT).min_by_key(get_length).unwrap_or(0);
             let (_, older) = self.bitmaps.remove(position);
             self.bitmaps[position].1 = Arc::new(older.merge_bitmap(&self.bitmaps[position].1));
         }

@@ -5,6 +5,7 @@ mod limits;
 mod owners;
 mod partial_input;
 mod references;
+mod revocations;
 mod rule_set;
 mod validation;
 
