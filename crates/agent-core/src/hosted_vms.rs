@@ -57,6 +57,11 @@ impl<I: RuleIndex> HostedVm<I> {
             && (self.open_epoch, self.grants.permitted_epoch) == (expected_epoch, expected_epoch)
             && !self.versions.is_empty()
     }
+
+    /// Whether the VM is unsettled only by its staged migration, so that an edit needs no new rule version.
+    fn is_staged_and_current(&self) -> bool {
+        self.is_staged_without_gate_change() && self.versions.is_settled()
+    }
 }
 
 /// Reads go through the map. Every mutable access but [`Self::replace_index`] marks its VM as unsettled.
@@ -294,8 +299,8 @@ impl<I: RuleIndex> HostedVms<I> {
         }
     }
 
-    /// Calls `replace` for each settled user of `dependency`, with its position, and marks the other users as outdated.
-    /// `replace` must leave each VM settled.
+    /// Calls `replace` for each user of `dependency` that is settled, or staged and current, with its position. Marks the other
+    /// users as outdated. `replace` must leave each VM as it has found it in that respect.
     pub fn replace_index(
         &mut self,
         dependency: &DependencyId,
@@ -303,7 +308,8 @@ impl<I: RuleIndex> HostedVms<I> {
         mut replace: impl FnMut(&Id, &mut HostedVm<I>, usize),
     ) {
         for id in self.list_distinct_users(dependency) {
-            if self.unsettled_ids.contains(&id) {
+            let is_current_staged = || !self.is_outdated(&id) && self.vms[&id].is_staged_and_current();
+            if self.unsettled_ids.contains(&id) && !is_current_staged() {
                 self.mark_outdated(&id, previous_revision);
                 continue;
             }

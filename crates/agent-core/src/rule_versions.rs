@@ -186,6 +186,11 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.versions.front().filter(|first| first.is_complete()).map(|first| first.version)
     }
 
+    /// Whether there is only one version, which is complete, and which an open gate has got.
+    pub fn is_settled(&self) -> bool {
+        self.versions.len() == 1 && self.versions[0].is_complete() && !self.has_changed
+    }
+
     pub fn take_has_changed(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }

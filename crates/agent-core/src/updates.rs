@@ -185,11 +185,14 @@ impl<I: RuleIndex> Agent<I> {
             == matches!(dependency, DependencyId::Policy(_))
     }
 
-    /// Changes the gates of settled VMs in place, without visiting their other dependencies.
+    /// Changes the gates of settled and staged VMs in place, without visiting their other dependencies.
     fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision) {
         let (index_version, Some(recorded)) = self.cache.get_recorded_index(dependency) else { return };
         self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
             let version = vm.versions.replace_index(position, index_version, recorded.clone());
+            if vm.open_epoch.is_none() {
+                return;
+            }
             vm.grants.minimum_version = version;
             let (index, record) = recorded.clone();
             self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index, record });

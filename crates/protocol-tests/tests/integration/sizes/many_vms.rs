@@ -81,6 +81,18 @@ fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
 }
 
 #[test]
+fn edit_reaches_every_staged_vm_in_one_event_without_a_new_gate() {
+    for is_source in [true, false] {
+        let mut fixture = load_staged_vms(80, is_source);
+        fixture.edit_policy(&[], &[2]);
+        assert_eq!(fixture.get_report().get_enforced_revision(), fixture.revision);
+        assert_eq!(fixture.replacement_count, if is_source { 80 } else { 0 });
+        let staged_version = fixture.agent.get_staged_version(&parse_id("vm-040"), STAGED_EPOCH);
+        assert_eq!(staged_version, (!is_source).then_some(fixture.revision));
+    }
+}
+
+#[test]
 fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
     let [few, many] = [10, 80].map(|vm_count| {
         let mut fixture = load_vms(vm_count);
