@@ -53,6 +53,9 @@ it judged each batch. A node that has just started knows only the expired revisi
 - **Collecting a large edit's rules is cheap.** With 20,000 removed rules it made the entry 2.5 to 3.3 times as slow. Those beyond 64 now go straight into a bitmap.
 - **Merge the two bitmaps with the closest revisions.** Under continual edits those are always the newest two, so one bitmap gathered the ports of a whole retention. The pair with the
   shortest merged interval is merged instead.
+- **Deleting the tracker repairs `staged_edits_stall_host`.** The other tenant's slowest edit still took 1.23, 1.20 and 0.62 s, against a limit of 1 s. By the profile, each edit gave each of the
+  800 staged VMs a new rule version. With those edited in place, alternate runs took 0.31, 0.40 and 0.34 s. All used the development build. On a machine three times oversubscribed,
+  one of two runs still failed, and so did both of `staged_edits_delay_other_tenant`: each event still visits every staged VM.
 
 ## The record check
 
@@ -62,6 +65,9 @@ would be wrong, and the script now checks that.
 
 With seed 7114 the script reported a closed gate on a host that had been killed while the store was suspended after a power loss. It took the store's outage to end one lease after the fault,
 3 s before the store served again. It now takes the first accepted write.
+
+**`--restore` fails.** With seed 7115, 2,038 permitted probes were dropped as `connection_revoked` after the restore. By reading, those VMs had a gap, and a restore prunes every record. Another
+13 replies passed through an entry that was opened before the restore, in an incarnation of the VM that the restored store lacks. Neither was traced.
 
 ## Cost
 
