@@ -22,7 +22,7 @@ use epochwall_clock::read_authority_clock;
 use epochwall_lease::{Witness, WitnessCounters, WitnessPhase};
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::Member;
-use epochwall_transport::Endpoint;
+use epochwall_transport::{Endpoint, Role};
 use parking_lot::Mutex;
 
 pub use lease_socket::LeaseSocket;
@@ -92,7 +92,15 @@ impl WitnessNode {
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on UDP {listen_address}: {error}")))?;
         let member = Member { id: endpoint.get_identity().id, address: advertised_address, failure_domain };
         // Owning the port and the lock proves that a predecessor on this machine has sent its last approval.
-        let machine_file = MachineFile::open(&endpoint.get_renewal_file().with_extension("machine"));
+        let machine_file = match MachineFile::open(&endpoint.get_renewal_file().with_extension("machine")) {
+            // A store node has no slot, and needs the file only to change its address.
+            Err(error) if endpoint.get_identity().role == Role::Store => {
+                tracing::warn!("{error}");
+                MachineFile::create_unshared()
+            }
+            // Without the file, a dedicated witness would be refused after each restart.
+            result => result?,
+        };
         let mut witness = Witness::new(member, machine_file.machine, rand::random(), read_authority_clock());
         let record_file = record_path.map(RecordFile::open);
         witness.record = record_file.as_ref().and_then(RecordFile::get_view);

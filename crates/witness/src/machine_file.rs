@@ -16,20 +16,26 @@ pub(crate) struct MachineFile {
 }
 
 impl MachineFile {
-    /// Creates the file if necessary. A process that cannot lock it counts as a machine of its own.
-    pub fn open(path: &Path) -> Self {
-        lock_file(path).unwrap_or_else(|error| {
-            tracing::warn!(
-                path = %path.display(),
-                %error,
-                "cannot lock the witness's machine file, so the store takes this process for one on a new machine"
-            );
-            Self { machine: rand::random(), _lock: None }
+    /// Creates the file and its directory if necessary.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        lock_file(path).map_err(|error| {
+            let remedy = match error.kind() {
+                io::ErrorKind::WouldBlock => "stop the other process that runs with this certificate",
+                _ => "set --renewal-directory to a writable directory that survives a reboot",
+            };
+            io::Error::new(error.kind(), format!("cannot lock the machine file {}: {error}; {remedy}", path.display()))
         })
+    }
+
+    /// Returns an id that no other process has.
+    pub fn create_unshared() -> Self {
+        Self { machine: rand::random(), _lock: None }
     }
 }
 
 fn lock_file(path: &Path) -> io::Result<MachineFile> {
+    let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+    std::fs::create_dir_all(directory)?;
     let mut file = File::options().read(true).append(true).create(true).mode(FILE_MODE).open(path)?;
     file.try_lock()?;
     let mut number = [0; size_of::<MachineId>()];
@@ -38,7 +44,7 @@ fn lock_file(path: &Path) -> io::Result<MachineFile> {
         file.set_len(0)?;
         file.write_all(&number)?;
         file.sync_all()?;
-        File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()?;
+        File::open(directory)?.sync_all()?;
     } else {
         file.read_exact(&mut number)?;
     }
@@ -56,13 +62,13 @@ mod tests {
     #[test]
     fn only_a_later_holder_of_the_same_file_has_the_same_id() {
         let directory = tempfile::tempdir().unwrap();
-        let [path, copy_path] = ["original", "copy"].map(|name| directory.path().join(name));
-        let first = MachineFile::open(&path);
+        let [path, copy_path] = ["missing/original", "copy"].map(|name| directory.path().join(name));
+        let first = MachineFile::open(&path).unwrap();
         let machine = first.machine;
         std::fs::copy(&path, &copy_path).unwrap();
-        assert_ne!(MachineFile::open(&copy_path).machine, machine);
-        assert_ne!(MachineFile::open(&path).machine, machine);
+        assert_ne!(MachineFile::open(&copy_path).unwrap().machine, machine);
+        assert_eq!(MachineFile::open(&path).err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
         drop(first);
-        assert_eq!(MachineFile::open(&path).machine, machine);
+        assert_eq!(MachineFile::open(&path).unwrap().machine, machine);
     }
 }
