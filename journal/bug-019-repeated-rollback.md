@@ -41,5 +41,7 @@ That was built and closes this too, but breaks every script that follows the tut
 **After 32 edits.** A dropped version could be the first run, so every bare rollback of a busy block list was refused, as it was after the token had added and removed one entry.
 The store now keeps each token's last 32 rollbacks of each policy and address set, until that is deleted. If this machine saw the last one and every retained one enforced, no version is a first run.
 Keeping only the last one failed `repeated_rollback_does_not_restore_the_mistake`, whose confirmed `--to` follows an unconfirmed run.
-Test: `rollback_after_many_edits_is_refused_only_if_*`. Cost: a request field and a snapshot record; a rollback from before feature level 4 is unknown, so it must be settled before the upgrade.
+Test: `rollback_after_many_edits_is_refused_only_if_*`. Cost: a request field and a snapshot record; a rollback from before feature level 4 is unknown.
+The first version took "no record" for "no rollback", so a repeat that release 0.3 refused undid another token's write after the upgrade. The store now lists no rollbacks while the
+history has an edit from before that level (`rollbacks_are_unknown_while_*`). One that the history has dropped since stays undetected.
 **Rejected:** asking the audit trail, which on a busy cluster has always dropped records; and a time limit for repeats, which trusts wall clocks.

@@ -91,6 +91,7 @@ impl State {
         tables.restore_review = self.restore_review;
         (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
         tables.strides.is_unconfirmed = self.strides.is_unconfirmed;
+        tables.rollback_tracking_start = self.rollback_tracking_start;
         if is_attested || self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
             tables.leases.attest_unlisted_set();
         }

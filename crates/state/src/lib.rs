@@ -184,6 +184,9 @@ pub struct Tables {
     /// The versions that each token's last rollbacks wrote, newest first.
     #[serde(skip)]
     last_rollbacks: OrdMap<DependencyId, OrdMap<Id, Vec<Revision>>>,
+    /// The revision at which an upgraded cluster began to record them.
+    #[serde(skip)]
+    rollback_tracking_start: Option<Revision>,
 }
 
 impl Tables {
@@ -233,6 +236,7 @@ impl Tables {
             skip_start: None,
             strides: Default::default(),
             last_rollbacks: OrdMap::new(),
+            rollback_tracking_start: None,
         }
     }
 

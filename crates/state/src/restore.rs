@@ -63,6 +63,7 @@ impl RestoreSource {
 impl Tables {
     /// Call this before the tables get their new history. Like a new cluster, that starts at this release's level.
     pub(super) fn record_restore(&mut self) {
+        self.start_rollback_tracking(FEATURE_LEVEL);
         self.feature_level = FEATURE_LEVEL;
         self.begin_restore_review();
         self.inherited_skipped_revisions.append(std::mem::take(&mut self.skipped_revisions));

@@ -74,6 +74,7 @@ pub(crate) enum Record {
     UnconfirmedStrides,
     SkipStart(super::skipped_revisions::SkipStart),
     LastRollbacks(DependencyId, imbl::OrdMap<Id, Vec<Revision>>),
+    RollbackTrackingStart(Revision),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -132,6 +133,7 @@ impl Tables {
             .chain(self.strides.is_unconfirmed.then_some(Record::UnconfirmedStrides))
             .chain(self.skip_start.map(Record::SkipStart))
             .chain(self.last_rollbacks.iter().map(|(id, versions)| Record::LastRollbacks(id.clone(), versions.clone())))
+            .chain(self.rollback_tracking_start.map(Record::RollbackTrackingStart))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -224,6 +226,7 @@ impl Tables {
                 Record::UnconfirmedStrides => self.strides.is_unconfirmed = true,
                 Record::SkipStart(start) => self.skip_start = Some(start),
                 Record::LastRollbacks(id, versions) => _ = self.last_rollbacks.insert(id, versions),
+                Record::RollbackTrackingStart(revision) => self.rollback_tracking_start = Some(revision),
                 Record::Header(_) | Record::End => {}
             }
         }

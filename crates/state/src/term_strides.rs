@@ -79,6 +79,7 @@ impl State {
 
     pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) {
         self.tables.strides.is_unconfirmed |= self.feature_level < LEVEL_4 && level >= LEVEL_4;
+        self.tables.start_rollback_tracking(level);
         self.tables.feature_level = self.feature_level.max(level);
     }
 

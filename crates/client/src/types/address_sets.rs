@@ -58,7 +58,8 @@ pub struct AddressSetSummary {
 pub struct AddressSetHistory {
     /// The retained versions, newest first.
     pub versions: Vec<AddressSetVersion>,
-    /// The versions of the last 32 rollbacks by the caller's token, retained or not, newest first. Absent below feature level 4.
+    /// The versions of the last 32 rollbacks by the caller's token, retained or not, newest first. Absent while the history has
+    /// an edit from before feature level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rollback_versions: Option<Vec<u64>>,
 }

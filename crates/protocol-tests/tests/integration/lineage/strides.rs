@@ -1,8 +1,10 @@
 //! The term in the revision: no two entries of an era share one.
 
+use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::lineage::TERM_STRIDE;
 use epochwall_state::command::{Author, Idempotency, Outcome, Request};
-use epochwall_state::{AuditNote, AuditScope, BulkEdit, Decision, VmEdit};
+use epochwall_state::{AuditNote, AuditScope, BulkEdit, Decision, HISTORY_LIMIT, VmEdit};
 
 use super::skips::{HISTORY, SECOND_US, create_states, recover_state};
 use super::*;
@@ -174,4 +176,23 @@ fn weight_of_a_request_covers_its_audit_records() {
         state.apply(TERM, Some(request.clone())).0.unwrap();
         assert_eq!(state.audit.get_last_sequence() - sequence, u64::from(request.compute_weight()));
     }
+}
+
+#[test]
+fn rollbacks_are_unknown_while_the_history_has_an_edit_from_before_level_4() {
+    let list_rollbacks = |tables: &Tables, id| {
+        let state = reload_state(&tables.clone().into());
+        state.list_rollbacks(&DependencyId::Policy(parse_id(id)), &parse_id("alice"))
+    };
+    let mut fixture = Fixture::with_level(LEVEL_3);
+    fixture.accept(put_policy("acme.web", [2]));
+    assert_eq!(list_rollbacks(&fixture.state.clone().start_history(HISTORY), "acme.web"), None);
+    fixture.accept(Command::RaiseFeatureLevel);
+    assert_eq!(list_rollbacks(&fixture.state, "acme.db"), Some(Vec::new()));
+    fixture.accept(put_policy("acme.web", [3]));
+    assert_eq!(list_rollbacks(&fixture.state, "acme.web"), None);
+    for priority in (4..).take(HISTORY_LIMIT) {
+        fixture.accept(put_policy("acme.web", [priority]));
+    }
+    assert_eq!(list_rollbacks(&fixture.state, "acme.web"), Some(Vec::new()));
 }
