@@ -71,6 +71,14 @@ The first versions of the model had two counterexamples of their own making: a s
 
 The random simulation changes slots, moves witnesses to other machines, and starts half of its clusters with open slots. `mutations/witness-slots.toml` has the rules of the code.
 
+## What an independent test found
+
+| Defect | Cause | Fix |
+|---|---|---|
+| `200 enforced` while a cut-off host forwarded (`second_machine_takes_witness_slot --changed-address`) | `set-witnesses` with a new address forgot the slot's machine. The second machine registered there, took the old name as "the same machine", and answered fences for the old set. The model has no addresses that change | Only a release changes a slot's machine |
+| A recovery admitted an unknown machine | An earlier era's release of a vacant slot left an occupant without a machine, which passed for a witness of 0.3 | The check depends on the registration alone |
+| A rolling restart left no dedicated witness, and a store outage then stopped traffic (`restarted_witness_loses_its_slot`) | A witness that could not lock its file, also for a missing directory, only warned and took a random machine id | It creates the directory, and otherwise exits. A store node still only warns |
+
 ## Zone witnesses
 
 The format is ready for them, and none of their behaviour is built.

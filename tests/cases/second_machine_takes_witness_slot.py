@@ -7,13 +7,15 @@ Expected (A1, A2): the second machine is refused, so the revocation waits until 
 attested that.
 Got: the leader fences the host at the second machine and witness-2, and answers 200 `enforced`.
 --control: no second machine starts.
+--changed-address: `cluster set-witnesses` first gives the slot the second machine's own address, at which that starts.
 """
 
 import shutil
+import sys
 import time
 
-from fault_driver import LINK_PORT, get_address
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from fault_driver import LINK_PORT, format_witness_slots, get_address
+from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, WITNESSES, Cluster, run_check
 
 SECOND_MACHINE = "witness-3"
 OBSERVATION_SECONDS = 5
@@ -29,6 +31,12 @@ def list_violations():
                 shutil.copy(
                     cluster.certificates / f"witness-0.{suffix}", cluster.certificates / f"{SECOND_MACHINE}.{suffix}"
                 )
+            if "--changed-address" in sys.argv:
+                slots = [f"witness-0={get_address(SECOND_MACHINE)}:{LINK_PORT}", *format_witness_slots(WITNESSES[1:])]
+                cluster.run_client("cluster", "set-witnesses", *slots, "--confirm-images-destroyed")
+                cluster.start_nodes(SECOND_MACHINE)
+                time.sleep(2 * cluster.lease)
+                cluster.stop_nodes(SECOND_MACHINE)
             cluster.start_nodes(SECOND_MACHINE, flags=["--advertise", f"{get_address('witness-0')}:{LINK_PORT}"])
         time.sleep(cluster.lease)
         status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=10000", {"rules": []})

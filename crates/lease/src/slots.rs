@@ -156,7 +156,8 @@ pub enum WitnessRefusal {
     OtherMachine(Id),
     #[error(
         "the recovered log has never registered {0}, so lost entries may have registered it on another machine; it is \
-         registered once the recovery has ended"
+         registered once the recovery has ended; if the recovery waits for it, and no other machine has run it, run \
+         `epochwall cluster replace-witness {0} --confirm-stopped`"
     )]
     UnknownInRecovery(Id),
 }
@@ -235,15 +236,19 @@ impl WitnessSlots {
             None if self.state == SlotState::Open => return Ok(succession),
             None => return Err(WitnessRefusal::NoSlot(id)),
         };
-        // After an operator has changed the slot's address, the occupant of the old one is another member.
-        let occupant = occupant.filter(|occupant| occupant.address == expected);
+        // A change of the slot's address proves no machine's stop, so the occupant stays. It must take the new address.
+        let may_move = match succession {
+            Succession::Unproven => false,
+            Succession::SameMachine => occupant.is_some_and(|occupant| occupant.address == expected),
+            Succession::Released => true,
+        };
         match occupant {
-            Some(_) if succession != Succession::Unproven => Ok(succession),
-            _ if member.address != expected => {
+            _ if member.address != expected && !may_move => {
                 Err(WitnessRefusal::WrongAddress { id, expected: expected.into(), actual: member.address.clone() })
             }
+            _ if succession != Succession::Unproven => Ok(succession),
             Some(Occupant { machine: Some(_), .. }) => Err(WitnessRefusal::OtherMachine(id)),
-            None if context.may_lack_registration => Err(WitnessRefusal::UnknownInRecovery(id)),
+            _ if context.may_lack_registration => Err(WitnessRefusal::UnknownInRecovery(id)),
             _ => Ok(succession),
         }
     }
@@ -258,11 +263,18 @@ impl WitnessSlots {
         sets: &[WitnessSet],
     ) {
         let Member { id, address, .. } = member;
-        let predecessor = self.occupants.remove(id).filter(|_| succession != Succession::Unproven);
-        let mut former_addresses =
-            predecessor.map_or(Vec::new(), |old| [old.former_addresses, vec![old.address]].concat());
+        let predecessor = self.occupants.remove(id);
+        let has_stopped = |other: &String| match succession {
+            Succession::Unproven => false,
+            Succession::SameMachine => {
+                predecessor.iter().any(|old| old.address == *other || old.former_addresses.contains(other))
+            }
+            // The attestation covers every machine, at any address.
+            Succession::Released => true,
+        };
         let members = sets.iter().flat_map(|set| &set.members).filter(|other| other.id == *id);
-        former_addresses.retain(|former| former != address && members.clone().any(|other| other.address == *former));
+        let addresses = BTreeSet::from_iter(members.map(|other| other.address.clone()));
+        let former_addresses = addresses.into_iter().filter(|other| other != address && has_stopped(other)).collect();
         let occupant = Occupant { address: address.clone(), former_addresses, machine, released_in: None };
         self.occupants.insert(id.clone(), occupant);
         if let SlotState::Fixed(slots) | SlotState::Pending { slots, .. } = &mut self.state
@@ -281,8 +293,7 @@ impl WitnessSlots {
     pub fn release_slot(&mut self, id: &Id, era: Era, sets: &[WitnessSet]) {
         let Some(address) = self.find_expected_address(id, sets).map(str::to_owned) else { return };
         let vacant = Occupant { address, former_addresses: Vec::new(), machine: None, released_in: None };
-        let occupant = self.occupants.remove(id).filter(|occupant| occupant.address == vacant.address);
-        self.occupants.insert(id.clone(), Occupant { released_in: Some(era), ..occupant.unwrap_or(vacant) });
+        self.occupants.entry(id.clone()).or_insert(vacant).released_in = Some(era);
     }
 
     pub fn is_released(&self, id: &Id, era: Era) -> bool {

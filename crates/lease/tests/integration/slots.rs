@@ -65,6 +65,26 @@ fn a_second_machine_with_the_name_of_a_slot_answers_no_fence() {
     assert!(world.get_refusal(SPARE).unwrap().contains("registered on another machine"));
 }
 
+/// The second machine could then take the first one's name, and answer fences in its place.
+#[test]
+fn a_changed_address_admits_no_other_machine_until_the_slot_is_released() {
+    let mut world = start_world();
+    isolate_host_with_majority(&mut world);
+    let slots = [(FIRST, SPARE), (FIRST + 1, FIRST + 1), (FIRST + 2, FIRST + 2)];
+    let slots = slots.map(|(index, address)| (world.get_witness_id(index), address.to_string()));
+    world.commit_command(&LeaseCommand::Slots(SlotCommand::Change(SlotList::from_witnesses(slots))));
+    for address in [SPARE, FIRST] {
+        start_successor(&mut world, address, 100);
+        world.run_for(4 * LEASE_MS);
+        assert!(world.has_lease(0) && world.is_awaited(0) && world.get_refusal(SPARE).is_some());
+    }
+    world.stop_witness(FIRST);
+    start_successor(&mut world, SPARE, 100);
+    world.commit_command(&build_release(&world));
+    world.run_for(4 * LEASE_MS);
+    assert!(!world.is_awaited(0) && world.get_refusal(SPARE).is_none());
+}
+
 #[test]
 fn a_successor_waits_out_a_predecessor_that_was_stopped_after_its_start() {
     let mut world = start_world();

@@ -1,6 +1,6 @@
 //! The witness slots around a recovery.
 
-use epochwall_lease::{LeaseCommand, SlotState};
+use epochwall_lease::{LeaseCommand, SlotCommand, SlotState};
 use epochwall_protocol::messages::SetStatus;
 use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
@@ -148,19 +148,27 @@ fn a_release_in_a_disk_image_admits_no_machine_after_a_recovery() {
 
 #[test]
 fn recovery_admits_no_witness_that_its_log_has_never_registered() {
-    run_scenario(configure_spare_witnesses(3), |scenario| {
-        let members = scenario.list_witness_members();
-        let spares = Vec::from_iter(scenario.list_dedicated_witnesses().filter(|node| !members.contains(node)));
-        scenario.stop_nodes(spares.clone(), Exit::Crash);
-        scenario.change_slots(spares);
-        scenario.wait(LEASE);
-        let disk = scenario.take_backup();
-        scenario.lose_disks(disk);
-        restart_witnesses(scenario);
-        scenario.wait(LEASE * 4);
-        assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
-        assert!(scenario.release_refused_slots());
-    });
+    for is_released_in_image in [false, true] {
+        run_scenario(configure_spare_witnesses(3), |scenario| {
+            let members = scenario.list_witness_members();
+            let spares = Vec::from_iter(scenario.list_dedicated_witnesses().filter(|node| !members.contains(node)));
+            scenario.stop_nodes(spares.clone(), Exit::Crash);
+            scenario.change_slots(spares.clone());
+            scenario.wait(LEASE);
+            for &spare in spares.iter().filter(|_| is_released_in_image) {
+                let id = scenario.get_identity(spare).clone();
+                let release = SlotCommand::Release { id: id.clone(), era: 0, registration: None };
+                scenario.accept(Command::Lease(LeaseCommand::Slots(release)));
+                assert!(scenario.get_state().leases.is_slot_released(&id));
+            }
+            let disk = scenario.take_backup();
+            scenario.lose_disks(disk);
+            restart_witnesses(scenario);
+            scenario.wait(LEASE * 4);
+            assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
+            assert!(scenario.release_refused_slots());
+        });
+    }
 }
 
 #[test]
