@@ -61,6 +61,7 @@ impl Cluster {
         for (link, host) in [(0, create_id("a")), (1, create_id("b"))] {
             cluster.relay.handle_agent_link_opened(link, host.clone(), now);
             let request = SessionRequest {
+                feature_level: Default::default(),
                 nonce: [0; 32],
                 abandoned_secrets: Vec::new(),
                 failure_domain: String::new(),

@@ -104,15 +104,15 @@ impl AgentNode {
             channel.send_message(&Answer::ShuttingDown)?;
             // The process's exit closes the channel.
             return std::future::pending().await;
-        } else if !versions.contains(&FORMAT_VERSION) {
-            tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
-            channel.send_message(&Answer::ShuttingDown)?;
-            self.shut_down().await;
-        } else if *feature_level < Some(FEATURE_LEVEL) {
+        } else if oldest_format_version <= FORMAT_VERSION && *feature_level < Some(FEATURE_LEVEL) {
             // The store may already rely on the level that this session has stated.
             let reason = format!("only a full restart can change to a release below feature level {FEATURE_LEVEL}");
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
+        } else if !versions.contains(&FORMAT_VERSION) {
+            tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
+            channel.send_message(&Answer::ShuttingDown)?;
+            self.shut_down().await;
         } else if fixed_settings != self.fixed_settings {
             let reason = format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings);
             channel.send_message(&Answer::Refused(reason.clone()))?;
