@@ -2,7 +2,7 @@
 """Runs the scripts in tests/cases, each of which shows one bug on real processes. Needs root.
 
 Without arguments, it runs the cases in safety_cases.toml, which must pass, and those in known_issues.toml, which are
-expected to fail and which the README must list.
+expected to fail and which the manual must list.
 """
 
 import argparse
@@ -55,7 +55,7 @@ def check_known_issue(case, is_timing_dependent, log_directory):
     if "bug" in results:
         return None
     if "ok" in results:
-        return f"{case} passes; remove it from known_issues.toml and from the README"
+        return f"{case} passes; remove it from known_issues.toml and from the manual"
     return f"{case} did not reach a verdict"
 
 
@@ -64,12 +64,13 @@ def list_scripts():
     return [path.stem for path in paths if not path.stem.endswith("_driver") and path.stem != "history_load"]
 
 
-def compare_with_readme(cases):
+def compare_with_manual(cases):
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    section += (REPOSITORY / "docs/known-issues.md").read_text()
     listed = set(re.findall(r"`(\w+)[^`]*`", section)) & set(list_scripts())
     expected = {case.split()[0] for case in cases}
     return [
-        f"{name} is not in both known_issues.toml and the README's known issues" for name in sorted(listed ^ expected)
+        f"{name} is not in both known_issues.toml and the manual's known issues" for name in sorted(listed ^ expected)
     ]
 
 
@@ -110,7 +111,7 @@ def main():
             concurrent.futures.wait(checks)
             # These run last, because other load can hide their bugs.
             checks += [pool.submit(check_known_issue, case, True, log_directory) for case in issues["timing_dependent"]]
-            errors = compare_with_readme(known_cases) + [error for check in checks if (error := check.result())]
+            errors = compare_with_manual(known_cases) + [error for check in checks if (error := check.result())]
     print(*errors, f"{len(cases)} cases, {len(errors)} unexpected results", sep="\n")
     sys.exit(bool(errors))
 
