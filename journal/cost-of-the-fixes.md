@@ -35,7 +35,7 @@ repeats of 1 s.
 | New connections, M packets/s | 2.6, 2.3, 2.8 | 1.6, 1.5, 1.5 |
 
 The median p99 is 22% higher, and the CPU time 36%. New connections, each of which evicts another in that scenario, are 40% slower, and below 2M a second for one worker. By reading, the
-[record of evicted flows](bug-evicted-flows-are-forgotten.md) causes that.
+[record of evicted flows](bugs/bug-evicted-flows-are-forgotten.md) causes that.
 
 At 01548517, without LTO, in three alternating runs of the fleet benchmark alone, the p99 of a one-rule edit was 8.2, 8.1 and 8.6 ms (c273afd: 6.4, 6.6, 6.7), or 23% higher.
 The CPU time was 284, 291 and 294 s (203, 201, 202), or 44% higher. The packet rates were not measured again.

@@ -4,8 +4,8 @@
 
 A cut-off leader's uncommitted entries can survive the other voters' disks. They then commit with the revisions that the next leader gave to writes that are now lost.
 Clients hold those numbers as changes, versions, epochs and audit cursors. Release 0.3 repaired one use at a time: it
-[skipped the unproven tail](bug-uncommitted-tail-confirms-lost-revision.md), [renumbered its versions](bug-lost-version-matches-surviving-write.md),
-[refused rollbacks](bug-rollback-matches-surviving-version.md) and [delayed a placement's 410](bug-skipped-placement-is-confirmed-by-version.md).
+[skipped the unproven tail](bugs/bug-uncommitted-tail-confirms-lost-revision.md), [renumbered its versions](bugs/bug-lost-version-matches-surviving-write.md),
+[refused rollbacks](bugs/bug-rollback-matches-surviving-version.md) and [delayed a placement's 410](bugs/bug-skipped-placement-is-confirmed-by-version.md).
 Both attempts for epochs failed, because the holder of the lost epoch and the holder of the surviving one send the same request.
 `lost_epoch_matches_surviving_staging` shows it on real processes: release 0.3 cuts over to a target that the caller never named.
 

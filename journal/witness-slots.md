@@ -4,7 +4,7 @@
 
 In release 0.3 a log entry could give lease authority to any witness that appeared. A recovery from disk images of before that entry could not know the
 witnesses, so it fenced without them, and a host that was cut off with them kept forwarding after `200 enforced`
-([the first fix](bug-005-forgotten-witness-set.md), [the second](bug-total-rollback-forgets-witness-set.md)). Both fixes left evidence elsewhere: an announcement on every
+([the first fix](bugs/bug-005-forgotten-witness-set.md), [the second](bugs/bug-total-rollback-forgets-witness-set.md)). Both fixes left evidence elsewhere: an announcement on every
 voter, then on a majority of every earlier list of hosts. `rollback_of_voters_and_hosts_forgets_witness_set` rolls that evidence back too. The fixes also cost availability:
 no set while a voter or half of the hosts were down, and no recovery without half of the hosts.
 

@@ -1,7 +1,7 @@
 """A first release that is refused gets `outcome-unknown`, although the saved table shows that none has happened.
 
 Trigger: a migration is staged, the store goes down, and the source's agent restarts with its saved table.
-Expected (journal/bug-repeated-release-refused-after-restart.md: "unless its saved table shows no release"): exit code 4.
+Expected (journal/bugs/bug-repeated-release-refused-after-restart.md: "unless its saved table shows no release"): exit code 4.
 Got: exit code 6, with the advice to read the VM from the store, which is down.
 `--control` keeps the store running.
 """

@@ -2,7 +2,7 @@
 
 Trigger: the NIC's address is in a group that a rule on host-1 names, and host-1 is cut off. The removal exits with 6.
 The tenant then edits a policy of the VM, and the operator repeats the removal.
-Expected (G8, journal/bug-repeated-nic-removal.md): the repeat says that the removal is unconfirmed.
+Expected (G8, journal/bugs/bug-repeated-nic-removal.md): the repeat says that the removal is unconfirmed.
 Got: "the VM has no such additional NIC", the answer for an enforced removal, while host-1 forwards from that address.
 `--control` leaves out the edit of the policy.
 """

@@ -1,7 +1,7 @@
 """A repeated `vm update --remove-nics` says that the NIC does not exist, while the VM's host has not applied the removal.
 
 Trigger: the host is cut off, so the first command exits with 6. It is repeated, as docs/tutorial.md says for that code.
-Expected (journal/bug-113): the repeat waits until the removal is enforced.
+Expected (journal/bugs/bug-113): the repeat waits until the removal is enforced.
 Got: exit code 1 at once, "the VM has no such additional NIC", while the host forwards under the version that has the NIC.
 --control: the host is not cut off.
 """

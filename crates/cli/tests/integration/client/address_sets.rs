@@ -220,7 +220,7 @@ fn fleet_policies_come_first_on_present_and_future_vms() {
 }
 
 #[test]
-fn a_named_group_is_limited_to_50_000_vms() {
+fn a_named_group_is_limited_to_200_000_vms() {
     let cluster = TestCluster::start(&ClusterConfig::new(1, 1, 1));
     cluster.create_vm("acme", "host-0");
     let operator = cluster.get_operator();
@@ -230,20 +230,20 @@ fn a_named_group_is_limited_to_50_000_vms() {
     let load_vms = |indexes: std::ops::Range<u32>| {
         let create_vm = |index| {
             json!({"id": format!("vm-{index}"), "tenant": "acme", "policies": ["acme.client"],
-                "addresses": [format!("10.1.{}.{}", index / 250, index % 250)]})
+                "addresses": [format!("10.{}.{}.{}", 1 + index / 50_000, index / 250 % 200, index % 250)]})
         };
         operator.send("POST /v1/bulk", json!({"vms": Vec::from_iter(indexes.map(create_vm))}))
     };
-    for first_index in (0..50_000).step_by(10_000) {
+    for first_index in (0..200_000).step_by(10_000) {
         load_vms(first_index..first_index + 10_000).expect(200);
     }
-    load_vms(50_000..50_001).expect_problem(422, "50000");
+    load_vms(200_000..200_001).expect_problem(422, "200000");
     let verdicts =
-        [[10, 1, 199, 249], [10, 1, 200, 0]].map(|source| cluster.is_forwarded_from("host-0", "acme-vm", source, 22));
+        [[10, 4, 199, 249], [10, 5, 0, 0]].map(|source| cluster.is_forwarded_from("host-0", "acme-vm", source, 22));
     assert_eq!(verdicts, [true, false]);
     operator.send("PATCH /v1/policies/acme.web", json!({"remove": ["port-22"]})).expect(200);
-    load_vms(50_000..50_001).expect(200);
-    operator.send("PATCH /v1/policies/acme.web", addition).expect_problem(422, "50000");
+    load_vms(200_000..200_001).expect(200);
+    operator.send("PATCH /v1/policies/acme.web", addition).expect_problem(422, "200000");
 }
 
 #[test]

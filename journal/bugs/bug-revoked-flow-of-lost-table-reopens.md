@@ -16,4 +16,4 @@ The files also name the VMs that had tables. Before, only the VMs of the first v
 
 **Failed first.** Recording only whole gates missed the edits that replace one index in place, which the test on real processes showed. With a writer that never paused and renamed over the old file, the slowest edit of `staged_edits_stall_host` took 1.2 and 3.1 s on a busy machine, over its limit of 1 s. The writer now pauses between rounds, for at most 1 s, and exchanges the files; that edit then took 0.2 s.
 
-**Still open** (`--large-policy`, `--migrate`). The record has the limits in [packets.md](../docs/packets.md#connections), and stays on its host. By reading, a version is also missing if the crash precedes its write, as with a stalled disk, and after a restore. Two ways to close that were rejected by reading. Assuming that an unknown version allowed everything drops every outbound UDP flow for 180 s after each loss. The blocks of ports that a late table uses [dropped permitted flows](bug-uncertain-tables-drop-permitted-flows.md), and the lost table never arrives to end that.
+**Still open** (`--large-policy`, `--migrate`). The record has the limits in [packets.md](../../docs/packets.md#connections), and stays on its host. By reading, a version is also missing if the crash precedes its write, as with a stalled disk, and after a restore. Two ways to close that were rejected by reading. Assuming that an unknown version allowed everything drops every outbound UDP flow for 180 s after each loss. The blocks of ports that a late table uses [dropped permitted flows](bug-uncertain-tables-drop-permitted-flows.md), and the lost table never arrives to end that.

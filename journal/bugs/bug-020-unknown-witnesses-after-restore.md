@@ -1,6 +1,6 @@
 # Unknown witnesses kept a host forwarding after a restore
 
-- **Found by** the restore model (see [lost-history.md](lost-history.md)), and shown on real processes by the independent tester of known issues, a model.
+- **Found by** the restore model (see [lost-history.md](../lost-history.md)), and shown on real processes by the independent tester of known issues, a model.
 - **Symptom.** A host and a witness set joined after the backup, or on a second site, and were cut off. The restored store served, two hosts forwarded one VM, and a revocation got a false `200 enforced`.
 - **Cause.** The leader retired the unlisted set by itself once every host of the backup had returned with a record. A record can be stale, and the second site leaves no trace on the first.
 - **Fix.** Only an operator's attestation retires the unlisted set (`leader/unlisted_sets.rs`). Because it is now routine, it no longer overrides a check: a silent store node, a recorded set and

@@ -12,8 +12,8 @@ By the lead developer, a model, from reading. Nothing here was run again.
 | The example configuration dropped store nodes as seeds | Fixed with [bug 84](bug-084-full-store-relays.md). An independent tester saw no drop at seven times the store nodes' capacity |
 | The simulated operator attests in more cases | Every restore now needs that attestation, and 100,000 seeds passed at b32ef5c |
 | A takeover's frame loss was published as a performance figure | Reduced, and listed as a known issue |
-| P6 reports with 5,040 hosts were put down to overload | **Not reproduced** with up to 1,512 hosts on [emulated machines](checks-on-one-machine.md). That does not explain the reports, which need separate machines |
-| 33 reports of P3 and P5 with 5,040 hosts were never traced | **Not reproduced** in [those runs](checks-on-one-machine.md), and still untraced. An independent checker's 2.29 million probes on small clusters at 10ea70b had none |
+| P6 reports with 5,040 hosts were put down to overload | **Not reproduced** with up to 1,512 hosts on [emulated machines](../checks-on-one-machine.md). That does not explain the reports, which need separate machines |
+| 33 reports of P3 and P5 with 5,040 hosts were never traced | **Not reproduced** in [those runs](../checks-on-one-machine.md), and still untraced. An independent checker's 2.29 million probes on small clusters at 10ea70b had none |
 | The default lease rose to 5 s; P6 excepts probation and slow builds | See the [verdicts on leases](verdicts-leases.md) |
 | A loss can go unnoticed | Narrowed by bugs 1 and 6 to a loss of which no node keeps evidence |
 | The benchmark's wide changes fell from one a second to one in 5 s | **No verdict.** The old schedule was not run again |

@@ -10,7 +10,7 @@
 | Edits while hundreds of VMs are staged | [Fixed](bug-edits-of-staged-vms-expire-lease.md) | Run, simulation |
 | Takeovers put a distant host on probation; so does a distance from the relays alone, or a sudden one | [Fixed](bug-takeover-of-distant-host.md) | The first run, the others in the simulation |
 | `host_that_loses_every_relay_delays_changes_by_one_lease_in_all` is marginal | It is deterministic, and has little room at a lease of 2 s, where a provisional lease is 500 ms. Its worst seed had two waits, 1.43 s and 0.88 s, against the bound of 2.5 s. Every other one stayed below 2.1 s, and at a lease of 5 s the worst was 5.18 s of 5.5 s. Why a ping at each switch of links gave 2.8 s was not found | Simulation, measured before the ping of each new link; it passes with that ping |
-| A witness's key forges renewals after its revocation | A stated limit, and no bug. The promises assume that nodes do not lie, and [security.md](../docs/security.md#roles) gives this effect and its remedy. What forges is the secret that the thief has read, which no revocation can take back; replacing it without a restore would be a feature | Read |
+| A witness's key forges renewals after its revocation | A stated limit, and no bug. The promises assume that nodes do not lie, and [security.md](../../docs/security.md#roles) gives this effect and its remedy. What forges is the secret that the thief has read, which no revocation can take back; replacing it without a restore would be a feature | Read |
 | A cutover skips its wait if the target has no session | [Reproduced and fixed](bug-cutover-to-target-without-session.md) | Run |
 | A leader that reaches exactly half of the relays never hands over | True, as documented, and harmless: hosts move to the relays that it reaches. With two of four cut off, all 320 changes on eight hosts were enforced, the slowest in 1.9 s, and no packet was dropped. A fleet that half of its relays cannot hold was not tried | Ran `leader_with_half_of_relays` |
 | Logging and the write of the session secrets block the event thread | [Both reproduced and fixed](bug-blocked-output-stops-agent.md) | Run |

@@ -11,7 +11,7 @@
 | A client of 0.2 fails on an unknown host | [Fixed](bug-previous-client-fails-on-unknown-host.md) | Run |
 | A client of 0.3 against a store of 0.2 | `host evacuate`, hooks and the QEMU driver refuse before any write, and the command of 0.2 serves until then. If the driver could not read the level, it took a staged migration for none; it now refuses | `clients_and_stores_of_two_releases` and `check_rolling_upgrade.py` were run. The driver's part was only read |
 | In the upgrade from 0.1, nothing refuses a cutover between an old and a new host | From a new source, the hook, the cutover and the release were already refused. From an old one, the hook was, and the cutover is [fixed](bug-cutover-from-released-source.md). That source's own `local release` has no fix: it is the code of 0.1 | Run, in both directions |
-| The same upgrade stops traffic after a reboot in step 3, without dedicated relays, or if an old relay restarts | No fix here: the old agents renew only at old relays, which keep no lease across a restart | Read; [upgrade.md](upgrade.md) has the earlier runs |
+| The same upgrade stops traffic after a reboot in step 3, without dedicated relays, or if an old relay restarts | No fix here: the old agents renew only at old relays, which keep no lease across a restart | Read; [upgrade.md](../upgrade.md) has the earlier runs |
 | With the store down, the driver accepts a staged target without proof of the table | No loss: the source refuses the release without a link to the target, and the cutover needs the store, so the VM stays paused until either returns or the operator rolls back | Read |
 | `port detach` on the source during the copy lowers a vhost-user link | Open. The driver raises links only without a handoff | Read, not attempted |
 | The libvirt recipe's `--cutover` does not check the target's agent | Refuted: the source's domain is gone by then, so nothing could be rolled back | Read |

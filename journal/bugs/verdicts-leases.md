@@ -23,7 +23,7 @@
 | NB7, leases lapse under CPU load | Reproduced through the event thread's own work, and fixed with the many VMs above. No fix exists for an agent that gets no CPU time for a lease: a host that does not renew must stop, or P1 fails. Renewals still share the thread | Run; the rest read |
 | NB9, probation prolongs stalls | True, and kept: a host that stalled for 0.9 s of each second dropped traffic for 10.3 s of 24. Without probation it would delay other hosts' changes without end. P6 excludes it | Ran `ill_host` |
 | NB10, slow builds close gates | True, with no fix: a change that a host cannot index is either never acknowledged, or that gate closes (P2). Only the gates that lag close | Read; test `gates_that_wait_for_their_turn_close_before_a_floor_ends_the_lease` |
-| NB11, hostile sets stall a worker, and one tenant can take the set index | **Not reproduced or fixed.** The 4 ms are [measured](set-index.md). The limit of 1 GiB is for the host, not for each tenant. Both cost speed, and change no verdict | Read |
+| NB11, hostile sets stall a worker, and one tenant can take the set index | **Not reproduced or fixed.** The 4 ms are [measured](../set-index.md). The limit of 1 GiB is for the host, not for each tenant. Both cost speed, and change no verdict | Read |
 | NC6, a flooding host | True, and **not fixed**: the budget is for each relay, and a batch of reports has no byte limit. It needs agents that lie. An honest cold start of 1,000 VMs under one policy was not measured apart | Read |
 | NC7, `ill_host` under load | Not reproduced. Three runs passed, one with every process on two shared CPUs. Their worst late p99 was 222 ms. The limit is 300 ms, of which the lease of probation can take 200 ms, so 100 ms of scheduling delay would fail it | Run; the explanation is inferred |
 | NC7, the other single failures | No new evidence; none was attempted again | Their journal files |
