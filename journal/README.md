@@ -1,0 +1,131 @@
+# Journal
+
+One file for each design decision: the problem, every option with its numbers, and what failed. A file describes the code of its time. The [manual](../README.md#documentation) describes today's.
+[`bugs/`](bugs) has the files about single bugs.
+
+## Start here
+
+- [Where the time goes](where-the-time-goes.md)
+- [The baseline](baseline.md)
+- [What the fixes of release 0.3 cost](cost-of-the-fixes.md)
+- [Code reviews](code-review.md)
+
+## The store and its log
+
+- [Commit latency and elections](commit-latency.md)
+- [The Raft log's files](raft-log.md)
+- [Replacing a failed leader](leader-failover.md)
+- [Voters that return with old disks](returning-voters.md)
+- [A log that lost entries, and restores](lost-history.md)
+- [The term in the revision](term-strides.md)
+- [Applying entries, and recovering from restarts](recovery-time.md)
+- [Large writes, reads and histories](large-writes.md)
+- [How rules are stored](rule-storage.md)
+- [Restores fail closed](restores-fail-closed.md)
+- [Reconciling after a restore](reconciliation.md)
+- [Removing hosts](host-removal.md)
+- [The audit trail](audit-trail.md)
+
+## The API
+
+- [The path of an API request](api-requests.md)
+- [3,000 changes per second](api-pipelining.md)
+- [Keeping one tenant from evicting another's idempotency keys](api-idempotency.md)
+- [Isolating tenants, and listing a large fleet](api-limits.md)
+- [Refusals that hide a change](true-refusals.md)
+- [Heavy tenants and overload](tenant-isolation.md)
+- [Drops and counters through the API](drop-queries.md)
+- [How rule files are read](rule-files.md)
+- [References and descriptions in rule records](rule-references.md)
+
+## Delivery
+
+- [How a change reaches its hosts](update-stream.md)
+- [Stateless relays, and delivery that is reliable end to end](effect-chains.md)
+- [A change waits for its own VMs](lagging-ranges.md)
+- [What a wide change costs, and what it costs the others](wide-changes.md)
+- [Sets, groups and fleet policies as dependencies](set-dependencies.md)
+- [Repeated fetches collapsed the cold start](body-fetches.md)
+- [A fixed window served hosts one at a time](body-window.md)
+- [Fair fetches and builds on a host](build-scheduling.md)
+- [A relay's threads](relay-threads.md)
+- [Distribution under load: what collapsed, and what each fix gained](distribution-under-load.md)
+- [Keeping leases under overload](overload.md)
+- [One host that floods its relay](agent-floods.md)
+- [The CPU time of one update in an agent](agent-update-cost.md)
+- [Latency on one machine](single-machine-latency.md)
+- [Links between nodes](transport.md)
+
+## Leases and certificates
+
+- [Who renews a lease](lease-authority.md)
+- [Lease clocks](lease-clocks.md)
+- [Model-checking the lease scheme](lease-model.md)
+- [Witness slots](witness-slots.md)
+- [A host that hears its relays and cannot send to them](provisional-leases.md)
+- [Slow hosts keep their leases](slow-hosts.md)
+- [Certificate renewal](certificate-renewal.md)
+
+## Migrations and restarts
+
+- [The cutover gap of a busy VM](cutover-gap.md)
+- [Recovering a migration's source](source-recovery.md)
+- [When the gate moves in a QEMU migration](qemu-switchover.md)
+- [The migration driver observes the guest's state](driver-observes-guest-state.md)
+- [Keeping a stale copy paused](stale-copies.md)
+- [Restarting an agent under traffic](agent-restart.md)
+
+## Connections and ports
+
+- [The connection table and the packet loop](datapath-connection-table.md)
+- [Re-judging connections after a rule change](datapath-rejudging.md)
+- [How workers see a rule change](datapath-snapshot.md)
+- [Which entries a full table gives up](connection-eviction.md)
+- [Keeping connections through an agent's crash](crash-tables.md)
+- [Gaps instead of rule histories](table-gaps.md)
+- [Revocation records](revocation-records.md)
+- [What passes without a rule](control-exemptions.md)
+- [Several NICs per VM](several-nics.md)
+- [Making the agent the only path, and measuring it](real-ports.md)
+- [The state of ports](port-state.md)
+- [TCP inside a tunnel](tunnel-offloads.md)
+- [vhost-user ports](vhost-user.md)
+
+## The classifier
+
+- [The layout and the batch lookup of the classifier](classifier-lookup.md)
+- [Shortening the batch lookup](classifier-check-loop.md)
+- [Ending a lookup early, and which rules a packet can skip](classifier-early-exit.md)
+- [False candidates and cell searches in large remainders](classifier-false-candidates.md)
+- [Edits that never need a build, and cheaper builds](classifier-overflow.md)
+- [Which rules go to hash tables, and how the others are bounded](classifier-remainder.md)
+- [Fewer probes on the sets that lose to `rte_acl`](classifier-table-choice.md)
+- [One lookup for all the sets of an address](set-index.md)
+- [Matching rules that name sets](set-lookup.md)
+
+## Formats and releases
+
+- [Extension fields, and a crate for each role](extension-fields.md)
+- [Formats and feature levels](feature-levels.md)
+- [Upgrading a running cluster of 0.1](upgrade.md)
+- [The production build](production-build.md)
+
+## Checks
+
+- [Simulating the protocol](simulation.md)
+- [Removing each protocol rule](protocol-mutations.md)
+- [The history check](history-check.md)
+- [History checks of release 0.1](history-check-0.1.md)
+- [The long check, and the check of separate machines on one](checks-on-one-machine.md)
+- [What the fuzzers cover](fuzzing.md)
+
+## Benchmarks
+
+- [A load generator that measures milliseconds](fleet-benchmark.md)
+- [The production scenario, and what the benchmark itself cost](production-scenario.md)
+- [Sets in the fleet benchmark](sets-in-the-fleet-benchmark.md)
+- [30,000 hosts on 40 machines](fleet-scale.md)
+- [Faults, ten times the rate, and sets at 30,000 hosts](fleet-faults-and-overload.md)
+- [Measurements of the API, the commands, the links and the store](interface-benchmarks.md)
+- [Measurements of the packet path](packet-measurements.md)
+- [Performance of release 0.1, whose relays applied the log](performance-0.1.md)
