@@ -101,7 +101,9 @@ pub fn predict_verdict(
                 if is_icmp_error(header.source.is_ipv6(), header.protocol, header.source_port.wrapping_as::<u8>()) =>
             {
                 exceptions.push(match action {
-                    Some(Action::Deny) => "it quotes a permitted connection of the VM, and the denial is a tenant's",
+                    Some(Action::Deny) => {
+"it quotes a permitted connection of the VM, and no fleet or operator rule denies its remote address"
+}
                     _ => "it quotes a permitted connection of the VM",
                 })
             }

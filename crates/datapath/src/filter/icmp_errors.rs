@@ -1,6 +1,6 @@
 //! The ICMP errors that pass without a rule of their own, because they quote a permitted flow.
 
-use epochwall_policy::{Action, Tier};
+use epochwall_policy::Action;
 
 use super::policies::Query;
 use super::{Context, VmState};
@@ -11,7 +11,7 @@ const FRAGMENTATION_NEEDED: [u16; 2] = [3, 4];
 const PACKET_TOO_BIG_TYPE: u16 = 2;
 
 impl VmState {
-    /// Whether the error with `error_key` quotes a permitted flow, and no fleet or operator rule denies the error itself.
+    /// Whether the error with `error_key` quotes a permitted flow, and no fleet or operator rule denies its remote address.
     pub(super) fn is_error_related(
         &mut self,
         context: &Context<'_>,
@@ -20,12 +20,7 @@ impl VmState {
     ) -> bool {
         let is_permitted = self.is_connection_permitted(context, quoted_key)
             || is_path_mtu_error(error_key, context) && self.is_stateless_flow(context, quoted_key);
-        is_permitted && {
-            let mut queries = [Query::new(error_key, context.direction)];
-            self.policies.classify(context.gate, &mut queries);
-            queries[0].get_action() != Some(Action::Deny)
-                || context.gate.tiers.get_tier(queries[0].policy_position.into()) == Tier::Tenant
-        }
+        is_permitted && self.find_named_denial(context.gate, error_key, context.direction).is_none()
     }
 
     /// Whether a rule forwards the quoted packet, and `allow-stateless` matches one of its flow's directions.

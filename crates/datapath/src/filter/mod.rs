@@ -233,6 +233,7 @@ impl VmState {
         let (virtio_header, _) = context.port_kind.split_frame(frame)?;
         let check = ControlCheck { addresses, history, datagram: &datagram, virtio_header, direction, local_mac, now };
         if check.check_packet()? {
+            let flow = flow.filter(|flow| is_configuration_message(direction, &flow.key.to_header(direction)));
             let denial = flow.as_ref().and_then(|flow| self.find_named_denial(context.gate, &flow.key, direction));
             let Some(denial) = denial else { return Ok(Verdict::Forward) };
             self.policies.count_hits(context.gate, &[denial], &[]);

@@ -1,6 +1,8 @@
-//! Applies the fleet's and the operator's denials of an address to the exempt messages that configure a guest.
+//! Applies the fleet's and the operator's denials of an address to messages that need no rule: those that configure a
+//! guest, and ICMP errors that quote a permitted flow.
 //!
-//! A denial of every address leaves them exempt, so that a quarantined guest keeps its address.
+//! A denial of every address leaves them exempt, so that a quarantined guest keeps its address, and path MTU discovery
+//! works under a default denial.
 
 use std::net::IpAddr;
 
@@ -35,11 +37,7 @@ impl VmState {
         key: &'a FlowKey,
         direction: Direction,
     ) -> Option<Query<'a>> {
-        let header = key.to_header(direction);
-        if !is_configuration_message(direction, &header) {
-            return None;
-        }
-        let PacketHeader { protocol, source_port, destination_port, .. } = header;
+        let PacketHeader { protocol, source_port, destination_port, .. } = key.to_header(direction);
         let [source, destination] = key.get_addresses(direction);
         let mut passed_tier = None;
         for (policy_position, (_, index)) in (0u8..).zip(&gate.policies) {

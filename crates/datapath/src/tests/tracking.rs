@@ -223,15 +223,19 @@ fn create_router_error(ends: [&'static str; 2], [icmp_type, code]: [u8; 2], quot
 }
 
 #[test]
-fn a_fleet_or_operator_denial_stops_an_icmp_error_and_a_tenant_denial_does_not() {
+fn only_a_fleet_or_operator_denial_of_its_sender_stops_an_icmp_error() {
     for (fleet_count, operator_count) in [(1, 0), (0, 1), (0, 0)] {
-        let denial = super::fixture::create_rule(Ingress, Action::Deny, 0);
-        let mut vm = TestVm::new(&[denial, allow_port(Egress, 443)]);
-        vm.gate.tiers = crate::Tiers { fleet_count, operator_count };
-        vm.publish_gate();
-        let [segment, _] = vm.connect(IPV4, Egress, [40_000, 443]);
-        let expected = if fleet_count + operator_count == 0 { Verdict::Forward } else { Verdict::Drop(DeniedByRule) };
-        assert_eq!(vm.send_packet(&create_router_error(IPV4, [3, 4], &segment)), expected);
+        for source in [None, Some("0.0.0.0/0"), Some("192.0.2.0/24"), Some("198.51.100.0/24")] {
+            let mut denial = super::fixture::create_rule(Ingress, Action::Deny, 0);
+            denial.source = source.map(|prefix| epochwall_policy::parse_prefix(prefix).unwrap());
+            let mut vm = TestVm::new(&[denial, allow_port(Egress, 443)]);
+            vm.gate.tiers = crate::Tiers { fleet_count, operator_count };
+            vm.publish_gate();
+            let [segment, _] = vm.connect(IPV4, Egress, [40_000, 443]);
+            let is_denied = fleet_count + operator_count > 0 && source == Some("198.51.100.0/24");
+            let expected = if is_denied { Verdict::Drop(DeniedByRule) } else { Verdict::Forward };
+            assert_eq!(vm.send_packet(&create_router_error(IPV4, [3, 4], &segment)), expected, "{source:?}");
+        }
     }
 }
 
