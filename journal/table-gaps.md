@@ -43,6 +43,24 @@ For every unexpired flow, the table has an entry whose origins include the true 
 The first packet does not order two states of *one* connection, such as a returned table that has seen the close. So the stamp also has the epoch of the last use, and takes 24 bytes instead of the planned 16.
 It is a separate array in the same file, which a hit never reads. A union of origins for TCP was the simpler option, but cuts a permitted connection when the other rule goes. It remains for entries of 0.3, which have no stamp.
 
+## A stale TCP copy
+
+Stamps order two entries once both are on one host. Until a late table arrives, the target has only its copy, and the source may have seen the ports reused in the other
+direction since. `lossless.rs` excused that at first.
+
+| Option | Result |
+|---|---|
+| The target drops a copied entry during a late gap | Not built. It cuts every outbound connection after a source's crash |
+| The target compares sequence numbers | Not built. A busy connection has moved as far as a new one, and the remote side chooses its initial number |
+| The target asks the revocation records | Not built. They omit TCP, so any change would count. With TCP in them, a VM that may open any outbound connection would still need both rules for each inbound one |
+| The source pins the copy's origin until the target has confirmed the removal | Built. `pin_model.rs` has counterexamples for a pin that ends at the removal, at its export, or at any confirmation |
+
+The pins replace the list of the last 65,536 exported removals, and the confirmation is the existing `CopyComplete`. They need no file, because a crash ends the staging.
+An abort returns the VM to the source's table, so the target pins what it has imported until the decision. `lossless.rs` found that a takeover lost those pins for a restamped entry.
+
+One case remains, as a known issue: a table that outlives its migration, and later gets the VM without a handoff. The host in between may never have had its keys.
+Discarding that table's TCP entries would be safe, but would also cut the connections after a reverted cutover, or after a cutover from a crashed source.
+
 ## What the checks found
 
 - `gap_model.rs` has no violation in 1,750,387 states with migrations and 21,572 with a lagging host, and a counterexample for each of ten mutations.
@@ -58,5 +76,4 @@ It is a separate array in the same file, which a hit never reads. A union of ori
 |---|---|
 | Aging a record in transit | It needs a request to echo in each chunk. A slow record only prolongs the idle timeout of an entry that still needs its rule |
 | Refusing timeouts over 16 minutes | An expired record answers "may have allowed", so they are safe |
-| Dropping a copied TCP entry during a late gap | The source may have seen the same ports reused in the other direction since the copy. The target cannot tell that from the old connection: a busy one has moved its sequence numbers just as far. Dropping would cut every outbound connection after a source's crash, so the copy decides until the table arrives |
 | A bounded, exact record of evictions | Impossible under an unbounded flood. Two known issues remain |

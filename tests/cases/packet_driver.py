@@ -198,7 +198,7 @@ VERDICT_NAMES = (
     "forwarded gate_closed lease_expired denied_by_rule no_matching_rule connection_revoked table_full truncated "
     "inconsistent_length malformed_header vlan_tag unknown_ether_type source_route extension_chain_too_long "
     "invalid_tcp_flags spoofed_mac spoofed_address identity_undeclared guest_server_message invalid_fragment "
-    "overlapping_fragment missing_first_fragment invalid_offload"
+    "overlapping_fragment missing_first_fragment invalid_offload transmit_failed origin_pinned"
 ).split()
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)

@@ -60,6 +60,11 @@ impl TableLabel {
         self.delivery.is_some() || self.relay.is_some() || self.source.is_some()
     }
 
+    /// Whether an abort can still return the VM to the table that its source has kept.
+    pub fn may_return_to_source(&self) -> bool {
+        self.source.is_some()
+    }
+
     /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
     pub fn get_fence_time(&self) -> Time {
         self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)

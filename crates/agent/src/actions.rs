@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochwall_agent_core::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
 use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
+use epochwall_datapath::CopyHolder;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 
@@ -86,6 +87,7 @@ impl AgentNode {
                 }
             }
             AgentAction::CancelTransfer(vm) => {
+                core.tables.get(&vm).into_iter().for_each(|table| table.set_copy_holder(CopyHolder::Target, false));
                 if let Some(transfer) = core.transfers.remove(&vm) {
                     transfer.cancel();
                 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use az::WrappingAs;
 use epochwall_agent_core::TableLabel;
-use epochwall_datapath::{ConnectionTable, Datapath, LateGap, TABLE_FILE_VERSION};
+use epochwall_datapath::{ConnectionTable, CopyHolder, Datapath, LateGap, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
 
 use crate::{AgentCore, AgentNode};
@@ -226,6 +226,7 @@ impl AgentCore {
         let create_gap = |deadline| LateGap { fence_time: label.get_fence_time(), deadline };
         table.set_epoch(label.epoch, label.get_delivery_deadline().map(create_gap));
         table.set_released(label.may_deliver_table());
+        table.set_copy_holder(CopyHolder::Source, label.may_return_to_source());
     }
 
     /// The table replaces any file that it was restored from.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
-use epochwall_datapath::{ConnectionTable, convert_to_released_chunk, encode_released_notice};
+use epochwall_datapath::{ConnectionTable, CopyHolder, convert_to_released_chunk, encode_released_notice};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Handoff, Peer, TableCaveats};
 use epochwall_protocol::{Epoch, HistoryId, Revision};
@@ -175,6 +175,7 @@ impl AgentNode {
 
 impl Transfer {
     pub fn start(node: &Arc<AgentNode>, peer: Peer, destination: Destination, table: Arc<ConnectionTable>) -> Self {
+        table.set_copy_holder(CopyHolder::Target, true);
         let (state, backlog_added, traffic) = Default::default();
         let channel = Arc::new(Channel { peer, destination, table, state, backlog_added, traffic });
         Self { task: tokio::spawn(channel.clone().run(node.clone())).abort_handle(), channel }
@@ -223,6 +224,7 @@ impl Channel {
             node.update(|agent, now| agent.handle_peer_lost(vm, *epoch, now));
             backoff.wait().await;
         }
+        self.table.set_copy_holder(CopyHolder::Target, false);
         node.core.lock().transfers.retain(|_, transfer| !Arc::ptr_eq(&transfer.channel, &self));
     }
 
@@ -240,6 +242,7 @@ impl Channel {
         let backlog = VecDeque::from([SourceMessage::Notice(TableCaveats::default(), None)]);
         self.state.lock().link = Some(LinkState { sender: sender.clone(), backlog, unanswered_count: 0 });
         self.record_gate_version(node);
+        self.table.start_confirmation();
         self.send_table(ConnectionTable::export_all);
         // Staging waits for the answer, so a cutover finds the connections there and does not queue behind them.
         if !self.is_released() {
@@ -251,6 +254,9 @@ impl Channel {
                     TargetMessage::Merged => {
                         if let Some(link) = &mut self.state.lock().link {
                             link.unanswered_count = link.unanswered_count.saturating_sub(1);
+                            if link.unanswered_count == 0 {
+                                self.table.finish_confirmation();
+                            }
                         }
                         node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now));
                     }
@@ -289,9 +295,20 @@ impl Channel {
             if sender.wait_until_drained().await.is_err() || self.is_released() {
                 return std::future::pending().await;
             }
-            if self.state.lock().link.as_ref().is_some_and(|link| link.backlog.is_empty()) {
+            let unanswered_count = self
+                .state
+                .lock()
+                .link
+                .as_ref()
+                .filter(|link| link.backlog.is_empty())
+                .map(|link| link.unanswered_count);
+            if let Some(unanswered_count) = unanswered_count {
+                let needs_confirmation = unanswered_count == 0 && self.table.start_confirmation();
                 self.record_gate_version(node);
                 self.send_table(ConnectionTable::export_changes);
+                if needs_confirmation {
+                    self.request_confirmation(SourceMessage::CopyComplete);
+                }
             }
         }
     }

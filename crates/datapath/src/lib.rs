@@ -30,8 +30,8 @@ mod worker;
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
 pub use connections::{
-    ConnectionTable, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk, decode_released_notice,
-    encode_released_notice,
+    ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk,
+    decode_released_notice, encode_released_notice,
 };
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;

@@ -109,6 +109,8 @@ define_drop_reasons! {
     InvalidOffload = 22, "invalid_offload";
     /// The frame passed the filter, and the port's other side refused it: that was down or full, or its MTU was too low.
     TransmitFailed = 23, "transmit_failed";
+    /// A SYN or SYN-ACK against the direction of a connection with the same ports, of which a migration has a copy.
+    OriginPinned = 24, "origin_pinned";
 }
 
 impl fmt::Display for DropReason {

@@ -12,7 +12,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_agent_core::{Agent, AgentAction, TableLabel};
 use epochwall_client::local::SocketPath;
 use epochwall_clock::read_lease_clock;
-use epochwall_datapath::{Backlog, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId};
+use epochwall_datapath::{
+    Backlog, CopyHolder, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId,
+};
 use epochwall_protocol::Time;
 use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_transport::Endpoint;
@@ -149,7 +151,7 @@ impl AgentNode {
                     self.perform_action(&mut core, action)
                 }
                 AgentAction::StartTransfer { ref vm, .. } => {
-                    core.tables.get(vm).into_iter().for_each(|table| table.mark_all_exported());
+                    core.tables.get(vm).into_iter().for_each(|table| table.mark_all_exported(CopyHolder::Target));
                     deferred_actions.push(action);
                 }
                 action => deferred_actions.push(action),
@@ -190,8 +192,12 @@ impl AgentNode {
         let mut core = self.core.lock();
         tables.into_iter().try_for_each(|(vm, chunks)| {
             let table = core.tables.get(&vm).cloned().unwrap_or_else(|| core.create_table(&self.datapath, &vm));
-            table.set_released(core.agent.get_table_label(&vm).is_some_and(TableLabel::may_deliver_table));
+            let label = core.agent.get_table_label(&vm);
+            table.set_released(label.is_some_and(TableLabel::may_deliver_table));
             let result: Result<(), ImportError> = chunks.iter().try_for_each(|chunk| table.import(chunk));
+            if label.is_some_and(TableLabel::may_return_to_source) {
+                table.mark_all_exported(CopyHolder::Source);
+            }
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })
     }

@@ -14,11 +14,12 @@
 
 use az::{Az, SaturatingAs, WrappingAs};
 use bytes::{Buf, BufMut};
-use epochwall_policy::protocol;
+use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::FilterBlock;
-use super::entry::{EXPORTED, Entry, MOVING_ATTRIBUTES, Stamp};
+use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, HAS_NIC, MOVING_ATTRIBUTES, Stamp};
 use super::evicted::FlowRange;
+use super::export::Removal;
 use super::released;
 use super::slot::{GapExpiries, Slot, SlotKind};
 use crate::flow::FlowKey;
@@ -72,8 +73,8 @@ pub(super) struct Record {
 }
 
 impl Record {
-    pub fn create_removal(key: FlowKey, last_use: u64) -> Self {
-        let entry = Entry::new(key, super::entry::HAS_NIC);
+    pub fn create_removal(Removal { key, origin, last_use }: Removal) -> Self {
+        let entry = Entry::new(key, HAS_NIC | if origin == Direction::Egress { EGRESS_ORIGIN } else { 0 });
         Self { presence: Presence::Removed, ..Self::new(&entry, Stamp { last_use, ..Stamp::default() }, 0) }
     }
 

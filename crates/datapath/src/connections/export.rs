@@ -2,20 +2,24 @@
 
 use std::task::{Context, Poll};
 
-use epochwall_policy::protocol;
+use epochwall_policy::Direction;
 
 use super::chunk::{ChunkWriter, Presence, Record};
 use super::entry::{EXPORTED, RESET};
 use super::store::{ConnectionStore, HEADER_INDEX};
 use crate::flow::FlowKey;
 
-/// Bounds the memory of the removals that a repeated copy includes. Other protocols' copies expire within minutes.
-const MAX_EXPORTED_REMOVALS: usize = 65_536;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
 const BACKLOG_THRESHOLD: usize = 128;
 
-/// The key and the [`super::entry::Stamp::last_use`] of an entry that was removed.
-pub(super) type Removal = (FlowKey, u64);
+/// An entry that was removed.
+#[derive(Clone, Copy)]
+pub(super) struct Removal {
+    pub key: FlowKey,
+    pub origin: Direction,
+    /// See [`super::entry::Stamp::last_use`].
+    pub last_use: u64,
+}
 
 /// One export, between whose chunks the table can change. Slots come first, so that no copy loses an evicted entry
 /// before it has the gap.
@@ -49,18 +53,18 @@ impl ConnectionStore {
         }
     }
 
-    /// Makes the next export include everything, and the latest removals again.
+    /// Makes the next export include everything, and the unconfirmed removals of TCP entries again.
     pub(super) fn mark_all_changed(&mut self) {
         self.changed.fill(self.used_count);
         self.slot_indexes.iter().for_each(|&index| self.changed_slots.set(index, true));
-        self.removals.extend(std::mem::take(&mut self.exported_removals).into_iter().rev());
+        self.removals.extend(self.pins.iter_removals());
         self.exported_version = 0;
     }
 
     /// Makes the next whole copy repeat the removals among `records`, which are from this host's previous process.
     pub(super) fn inherit_removals(&mut self, records: &[Record]) {
         for record in records.iter().filter(|record| record.presence != Presence::Live) {
-            self.remember_removal((record.key, record.stamp.last_use));
+            self.pins.inherit_removal(record);
         }
     }
 
@@ -68,13 +72,10 @@ impl ConnectionStore {
         self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.flags |= EXPORTED);
     }
 
-    fn remember_removal(&mut self, removal: Removal) {
-        if removal.0.get_protocol() == protocol::TCP {
-            if self.exported_removals.len() == MAX_EXPORTED_REMOVALS {
-                self.exported_removals.pop_front();
-            }
-            self.exported_removals.push_back(removal);
-        }
+    #[inline]
+    pub(super) fn describe_removal(&self, index: u32) -> Removal {
+        let (entry, stamp) = (self.get(index), self.entries.get_stamps()[index as usize]);
+        Removal { key: entry.key, origin: entry.get_origin(), last_use: stamp.last_use }
     }
 
     pub(super) fn start_export(&mut self, now: u64) -> ExportRound {
@@ -113,14 +114,11 @@ impl ConnectionStore {
         writer.into_bytes()
     }
 
-    fn export_removal(&mut self, writer: &mut ChunkWriter, (key, last_use): Removal) {
-        match self.find_any(&key, self.hash_key(&key)) {
+    fn export_removal(&mut self, writer: &mut ChunkWriter, removal: Removal) {
+        match self.find_any(&removal.key, self.hash_key(&removal.key)) {
             // A newer connection with the same key has its own record, which replaces the copy.
             Some(index) => self.get_mut(index).flags |= EXPORTED,
-            None => {
-                writer.write_connection(&Record::create_removal(key, last_use));
-                self.remember_removal((key, last_use));
-            }
+            None => writer.write_connection(&Record::create_removal(removal)),
         }
     }
 

@@ -11,6 +11,7 @@ mod file;
 mod gaps;
 mod index;
 mod merge;
+mod pins;
 mod reclaim;
 mod released;
 mod slot;
@@ -33,6 +34,7 @@ pub(crate) use gaps::Gap;
 pub use gaps::LateGap;
 use merge::Exporter;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+pub use pins::CopyHolder;
 pub use released::{convert_to_released_chunk, decode_released_notice, encode_released_notice};
 pub(crate) use store::ConnectionStore;
 
@@ -61,12 +63,14 @@ pub struct ConnectionTable {
     /// Locked before `state`.
     binding: Mutex<Binding>,
     is_released: AtomicBool,
+    /// Indexed by [`CopyHolder`]. A repeated [`Self::set_copy_holder`] thus waits for no worker.
+    has_holder: [AtomicBool; 2],
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        let (state, file_path, binding, is_released) = Default::default();
-        Self { config, state, file_path, binding, is_released }
+        let (state, file_path, binding, is_released, has_holder) = Default::default();
+        Self { config, state, file_path, binding, is_released, has_holder }
     }
 
     #[inline]
@@ -129,9 +133,29 @@ impl ConnectionTable {
         self.access_state(|state| state.connections.mark_former_tenant());
     }
 
-    /// Call this if an earlier process has sent the entries to another host, which must then learn of their removal.
-    pub fn mark_all_exported(&self) {
+    /// Call this if an earlier process has shared the entries with `holder`, which must then learn of their removal.
+    pub fn mark_all_exported(&self, holder: CopyHolder) {
         self.access_state(|state| state.connections.mark_all_exported());
+        self.set_copy_holder(holder, true);
+    }
+
+    /// Says whether `holder` may forward with its copy of the entries. Until it no longer may, or has confirmed the removal
+    /// of a TCP entry, no connection with that entry's key opens in the other direction.
+    pub fn set_copy_holder(&self, holder: CopyHolder, is_present: bool) {
+        if self.has_holder[holder as usize].swap(is_present, Ordering::Relaxed) != is_present {
+            self.lock().connections.pins.set_holder(holder, is_present);
+        }
+    }
+
+    /// Returns whether the target has yet to confirm any removal. Once it has merged the next export and all earlier ones
+    /// of its link, call [`Self::finish_confirmation`].
+    pub fn start_confirmation(&self) -> bool {
+        self.access_state(|state| state.connections.pins.start_confirmation()).unwrap_or(false)
+    }
+
+    /// Says that the target has merged the removals before the last [`Self::start_confirmation`].
+    pub fn finish_confirmation(&self) {
+        self.access_state(|state| state.connections.pins.finish_confirmation());
     }
 
     /// As [`Self::import`], for a chunk of another host, also after the gate has opened. One that cannot be read is a loss.

@@ -1,6 +1,6 @@
 //! One VM's entries: lookup, insertion and state changes. Times are milliseconds of the clock.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::task::Waker;
 
@@ -17,6 +17,7 @@ use super::evicted::{EvictedFlows, MAX_RANGE_SLOTS};
 use super::export::Removal;
 use super::gaps::LateGap;
 use super::index::HashIndex;
+use super::pins::Pins;
 use super::reclaim::ReclaimCursors;
 use super::slot::Slot;
 use crate::ConnectionConfig;
@@ -58,8 +59,7 @@ pub(crate) struct ConnectionStore {
     pub(super) refreshed: Bitmap,
     /// Exported entries that were removed. Their copies could outlive them, and fill the other table.
     pub(super) removals: Vec<Removal>,
-    /// The latest exported removals of TCP entries, oldest first. A link that has failed may have lost them.
-    pub(super) exported_removals: VecDeque<Removal>,
+    pub(super) pins: Pins,
     /// That of the last exported checkpoint.
     pub(super) exported_version: u64,
     /// Woken when the next export has become large.
@@ -73,7 +73,7 @@ pub(crate) struct ConnectionStore {
     pub(super) slot_indexes: Vec<u32>,
     pub(super) free_slots: Vec<u32>,
     /// That of the gate of the last batch.
-    epoch: u64,
+    pub(super) epoch: u64,
     /// The last [`Stamp::opened_time`].
     opened_time: u64,
     /// The time of the first entry with provisional origins, while there may be any.
@@ -120,7 +120,7 @@ impl ConnectionStore {
             keeps_expired_flows: false,
             removals: Vec::new(),
             exported_version: 0,
-            exported_removals: VecDeque::new(),
+            pins: Pins::default(),
             export_waker: None,
             cursors: ReclaimCursors::default(),
             created_count: 0,
@@ -134,9 +134,12 @@ impl ConnectionStore {
     /// Call this before each batch.
     #[inline]
     pub fn enter_epoch(&mut self, epoch: u64) {
-        // An entry's first packet in the epoch then finds it unjudged, and stamps it.
-        if ![0, epoch].contains(&std::mem::replace(&mut self.epoch, epoch)) {
-            self.clear_generations();
+        match std::mem::replace(&mut self.epoch, epoch) {
+            previous if previous == epoch => {}
+            // The removals of the previous process matter only to a migration that has continued.
+            0 => self.pins.clear_if_unused(),
+            // An entry's first packet in the epoch then finds it unjudged, and stamps it.
+            _ => self.clear_generations(),
         }
     }
 
@@ -230,7 +233,7 @@ impl ConnectionStore {
             self.remove(expired_index);
         }
         if self.get(index).flags & EXPORTED != 0 {
-            self.removals.push((legacy_key, self.entries.get_stamps()[index as usize].last_use));
+            self.removals.push(self.describe_removal(index));
         }
         self.index.remove(legacy_hash, index);
         self.update_entry(index, |entry| entry.key.transport = key.transport);
@@ -289,6 +292,7 @@ impl ConnectionStore {
     /// A SYN or SYN-ACK of the VM starts a connection, also in an entry whose end the port has missed.
     #[inline(never)]
     fn record_local_syn(&mut self, index: u32, now: u64) {
+        self.keep_pin(index);
         self.entries.get_stamps_mut()[index as usize] = self.create_stamp(now);
         self.changed.set(index, true);
     }
@@ -400,14 +404,14 @@ impl ConnectionStore {
 
     #[inline]
     pub(super) fn remove(&mut self, index: u32) {
+        self.keep_pin(index);
         self.index.remove(self.hash_key(&self.get(index).key), index);
         let entry = &mut self.entries[index as usize];
         entry.expiry = 0;
         self.former_tenant_count -= u64::from(entry.has_former_tenant());
         if entry.flags & EXPORTED != 0 {
             self.refreshed.set(index, false);
-            let key = entry.key;
-            self.removals.push((key, self.entries.get_stamps()[index as usize].last_use));
+            self.removals.push(self.describe_removal(index));
         }
         self.changed.set(index, false);
         self.set_evictable(index, false);

@@ -146,6 +146,12 @@ impl Entry {
         flow.tcp_flags & (SYN | ACK) == SYN && direction != self.get_origin()
     }
 
+    /// Whether `flow` is a SYN or SYN-ACK of a connection with the other origin.
+    #[inline(always)]
+    pub fn contradicts_origin(&self, flow: &Flow, direction: Direction) -> bool {
+        flow.tcp_flags & SYN != 0 && (flow.tcp_flags & ACK == 0) == (direction != self.get_origin())
+    }
+
     /// Whether a segment of the VM shows that its socket has survived the reset of an established entry.
     fn disproves_reset(&self, flow: &Flow) -> bool {
         flow.tcp_flags & ACK != 0 && flow.remote_sequence.wrapping_sub(self.acknowledged).cast_signed() > 0

@@ -8,6 +8,7 @@ use super::gaps::{GapVerdict, combine_actions};
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
+use crate::flow::tcp_flag::{ACK, SYN};
 use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
@@ -40,9 +41,9 @@ impl VmState {
             *entry_index = found;
             let entry = self.connections.get(found);
             let is_current = self.policies.is_current(entry);
-            let is_reverse_open = entry.is_reverse_open(&packet.flow, context.direction);
+            let is_reversal = entry.contradicts_origin(&packet.flow, context.direction);
             // Every tracked packet after a deferred one is deferred too, which keeps each connection's order.
-            if deferred == 0 && is_current && entry.has_action(Action::Allow) && !is_reverse_open {
+            if deferred == 0 && is_current && entry.has_action(Action::Allow) && !is_reversal {
                 self.forward_packet(context, packet, found, verdicts);
                 continue;
             }
@@ -63,7 +64,10 @@ impl VmState {
                 // An earlier deferred packet has closed the entry.
                 untracked |= 1 << index;
             } else if entry.has_action(Action::Allow) && !entry.is_reverse_open(&packet.flow, context.direction) {
-                self.forward_packet(context, packet, entry_index, verdicts);
+                match self.is_reversal_refused(context, packet) {
+                    true => verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::OriginPinned),
+                    false => self.forward_packet(context, packet, entry_index, verdicts),
+                }
             } else if !entry.has_action(Action::Deny) {
                 stateless |= 1 << index;
             } else if packet.flow.can_open && self.connections.is_replaceable(entry_index, context.now) {
@@ -81,6 +85,13 @@ impl VmState {
     fn forward_packet(&mut self, context: &Context<'_>, packet: &Packet, entry_index: u32, verdicts: &mut [Verdict]) {
         self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
         verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
+    }
+
+    /// Whether `packet` is a SYN or SYN-ACK against the origin of another host's copy.
+    #[inline(always)]
+    fn is_reversal_refused(&self, context: &Context<'_>, &Packet { ref flow, hash, .. }: &Packet) -> bool {
+        let origin = if flow.tcp_flags & ACK == 0 { context.direction } else { reverse_direction(context.direction) };
+        flow.tcp_flags & SYN != 0 && self.connections.is_origin_refused(&flow.key, hash, origin)
     }
 
     /// Searches the policies for the first packet of each connection.
@@ -173,6 +184,12 @@ impl VmState {
             verdicts[usize::from(packet.frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
+                Some(_) if self.is_reversal_refused(context, packet) => {
+                    if stateless >> index & 1 == 0 && packet.flow.can_open {
+                        self.connections.remove_opposite_entry(&packet.flow.key, packet.hash, direction);
+                    }
+                    Verdict::Drop(DropReason::OriginPinned)
+                }
                 Some(action) if stateless >> index & 1 == 1 => {
                     self.record_stateless_packet(context, packet, action);
                     Verdict::Forward

@@ -68,7 +68,7 @@ fn a_successor_removes_the_staged_copies_of_connections_that_ended_while_the_lin
     source.assert_forwarded(&connections[0][0].with_flags(RST));
     source.connect(IPV4, Egress, [3, 443]);
     successor.import_chunks(&source.gate.connections.export_all());
-    successor.gate.connections.mark_all_exported();
+    successor.gate.connections.mark_all_exported(crate::CopyHolder::Target);
     successor.assert_forwarded(&connections[1][0].with_flags(RST));
     successor.connect(IPV4, Egress, [4, 443]);
     target.import_chunks(&successor.gate.connections.export_all());

@@ -21,7 +21,7 @@ use crate::clock::{TEST_TIME, to_milliseconds};
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::flow::{FlowKey, reverse_direction, to_bits};
 use crate::verdict::Verdict;
-use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, LateGap};
+use crate::{ConnectionConfig, ConnectionTable, CopyHolder, DatapathConfig, DropReason, LateGap};
 
 /// An idle flow other than TCP outlasts one tick and not two, whatever slack its expiry has.
 const TICK: Duration = Duration::from_secs(20);
@@ -162,6 +162,8 @@ impl World {
     fn install_table(&mut self, table: Arc<ConnectionTable>, epoch: u64) {
         table.set_epoch(epoch, self.late.as_ref().map(|late| late.gap));
         table.set_released(false);
+        table.set_copy_holder(CopyHolder::Source, self.previous_table.is_some());
+        table.set_copy_holder(CopyHolder::Target, self.target.is_some());
         (self.vm.gate.connections, self.vm.gate.epoch) = (table, epoch);
         self.vm.publish_same_version();
     }
@@ -237,12 +239,9 @@ impl World {
         let was_reverse_allowed = self.is_recent(self.allowed_ticks[index.min(3)][reverse as usize]);
         let may_be_reply = (has_late_gap || has_loss_gap) && (kind == Kind::Tcp || was_reverse_allowed);
         let is_ambiguous = flow.ambiguous_until.is_some_and(|tick| self.tick <= tick);
-        // Until the late table arrives, the copy of a TCP entry can be that of an earlier connection.
-        let may_be_outdated = kind == Kind::Tcp && (flow.is_late || flow.is_lost) && flow.had_origin == [true; 2];
         let outcome = match (is_forwarded, is_expected) {
             (true, true) => "forwarded",
             (false, false) => "dropped",
-            _ if may_be_outdated => "outdated TCP copy",
             (true, false) if kind != Kind::Udp && flow.is_lost && own_action.is_some() => "own rule after a loss",
             (false, true) if own_action.is_none() && (flow.is_lost || flow.is_late) => "missing entry",
             (false, true) if may_be_reply && reverse_action.is_none() => "possible reply in a revoked flow",
@@ -275,8 +274,16 @@ impl World {
 
     fn connect(&mut self, index: usize, origin: Direction) -> &'static str {
         let (segment, reverse) = (create_packet(index, origin), reverse_direction(origin));
-        let is_forwarded = self.vm.send_packet(&segment.with_flags(SYN)) == Verdict::Forward;
-        self.trace.push(format!("connect {origin:?}: {is_forwarded}"));
+        let verdict = self.vm.send_packet(&segment.with_flags(SYN));
+        let is_forwarded = verdict == Verdict::Forward;
+        self.trace.push(format!("connect {origin:?}: {verdict:?}"));
+        let may_be_pinned =
+            self.flows[index].had_origin[reverse as usize] && (self.target.is_some() || self.previous_table.is_some());
+        if may_be_pinned && verdict == Verdict::Drop(DropReason::OriginPinned) {
+            // The SYN removes a revoked entry, as if it had replaced it.
+            self.flows[index].is_lost |= self.get_action(index, reverse).is_none();
+            return "pinned origin";
+        }
         let may_be_revoked =
             self.flows[index].had_origin[reverse as usize] && self.get_action(index, reverse).is_none();
         let is_allowed = self.get_action(index, origin).is_some();
@@ -311,17 +318,18 @@ impl World {
         }
     }
 
-    /// Returns the table of the next process, which reads a file or takes over.
-    fn restart_table(&mut self, table: &ConnectionTable, is_released: bool) -> Arc<ConnectionTable> {
+    /// Returns the table of the next process, and whether that has read a file instead of taking over.
+    fn restart_table(&mut self, table: &ConnectionTable, is_released: bool) -> (Arc<ConnectionTable>, bool) {
         let (restarted, mut bytes) = (create_table(), Vec::new());
         restarted.set_released(is_released);
-        if self.random.random() {
+        let has_crashed = self.random.random();
+        if has_crashed {
             table.write_file(&mut bytes).unwrap();
             restarted.import_file(Cursor::new(bytes)).unwrap();
         } else {
             table.export_all().iter().for_each(|chunk| restarted.import(chunk).unwrap());
         }
-        restarted
+        (restarted, has_crashed)
     }
 
     fn restart_agent(&mut self, is_table_lost: bool) {
@@ -329,7 +337,14 @@ impl World {
         // Stamps rely on a process taking longer than this to start.
         self.vm.pipeline.now += Duration::from_millis(1);
         TEST_TIME.set(Some(self.vm.pipeline.now));
-        let table = if is_table_lost { create_table() } else { self.restart_table(&self.get_table(), false) };
+        let (table, has_crashed) =
+            if is_table_lost { (create_table(), true) } else { self.restart_table(&self.get_table(), false) };
+        // A new session gets the VM only once its migration has ended. Only the pins of TCP rely on that.
+        if has_crashed && self.flows.iter().any(|flow| flow.had_origin != [false; 2]) {
+            (self.target, self.previous_table) = (None, None);
+        }
+        self.target.iter().for_each(|_| table.mark_all_exported(CopyHolder::Target));
+        self.previous_table.iter().for_each(|_| table.mark_all_exported(CopyHolder::Source));
         if is_table_lost {
             table.record_loss();
             self.record_loss(0..FLOWS.len());
@@ -347,6 +362,7 @@ impl World {
             let epoch = self.vm.gate.epoch + 1;
             table.set_epoch(epoch, Some(LateGap { fence_time: Duration::MAX, deadline: Duration::MAX }));
             table.set_released(false);
+            self.get_table().set_copy_holder(CopyHolder::Target, true);
             self.flows.iter_mut().for_each(|flow| flow.is_uncopied = true);
             Target { table, epoch, has_link: false }
         })
@@ -357,7 +373,9 @@ impl World {
         let (mut target, table) = (self.take_target(), self.get_table());
         table.record_gate_version(self.vm.gate.version);
         let has_link = std::mem::replace(&mut target.has_link, true);
+        table.start_confirmation();
         copy_chunks(if has_link { table.export_changes() } else { table.export_all() }, &target.table);
+        table.finish_confirmation();
         self.flows.iter_mut().for_each(|flow| flow.is_uncopied = false);
         self.target = Some(target);
     }
@@ -391,7 +409,7 @@ impl World {
         let is_direct = late.tables.len() == 1 && !late.has_dead_host && self.tick <= late.fence_tick + 1;
         let tables = Vec::from_iter(late.tables.drain(..).chain([self.get_table()]));
         for pair in tables.windows(2) {
-            let source = if self.random.random() { self.restart_table(&pair[0], true) } else { pair[0].clone() };
+            let source = if self.random.random() { self.restart_table(&pair[0], true).0 } else { pair[0].clone() };
             copy_chunks(source.export_all(), &pair[1]);
         }
         for flow in &mut self.flows {
@@ -493,4 +511,5 @@ fn real_table_agrees_with_a_lossless_one() {
     for outcome in ["forwarded", "dropped", "missing entry", "possible reply in a revoked flow", "both origins"] {
         assert!(outcome_counts.get(&(Kind::Udp, outcome)) > Some(&100), "{outcome}");
     }
+    assert!(outcome_counts.get(&(Kind::Tcp, "pinned origin")) > Some(&100));
 }

@@ -17,6 +17,7 @@ mod lossless;
 mod nics;
 mod offloads;
 mod parsing;
+mod pins;
 mod reference;
 mod sets;
 mod statistics;

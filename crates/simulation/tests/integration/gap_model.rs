@@ -1,6 +1,7 @@
 //! Gaps, origins and stamps suffice, and each of their rules is needed.
 
 use epochwall_simulation::gap_model::{GapModel, Mutation};
+use epochwall_simulation::pin_model::PinRule;
 use epochwall_simulation::reversal_model::MergeOrder;
 
 const MIGRATIONS: GapModel = GapModel { mutation: None, has_lagging_host: false, has_migrations: true };
@@ -44,5 +45,13 @@ fn only_the_epoch_and_time_of_the_first_packet_order_reversed_connections() {
         MergeOrder::Entry,
     ] {
         assert!(order.find_counterexample().is_some(), "{order:?}");
+    }
+}
+
+#[test]
+fn only_a_pin_that_lasts_until_the_confirmed_removal_keeps_the_origin_of_a_copy_right() {
+    assert_eq!(PinRule::UntilConfirmation.find_counterexample(), None);
+    for rule in [PinRule::UntilAnyConfirmation, PinRule::UntilExport, PinRule::UntilRemoval] {
+        assert!(rule.find_counterexample().is_some(), "{rule:?}");
     }
 }
