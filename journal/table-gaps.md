@@ -70,6 +70,15 @@ Discarding that table's TCP entries would be safe, but would also cut the connec
 - The unit tests found an overflow on the deadline of a staged table, which is `Duration::MAX`.
 - A first version added 5 s to the timeout for the transit of records. A case with an 8 s timeout then dropped DNS. The allowance protected nothing: transit prolongs a real entry, not a missing one.
 
+## The arrival describes a grant
+
+A random test on real processes revoked flows in 25 ways between crashes, migrations and restores. It found two holes, both in the view's arrival:
+
+| Hole | Repair |
+|---|---|
+| The arrival named the host's role in the *latest* migration. A target that missed a cutover and the next staging was told that the VM had stayed, and kept an outdated copy without a gap | The migration record keeps the epoch at which the VM came to its source. An older table has a loss |
+| A store or relay of 0.3 sends no arrival, which meant a placement. A recovered source without a table, and a target with a final copy, then had no gap | A placement is explicit. Without an arrival, a table has a loss if it skips to another epoch, or if it is new, unless its VM is newer than the session and has no other grant. A loss for those too would drop the first queries of each new VM. Ignoring only a final copy that came without an arrival failed, since a host can have links to both releases |
+
 ## Not done, and why
 
 | Idea | Why not |

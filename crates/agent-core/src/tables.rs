@@ -8,7 +8,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{Arrival, GrantState, GrantView, Handoff, Peer, SessionKey, VmView};
-use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
+use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, SessionId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::predecessors::Predecessors;
@@ -45,8 +45,7 @@ impl TableLabel {
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
-        let existed_since = view.modified.min(view.spec_version);
-        self.spec_version.is_some_and(|version| existed_since <= version.max(self.epoch))
+        self.spec_version.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
@@ -68,6 +67,20 @@ impl TableLabel {
     /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
     pub fn get_fence_time(&self) -> Time {
         self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
+    }
+}
+
+/// Returns a revision since which the VM has existed.
+fn get_existence_revision(view: &VmView) -> Revision {
+    view.modified.min(view.spec_version)
+}
+
+/// Whether the guest may have run before the grant `own`. A store or a relay of release 0.3 does not say.
+fn may_have_connections(view: &VmView, own: &GrantView, session_id: SessionId) -> bool {
+    match *view.arrival {
+        Some(arrival) => arrival != Arrival::Placement,
+        // A gap would drop the first queries of each new VM, so one that is newer than the session needs another host's grant.
+        None => get_existence_revision(view) < session_id || view.list_predecessors(own.epoch).next().is_some(),
     }
 }
 
@@ -243,8 +256,15 @@ impl<I: RuleIndex> Agent<I> {
             match self.table_records.get_mut(id) {
                 Some(record) if record.belongs_to(history, &vm.view, own) => {
                     // This host has missed the staging, or the source has forwarded since.
-                    let is_unstaged = own.state != GrantState::Staged && *vm.view.arrival == Some(Arrival::Migration);
-                    if std::mem::replace(&mut record.epoch, own.epoch) != own.epoch && is_unstaged {
+                    let is_outdated = match *vm.view.arrival {
+                        Some(Arrival::Migration) => own.state != GrantState::Staged && record.epoch != own.epoch,
+                        Some(Arrival::Return(arrival_epoch)) => record.epoch < arrival_epoch,
+                        Some(Arrival::Placement) => false,
+                        // No other host forwards at a later epoch while the table's own grant exists.
+                        None => own.state != GrantState::Staged && vm.view.find_own_grant(record.epoch).is_none(),
+                    };
+                    record.epoch = own.epoch;
+                    if is_outdated {
                         self.actions.push_back(AgentAction::RecordLoss(id.clone()));
                     }
                     (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
@@ -255,7 +275,7 @@ impl<I: RuleIndex> Agent<I> {
                         GrantState::Staged => vm.view.list_predecessors(own.epoch).next().is_none(),
                         _ if own.epoch <= self.previous_boot_revision => false,
                         _ => {
-                            vm.view.arrival.is_some()
+                            may_have_connections(&vm.view, own, session_id)
                                 || own.epoch < session_id
                                 || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
                         }

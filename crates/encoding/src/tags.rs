@@ -20,6 +20,7 @@ define_tags! {
     // Connection tables, from 10.
     VM_ARRIVAL = 10,
     MIGRATION_REVERTED_EPOCH = 11,
+    MIGRATION_ARRIVAL_EPOCH = 12,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,

@@ -1,5 +1,6 @@
 //! Grants: placement, migration and fencing.
 
+use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::Arrival;
@@ -42,13 +43,22 @@ impl Vm {
         })
     }
 
-    /// Returns `None` if the newest grant of `host` is from a placement.
-    pub fn find_arrival(&self, host: HostIndex) -> Option<Arrival> {
+    /// Returns what has given `host` its newest grant.
+    pub fn get_arrival(&self, host: HostIndex) -> Arrival {
+        let is_reverted = |migration: &Migration| *migration.reverted_epoch == Some(self.latest_epoch);
         match self.get_current_migration() {
-            Some(migration) if host == migration.target => Some(Arrival::Migration),
-            Some(migration) => (host == migration.source).then_some(Arrival::Return),
-            None => (*self.migration.as_ref()?.reverted_epoch == Some(self.latest_epoch)).then_some(Arrival::Migration),
+            Some(migration) if host == migration.target => Arrival::Migration,
+            Some(migration) if host == migration.source => Arrival::Return(migration.arrival_epoch.unwrap_or_default()),
+            None if self.migration.as_deref().is_some_and(is_reverted) => Arrival::Migration,
+            _ => Arrival::Placement,
         }
+    }
+
+    /// Returns the epoch at which the VM came to the host of its placement.
+    fn find_arrival_epoch(&self) -> Option<Epoch> {
+        let placement = self.get_placement()?;
+        let departure = self.get_current_migration().filter(|migration| migration.source == placement.host);
+        departure.map_or(Some(placement.epoch), |migration| *migration.arrival_epoch)
     }
 
     /// Lists the revisions of the placement and migration writes that this record still shows. It may repeat one.
@@ -152,7 +162,8 @@ impl State {
 
     pub(super) fn prepare_migration(&mut self, id: Id, target: &Id) -> Result<Outcome, Refusal> {
         let vm = self.copy_vm(&id)?;
-        self.stage_vm(id, vm, target)
+        let arrival_epoch = vm.find_arrival_epoch();
+        self.stage_vm(id, vm, target, arrival_epoch)
     }
 
     /// The recovery has revoked the staged epoch and given the source a new one, so an abort would only erase the target.
@@ -161,13 +172,14 @@ impl State {
         if vm.latest_epoch != expected {
             return Err(Refusal::EpochMismatch { vm: id, expected, actual: vm.latest_epoch });
         }
+        let arrival_epoch = vm.find_arrival_epoch();
         if vm.get_recovered_migration().is_some_and(|migration| self.get_host(migration.target).id == *target) {
             vm.migration = None;
         }
-        self.stage_vm(id, vm, target)
+        self.stage_vm(id, vm, target, arrival_epoch)
     }
 
-    fn stage_vm(&mut self, id: Id, mut vm: Vm, target: &Id) -> Result<Outcome, Refusal> {
+    fn stage_vm(&mut self, id: Id, mut vm: Vm, target: &Id, arrival_epoch: Option<Epoch>) -> Result<Outcome, Refusal> {
         let host = self.require_host(target)?;
         if let Some(migration) = self.get_blocking_migration(&vm) {
             return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
@@ -192,6 +204,7 @@ impl State {
             result: None,
             handoff: None,
             reverted_epoch: Default::default(),
+            arrival_epoch: Extension(arrival_epoch.filter(|_| self.feature_level >= LEVEL_4)),
         }));
         self.store_vm(id, vm);
         Ok(Outcome { revision: epoch, epoch: Some(epoch) })

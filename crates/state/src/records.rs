@@ -70,7 +70,9 @@ pub struct Migration {
     /// Set when the source's grant is retired after a handoff to the target.
     pub handoff: Option<HandoffResult>,
     /// The epoch that has returned the VM to the source after the cutover.
-    pub reverted_epoch: epochwall_encoding::Extension<Epoch, { epochwall_encoding::tags::MIGRATION_REVERTED_EPOCH }>,
+    pub reverted_epoch: Extension<Epoch, { tags::MIGRATION_REVERTED_EPOCH }>,
+    /// The epoch at which the VM came to the source. An abort or a recovery there does not change it.
+    pub arrival_epoch: Extension<Epoch, { tags::MIGRATION_ARRIVAL_EPOCH }>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -140,6 +140,6 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),
         revocations: vm.revocations.clone(),
-        arrival: epochwall_encoding::Extension(vm.find_arrival(host)),
+        arrival: epochwall_encoding::Extension::new(vm.get_arrival(host)),
     }
 }

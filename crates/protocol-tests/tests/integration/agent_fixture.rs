@@ -87,6 +87,8 @@ pub struct AgentFixture {
     /// The records of each gate's dependencies, and then those of its lists.
     pub records: BTreeMap<Id, Vec<RevocationRecord>>,
     pub replacement_count: usize,
+    /// The VMs whose tables have a loss.
+    pub losses: BTreeSet<Id>,
 }
 
 impl AgentFixture {
@@ -108,6 +110,7 @@ impl AgentFixture {
             gates: BTreeMap::new(),
             records: BTreeMap::new(),
             replacement_count: 0,
+            losses: BTreeSet::new(),
         };
         fixture.poll();
         fixture
@@ -332,6 +335,7 @@ impl AgentFixture {
                     self.agent.handle_lease_datagram(&reply, self.now);
                     self.agent.handle_timeout(self.now);
                 }
+                AgentAction::RecordLoss(vm) => drop(self.losses.insert(vm)),
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {

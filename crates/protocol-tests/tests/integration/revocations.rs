@@ -6,7 +6,7 @@ use epochwall_policy::{Direction, PacketHeader, RevocationRecord, protocol};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::LEVEL_3;
-use epochwall_protocol::messages::ContentSource;
+use epochwall_protocol::messages::{Arrival, ContentSource, GrantState, GrantView, Peer};
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables};
 
@@ -149,4 +149,42 @@ fn view_without_a_record_keeps_that_of_the_same_specification() {
     changes.vms[0].1.spec_version = 12;
     fixture.send_changes(changes);
     assert_eq!(fixture.records["vm"][1], RevocationRecord::from_pruned_revision(12));
+}
+
+#[test]
+fn view_without_an_arrival_has_a_loss_unless_its_vm_is_new_and_has_no_earlier_host() {
+    let has_loss = |arrival, is_older_than_session: bool, has_predecessor: bool| {
+        let mut fixture = AgentFixture::open_session();
+        let mut changes = fixture.describe_vm("vm", &[]);
+        let view = &mut changes.vms[0].1;
+        *view.arrival = arrival;
+        if is_older_than_session {
+            view.modified = 1;
+        }
+        if has_predecessor {
+            let peer = Peer { host: parse_id(HOSTS[1]), handoff_address: String::new() };
+            view.grants[0].state = GrantState::Pending;
+            view.grants.insert(0, GrantView { epoch: 7, state: GrantState::Revoked, peer: Some(peer) });
+        }
+        fixture.send_changes(changes);
+        fixture.losses.contains("vm")
+    };
+    assert!(has_loss(None, true, false) && has_loss(None, false, true));
+    assert!(!has_loss(None, false, false) && !has_loss(Some(Arrival::Placement), true, true));
+}
+
+#[test]
+fn table_of_an_earlier_process_has_a_loss_at_another_epoch_without_an_arrival() {
+    let has_loss = |epoch| {
+        let mut fixture = AgentFixture::open_session();
+        let mut changes = fixture.describe_vm("vm", &[]);
+        fixture.send_changes(changes.clone());
+        let label = fixture.agent.get_table_label(&parse_id("vm")).unwrap().clone();
+        let mut successor = AgentFixture::open_session();
+        successor.agent.inherit_table(parse_id("vm"), label, successor.now);
+        changes.vms[0].1.grants[0].epoch = epoch;
+        successor.send_changes(changes);
+        successor.losses.contains("vm")
+    };
+    assert_eq!([8, 10].map(has_loss), [false, true]);
 }

@@ -112,17 +112,19 @@ pub struct VmView {
     pub grants: Vec<GrantView>,
     /// Of `policies`. Without it, nothing is known through `spec_version`.
     pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
-    /// Absent if a placement has given the receiving host its newest grant, so that the guest starts there.
+    /// Of the receiving host's newest grant. Without it, the guest may have connections.
     pub arrival: Extension<Arrival, { tags::VM_ARRIVAL }>,
 }
 
-/// How a running guest, which may have connections, comes to a host.
+/// How a guest comes to a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Arrival {
     /// From another host.
     Migration,
-    /// It stays on the source of a migration.
-    Return,
+    /// It stays on the source of a migration, where it has been since that epoch. The host may have missed its arrival.
+    Return(Epoch),
+    /// It starts there, and so has no connections.
+    Placement,
 }
 
 impl VmView {

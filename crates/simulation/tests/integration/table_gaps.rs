@@ -94,3 +94,40 @@ fn target_whose_copy_is_from_before_a_recovery_of_the_source_has_a_gap() {
         assert!(scenario.count_table_losses(target, "vm") > 0);
     });
 }
+
+#[test]
+fn host_that_misses_an_arrival_and_the_next_staging_has_a_gap() {
+    for is_aborted in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+            let epoch = scenario.stage(target);
+            scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+            scenario.restart_node(source, Exit::Crash);
+            scenario.wait_for_gate(LEASE * 3, source);
+            scenario.finish(epoch, Cutover);
+            scenario.wait(LEASE * 3);
+            let next_epoch = scenario.prepare(third);
+            if is_aborted {
+                scenario.finish(next_epoch, Abort);
+            }
+            scenario.repair_all();
+            scenario.wait_for_gate(LEASE * 3, target);
+            assert!(scenario.count_table_losses(target, "vm") > 0);
+        });
+    }
+}
+
+#[test]
+fn aborts_after_an_arrival_leave_no_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        scenario.migrate(source, target);
+        for _ in 0..2 {
+            scenario.wait(LEASE);
+            let epoch = scenario.stage(third);
+            scenario.finish(epoch, Abort);
+            scenario.wait_for_gate(LEASE * 3, target);
+        }
+        assert!(!has_gap(scenario, target));
+    });
+}

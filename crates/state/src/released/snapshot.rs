@@ -222,7 +222,8 @@ struct Migration {
 impl From<Migration> for crate::Migration {
     fn from(Migration { source, target, epoch, result, handoff }: Migration) -> Self {
         let result = result.map(|(decision, revision)| (decision.into(), revision));
-        Self { source, target, epoch, result, handoff: handoff.map(Into::into), reverted_epoch: Default::default() }
+        let (reverted_epoch, arrival_epoch) = Default::default();
+        Self { source, target, epoch, result, handoff: handoff.map(Into::into), reverted_epoch, arrival_epoch }
     }
 }
 

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A late table drops TCP connections of which the port sees one direction, as with direct server return.
+
+Trigger: a VM has only an `allow-stateless` egress rule. Its source dies while it is staged, and after the cutover an unrelated UDP rule is added.
+Expected: its SYN-ACK is forwarded, since no rule has ever allowed inbound TCP. Got: it is dropped. --control: the source hands its table off.
+"""
+
+from fault_driver import build_rule
+from flow_driver import ACK, TCP, send_packet
+from history_driver import EGRESS, Cluster, run_case
+from known_driver import require
+from packet_driver import EGRESS_RULE
+
+SYN = 2
+
+
+def find_violation(is_control):
+    with Cluster() as cluster:
+        send_answer = lambda port: send_packet("host-1", "vm", EGRESS, TCP, 80, port, SYN | ACK)
+        cluster.create_vm("vm", "host-0", [{**EGRESS_RULE, "action": "allow-stateless"}])
+        epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
+        cluster.stop_nodes(*["host-0"] * (not is_control))
+        cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
+        require(send_answer(40000) == "forwarded", "the segment was dropped before the change")
+        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("unrelated", 9)]})
+        verdict = send_answer(40001)
+        return None if verdict == "forwarded" else f"the segment got {verdict}"
+
+
+run_case(find_violation)
