@@ -4,7 +4,7 @@
 
 In release 0.3 a log entry could give lease authority to any witness that appeared. A recovery from disk images of before that entry could not know the
 witnesses, so it fenced without them, and a host that was cut off with them kept forwarding after `200 enforced`
-([the first fix](bug-005-forgotten-witness-set.md), [the second](bug-total-rollback-forgets-witness-set.md)). Both fixes left evidence elsewhere: an announcement on every
+([the first fix](bugs/bug-005-forgotten-witness-set.md), [the second](bugs/bug-total-rollback-forgets-witness-set.md)). Both fixes left evidence elsewhere: an announcement on every
 voter, then on a majority of every earlier list of hosts. `rollback_of_voters_and_hosts_forgets_witness_set` rolls that evidence back too. The fixes also cost availability:
 no set while a voter or half of the hosts were down, and no recovery without half of the hosts.
 
@@ -70,6 +70,14 @@ retries. No host holds evidence. It finds no violation, and each removed rule ha
 The first versions of the model had two counterexamples of their own making: a stopped machine answered a fence, and a restart on the same machine did not wait out its predecessor.
 
 The random simulation changes slots, moves witnesses to other machines, and starts half of its clusters with open slots. `mutations/witness-slots.toml` has the rules of the code.
+
+## What an independent test found
+
+| Defect | Cause | Fix |
+|---|---|---|
+| `200 enforced` while a cut-off host forwarded (`second_machine_takes_witness_slot --changed-address`) | `set-witnesses` with a new address forgot the slot's machine. The second machine registered there, took the old name as "the same machine", and answered fences for the old set. The model has no addresses that change | Only a release changes a slot's machine |
+| A recovery admitted an unknown machine | An earlier era's release of a vacant slot left an occupant without a machine, which passed for a witness of 0.3 | The check depends on the registration alone |
+| A rolling restart left no dedicated witness, and a store outage then stopped traffic (`restarted_witness_loses_its_slot`) | A witness that could not lock its file, also for a missing directory, only warned and took a random machine id | It creates the directory, and otherwise exits. A store node still only warns |
 
 ## Zone witnesses
 
