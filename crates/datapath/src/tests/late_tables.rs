@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::Rule;
 
 use super::fixture::{TestVm, allow_port};
 use super::frames::{FAMILIES, Packet};
@@ -191,4 +192,47 @@ fn a_tcp_connection_of_release_0_3_against_a_local_one_needs_both_rules() {
         vm.set_rules(rule);
         vm.assert_dropped(&segment, ConnectionRevoked);
     }
+}
+
+#[test]
+fn the_complete_table_of_a_later_epoch_or_host_confirms_no_origin_of_an_earlier_one() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
+    let [mut target, mut next_target] = [(); 2].map(|()| TestVm::new(&rules));
+    for vm in [&mut target, &mut next_target] {
+        vm.set_late_gap(Some(Duration::ZERO));
+        vm.assert_forwarded(&request.to_reply());
+    }
+    next_target.receive_table(&target);
+    target.enter_next_epoch();
+    target.set_late_gap(Some(Duration::ZERO));
+    for mut vm in [target, next_target] {
+        vm.set_late_gap(None);
+        vm.assert_forwarded(&request);
+        vm.set_rules(&rules[1..]);
+        vm.assert_dropped(&request, ConnectionRevoked);
+    }
+}
+
+#[test]
+fn a_late_gap_becomes_a_loss_at_its_deadline() {
+    let (mut vm, reply) = (create_late_vm(), Packet::create_udp(IPV4, Egress, [53, 9], 0));
+    let gap = crate::LateGap { fence_time: vm.pipeline.now, deadline: Duration::ZERO };
+    vm.gate.connections.set_epoch(vm.gate.epoch, Some(gap));
+    vm.gate.connections.expire_late_gap();
+    vm.assert_dropped(&reply, ConnectionRevoked);
+    vm.advance_seconds(182);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn a_loss_covers_a_protocol_without_ports_for_its_own_timeout() {
+    let rules = [Ingress, Egress].map(|direction| Rule { protocol: Some(47), ..allow_port(direction, 0) });
+    let (mut vm, reply) = (TestVm::new(&rules), Packet::new(IPV4, Egress, 47, &[0; 12]));
+    vm.gate.connections.record_loss();
+    vm.set_rules(&rules[1..]);
+    vm.advance_seconds(590);
+    vm.assert_dropped(&reply, ConnectionRevoked);
+    vm.advance_seconds(70);
+    vm.assert_forwarded(&reply);
 }
