@@ -33,6 +33,7 @@ TESTED_CRATES = [
     "relay-core",
     "agent-core",
     "datapath",
+    "policy",
 ]
 CHECK_TIMEOUT_SECONDS = 900
 # The number of seeds that run before the scripted tests.
