@@ -1,6 +1,6 @@
 //! The witness slots around a recovery.
 
-use epochwall_lease::{LeaseCommand, SlotCommand, SlotState};
+use epochwall_lease::{LeaseCommand, MAX_RAISED_LEASE, SlotCommand, SlotState};
 use epochwall_protocol::messages::SetStatus;
 use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
@@ -185,5 +185,20 @@ fn hosts_keep_their_leases_at_witnesses_that_a_recovered_store_cannot_reach() {
         scenario.wait(LEASE * 3);
         scenario.repair_all();
         scenario.enforce_change("web", LEASE * 3);
+    });
+}
+
+#[test]
+fn recovery_of_a_restore_counts_recorded_witnesses_that_have_no_slot() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let (backup, old_members) = (scenario.take_backup(), scenario.list_witness_members());
+        scenario.give_slots_to_spares(3);
+        scenario.wait(LEASE * 3);
+        assert!(scenario.list_witness_members().iter().all(|member| !old_members.contains(member)));
+        scenario.restore_with_attestation(backup);
+        scenario.wait(LEASE);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        scenario.enforce_change("web", MAX_RAISED_LEASE + LEASE * 3);
     });
 }

@@ -7,7 +7,7 @@
 //! A recovery lists the witness slots as a set. The log may also lack witnesses, which no fence can then cover.
 //! [`UnlistedSets`] decides that part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwall_lease::{LeaseCommand, WitnessStatus, get_unlisted_set_id};
@@ -108,6 +108,8 @@ pub(crate) struct Verification {
     pub history_started_at: Option<Time>,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
+    /// Unlike `witnesses`, includes unregistered processes. A set of an earlier history can have members without a slot.
+    era_holders: BTreeSet<(Id, String)>,
     unlisted_sets: UnlistedSets,
     /// A lease that no witness accounts for may be valid until this time.
     lease_end: Time,
@@ -131,6 +133,7 @@ impl Verification {
             is_new_leader: true,
             history_started_at: None,
             witnesses: BTreeMap::new(),
+            era_holders: BTreeSet::new(),
             lease_end: now,
             earlier_store: None,
             proof: None,
@@ -190,7 +193,7 @@ impl Verification {
     }
 
     fn record_witness_view(&mut self, state: &State, view: &WitnessView) {
-        self.unlisted_sets.record_view(state, view, |member| had_era(&self.witnesses, state, member, Time::MAX));
+        self.unlisted_sets.record_view(state, view, |member| self.era_holders.contains(&build_key(state, member)));
     }
 
     pub fn record_abandoned_session(&mut self, state: &State, id: &Id, session: &AbandonedSession) {
@@ -235,13 +238,15 @@ impl Verification {
             self.record_position(state, id, position);
             if (position.history, position.era) == (state.history, state.lineage.get_era()) {
                 // A process that is not registered may be a second one for its slot.
-                if state.lineage.continuity != Continuity::Recovered
-                    || state.leases.is_process_registered(id, status.nonce)
-                {
-                    self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
+                let is_trusted = state.lineage.continuity != Continuity::Recovered
+                    || state.leases.is_process_registered(id, status.nonce);
+                let key = (id.clone(), status.address.clone());
+                if is_trusted {
+                    self.witnesses.entry(key.clone()).or_insert(now);
                 }
-                // The backup may predate this witness's set.
-                if state.lineage.continuity == Continuity::Restored {
+                self.era_holders.insert(key);
+                // The backup may predate this witness's set. A recovery can interrupt the restore.
+                if state.lineage.continuity == Continuity::Restored || state.leases.find_unlisted_set().is_some() {
                     let limit = add_drift_margin(state.leases.get_max_lease_of_any_history());
                     self.lease_end = self.lease_end.max(now + status.inherited_wait.min(limit));
                 }
@@ -284,7 +289,7 @@ impl Verification {
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
             self.lease_end = self.lease_end.max(now + add_drift_margin(state.leases.get_longest_lease()));
         }
-        let has_era = |member: &Member| had_era(&self.witnesses, state, member, Time::MAX);
+        let has_era = |member: &Member| self.era_holders.contains(&build_key(state, member));
         let unlisted_suspension = self.unlisted_sets.find_suspension(state, has_era, now);
         let fenced_set = state.leases.find_unlisted_set().filter(|_| unlisted_suspension.is_none());
         self.suspension = self.find_suspension(state, acknowledgements, unlisted_suspension, now);
@@ -364,6 +369,11 @@ impl Verification {
 }
 
 fn had_era(witnesses: &BTreeMap<(Id, String), Time>, state: &State, member: &Member, time: Time) -> bool {
+    witnesses.get(&build_key(state, member)).is_some_and(|since| *since <= time)
+}
+
+/// Returns the id and the address of the process that answers for `member`.
+fn build_key(state: &State, member: &Member) -> (Id, String) {
     let Member { id, address, .. } = state.leases.resolve_member(member);
-    witnesses.get(&(id, address)).is_some_and(|since| *since <= time)
+    (id, address)
 }
