@@ -36,8 +36,8 @@ TESTED_CRATES = [
     "policy",
 ]
 CHECK_TIMEOUT_SECONDS = 900
-# The number of seeds that run before the scripted tests.
-FIRST_SEED_COUNT = 500
+# The number of seeds in one check. The first batch runs before the scripted tests.
+SEED_BATCH_SIZE = 500
 FUNCTION_PATTERN = re.compile(r"^( *)(?:pub(?:\(\w+\))? )?fn ((?:(?!;\n).)*?)\{\n(.*?)^\1\}$", re.MULTILINE | re.DOTALL)
 SELECTOR_SOURCE = """
 static MUTATION: std::sync::LazyLock<usize> =
@@ -138,14 +138,17 @@ def build_executables(workspace: Path, sources: dict[str, str], job_count: int) 
 
 def list_simulation_checks(executables: Executables, mutation: Mutation, seed_count: int) -> list[list[str]]:
     """Returns the commands for the named test, the first random seeds, the scripted tests and the other seeds."""
-    first_count = min(seed_count, FIRST_SEED_COUNT)
     simulate = [executables.simulate, "--max-failures=1", "--threads=1"]
+    batches = [
+        [*simulate, f"--first-seed={first_seed}", f"--seeds={min(SEED_BATCH_SIZE, seed_count - first_seed)}"]
+        for first_seed in range(0, seed_count, SEED_BATCH_SIZE)
+    ]
     skips = ["--skip=_model::", "--skip=random_runs_keep_every_promise"]
     return [
         *([test, mutation.test] for test in executables.tests if mutation.test),
-        [*simulate, f"--seeds={first_count}"],
+        *batches[:1],
         *([test, *skips] for test in executables.tests),
-        [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
+        *batches[1:],
     ]
 
 
@@ -186,7 +189,7 @@ def find_detection(mutation_index: int, checks: list[list[str]]) -> str | None:
 
 
 def main() -> int:
-    # With more workers than CPUs, the control's seeds would exceed CHECK_TIMEOUT_SECONDS.
+    # With more workers than CPUs, the scripted tests could exceed CHECK_TIMEOUT_SECONDS.
     worker_count = min(8, len(os.sched_getaffinity(0)))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rule", default="", help="check only the rules that match this regular expression")
