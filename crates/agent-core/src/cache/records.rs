@@ -48,9 +48,10 @@ impl<I: RuleIndex> CachedDependency<I> {
         }
     }
 
-    /// Does nothing unless the record is at the base of `edit`.
+    /// Does nothing unless the record has the base of `edit`, and lacks its version. A fetched record can lie between the two:
+    /// it is of the store's newest version, which a recovery may have lost.
     pub(super) fn record_edit(&mut self, id: &DependencyId, edit: &Edit<Delta>) {
-        if edit.base == self.record.version {
+        if (edit.base..edit.version).contains(&self.record.version) {
             let item_count = self.count_items();
             edit.delta.add_to_record(&mut self.record.record, edit.version, id, item_count);
             self.record.version = edit.version;

@@ -2,11 +2,13 @@
 
 use std::net::IpAddr;
 
+use epochwall_encoding::Extension;
 use epochwall_policy::{Direction, PacketHeader, RevocationRecord, protocol};
 use epochwall_protocol::Revision;
-use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::feature_level::LEVEL_3;
-use epochwall_protocol::messages::{Arrival, ContentSource, GrantState, GrantView, Peer};
+use epochwall_protocol::messages::{Arrival, Body, ContentSource, GrantState, GrantView, Peer, RelayToAgent};
+use epochwall_protocol::revocations::VersionedRecord;
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables};
 
@@ -134,6 +136,23 @@ fn host_prunes_what_arrives_without_a_record_and_follows_the_later_edits() {
     fixture.answer_fetch(13, &[7]);
     fixture.finish_build(&[7]);
     assert_eq!(describe_gate(&fixture)[0], (13, 13));
+}
+
+#[test]
+fn record_of_a_lost_version_follows_the_edits_of_the_recovered_log() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.announce_version(POLICY, ContentSource::Body);
+    let (link, key) = fixture.take_only_fetch();
+    let lost_record = VersionedRecord { version: 12, record: RevocationRecord::default() };
+    let rules = Some((11, Content::Rules(build_rules([7]))));
+    fixture.receive(link, RelayToAgent::Body(Body { key, rules, revocations: Extension::new(lost_record) }));
+    fixture.finish_build(&[7]);
+    // An entry of the recovered log that does not concern the policy.
+    let changes = fixture.describe_vm("other", &[]);
+    fixture.send_changes(changes);
+    fixture.edit_policy(&[7], &[]);
+    fixture.finish_build(&[]);
+    assert_eq!(describe_record(&fixture.records["vm"][0]), (0, 13));
 }
 
 #[test]
