@@ -141,7 +141,8 @@ impl Membership {
         let Context { table, sets, now, .. } = *context;
         self.retirements.retain(|id, _| table.list_sets().iter().any(|set| set.id == *id));
         for (set, tags) in table.list_sets().iter().zip(sets) {
-            let lease = add_drift_margin(table.get_longest_lease());
+            let is_covered = is_covered_by_current_set(table, set);
+            let lease = if is_covered { Duration::ZERO } else { add_drift_margin(table.get_longest_lease()) };
             let wait = match set.status {
                 SetStatus::Replaced { revision } if input.acknowledged_view_revision >= revision => lease,
                 // The leader's verification retires it.
@@ -227,6 +228,13 @@ fn has_left_other_history(table: &LeaseTable, links: &WitnessLinks, set: &Witnes
         status.table.is_some_and(|(history, _)| history == table.get_history()) && status.inherited_wait.is_zero()
     };
     tags.iter().filter_map(|&tag| links.find_status(tag)).filter(has_left).count() >= set.get_majority()
+}
+
+/// Returns whether the replaced `set` differs from the current one only in failure domains. A witness's answer to a fence
+/// covers its approvals for every set, so the fences of the current set outlast the leases of `set`.
+fn is_covered_by_current_set(table: &LeaseTable, set: &WitnessSet) -> bool {
+    let current_tags = table.get_current_members(set.kind).iter().map(Member::compute_tag);
+    matches!(set.status, SetStatus::Replaced { .. }) && set.members.iter().map(Member::compute_tag).eq(current_tags)
 }
 
 /// Returns whether a suspension still depends on `set`. The wait before its retirement runs meanwhile.

@@ -202,3 +202,22 @@ fn recovery_of_a_restore_counts_recorded_witnesses_that_have_no_slot() {
         scenario.enforce_change("web", MAX_RAISED_LEASE + LEASE * 3);
     });
 }
+
+#[test]
+fn late_witness_leaves_no_replaced_set_for_a_lease() {
+    run_scenario(Config::default(), |scenario| {
+        let mut witnesses = scenario.list_dedicated_witnesses();
+        let late_witness = witnesses.next().unwrap();
+        stop_witnesses(scenario);
+        scenario.require_full_availability();
+        witnesses.for_each(|witness| scenario.repair(Fault::Stopped(witness, Exit::Crash)));
+        scenario.run_until(LEASE, has_witnesses).unwrap();
+        let list_set_ids =
+            |cluster: &Cluster| Vec::from_iter(cluster.get_state().leases.list_sets().iter().map(|set| set.id));
+        let incomplete_set = *list_set_ids(scenario).last().unwrap();
+        scenario.wait(LEASE * 2);
+        scenario.repair(Fault::Stopped(late_witness, Exit::Crash));
+        scenario.run_until(LEASE / 2, |cluster| !list_set_ids(cluster).contains(&incomplete_set)).unwrap();
+        scenario.wait(LEASE * 2);
+    });
+}
