@@ -166,7 +166,7 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Returns the announced version, and its index if that exists.
     pub fn get_current(&self, id: &DependencyId) -> (Revision, Option<Index<I>>) {
-        let Some(entry) = self.entries.get(id) else { return (0, None) };
+        let Some(entry) = self.entries.get(id) else { return (Revision::ZERO, None) };
         (entry.announced, entry.get_current_index())
     }
 
@@ -199,7 +199,7 @@ impl<I: RuleIndex> DependencyCache<I> {
     /// Returns whether the announced version is indexed.
     pub fn announce_version(&mut self, update: &DependencyUpdate) -> bool {
         let entry = self.entries.entry(update.id.clone()).or_insert_with(|| CachedDependency {
-            announced: 0,
+            announced: Revision::ZERO,
             content: None,
             edits: VecDeque::new(),
             index: None,
@@ -258,7 +258,7 @@ impl<I: RuleIndex> DependencyCache<I> {
 
 impl<I: RuleIndex> CachedDependency<I> {
     fn get_content_version(&self) -> Revision {
-        self.content.as_ref().map_or(0, |(version, _)| *version)
+        self.content.as_ref().map_or(Revision::ZERO, |(version, _)| *version)
     }
 
     fn count_items(&self) -> usize {
@@ -283,7 +283,7 @@ impl<I: RuleIndex> CachedDependency<I> {
     }
 
     fn get_index_version(&self) -> Revision {
-        self.index.as_ref().map_or(0, |(version, _)| *version)
+        self.index.as_ref().map_or(Revision::ZERO, |(version, _)| *version)
     }
 
     fn get_current_index(&self) -> Option<Index<I>> {

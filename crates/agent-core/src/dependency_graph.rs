@@ -177,7 +177,10 @@ impl DependencyGraph {
             list_version: view.spec_version.max(self.fleet.version),
             list_records: [
                 self.fleet.get_record(),
-                view.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(view.spec_version)),
+                view.revocations
+                    .0
+                    .clone()
+                    .unwrap_or_else(|| RevocationRecord::from_pruned_revision(view.spec_version.0)),
             ],
         }
     }

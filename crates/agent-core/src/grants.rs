@@ -175,7 +175,8 @@ impl<I: RuleIndex> Agent<I> {
         }
         let Some(vm) = self.vms.get(id) else {
             // No view tells this host what has become of a release from before it discarded its VMs.
-            let has_discarded_vms = self.is_stopping || self.get_session_key().is_none_or(|session| session.id > epoch);
+            let has_discarded_vms = self.is_stopping
+                || self.get_session_key().is_none_or(|session| session.id.to_revision() > epoch.to_revision());
             return Err(match has_discarded_vms && !self.has_unreleased_orphan(id) {
                 true => ReleaseError::OutcomeUnknown { vm: id.clone(), epoch },
                 false => ReleaseError::NotActive(id.clone()),
@@ -209,7 +210,7 @@ impl<I: RuleIndex> Agent<I> {
         };
         let version = self.vms.get(vm).filter(|vm| has_epoch(vm)).and_then(|vm| vm.versions.get_ready_version());
         // The sender of a late table waits for any version as the sign of its admission.
-        version.or(self.table_records.get(vm).filter(|record| record.has_relay()).map(|_| 0))
+        version.or(self.table_records.get(vm).filter(|record| record.has_relay()).map(|_| Revision::ZERO))
     }
 
     pub fn handle_peer_version(&mut self, vm: &Id, epoch: Epoch, version: Option<Revision>) {
@@ -232,7 +233,7 @@ impl<I: RuleIndex> Agent<I> {
         match &self.session {
             Some(session) if session.key.history != history => TransferAdmission::Refused,
             Some(_) if self.is_table_relayed(sender, vm, epoch, now) => TransferAdmission::Accepted,
-            Some(session) if session.received >= epoch => match self.vms.get(vm) {
+            Some(session) if session.received >= epoch.to_revision() => match self.vms.get(vm) {
                 Some(vm) if is_admitted(vm) => TransferAdmission::Accepted,
                 _ => TransferAdmission::Refused,
             },

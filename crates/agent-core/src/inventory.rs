@@ -178,7 +178,7 @@ mod tests {
             position: Position::default(),
             vms: Vec::new(),
             versions: Vec::new(),
-            fleet_version: 0,
+            fleet_version: Revision::ZERO,
             lease_deadline: Some(Duration::from_secs(DEADLINE_SECONDS)),
             lease_duration: Duration::from_secs(6),
             unix_deadline: Some(Duration::from_secs(UNIX_DEADLINE_SECONDS)),

@@ -243,7 +243,7 @@ impl<I: RuleIndex> Agent<I> {
             table_records: BTreeMap::new(),
             unreleased_orphans: Vec::new(),
             completed_releases: CompletedReleases::default(),
-            previous_boot_revision: 0,
+            previous_boot_revision: Revision::ZERO,
             table_deadline: None,
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
@@ -329,7 +329,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
-        let revision = self.session.as_ref().map_or(0, |session| session.received);
+        let revision = self.session.as_ref().map_or(Revision::ZERO, |session| session.received);
         for (policy, version, index) in self.cache.handle_built(build, index) {
             self.vms.supply_index(&policy, version, &(index, self.cache.get_record(&policy, version)), revision);
         }

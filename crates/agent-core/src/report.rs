@@ -70,7 +70,10 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Returns the revision through which the agent has reported every change of this host enforced.
     pub fn get_applied_revision(&self) -> Revision {
-        self.session.as_ref().and_then(|session| session.report.as_ref()).map_or(0, Report::get_enforced_revision)
+        self.session
+            .as_ref()
+            .and_then(|session| session.report.as_ref())
+            .map_or(Revision::ZERO, Report::get_enforced_revision)
     }
 
     /// Returns the revision without which the witnesses do not renew the lease.
@@ -201,7 +204,7 @@ impl<I: RuleIndex> HostedVm<I> {
     }
 
     fn build_status(&self, id: &Id, has_lease: bool) -> VmStatus {
-        let epoch = self.view.get_newest_own_grant().map_or(0, |grant| grant.epoch);
+        let epoch = self.view.get_newest_own_grant().map_or(Epoch::ZERO, |grant| grant.epoch);
         let transfer = self.grants.transfer.as_ref();
         let is_staged = self.view.find_own_grant(epoch).is_some_and(|grant| grant.state == GrantState::Staged);
         let holds_handoff = is_staged && self.grants.permitted_epoch == Some(epoch);

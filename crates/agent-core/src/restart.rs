@@ -110,7 +110,7 @@ impl<I: RuleIndex> Agent<I> {
                     .iter()
                     .map(|(id, record)| (id.clone(), record.state.clone()))
                     .collect(),
-                term: self.get_position().map_or(0, |position| position.term),
+                term: self.get_position().map_or(Term::ZERO, |position| position.term),
                 final_views: self.final_views.clone(),
                 completed_releases: self.completed_releases.clone(),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
@@ -184,11 +184,11 @@ impl<I: RuleIndex> Agent<I> {
                 grants.transfer = None;
             }
             grants.predecessors = predecessors.remove(&id).unwrap_or_default();
-            agent.vms.set_view(&id, view, 0).grants = grants;
+            agent.vms.set_view(&id, view, Revision::ZERO).grants = grants;
             agent.vms.get_mut(&id).expect("the VM was just added").is_inherited = true;
         }
         let (fleet, references) = (Some(saved.graph.fleet.clone()), saved.graph.list_references());
-        agent.vms.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, 0);
+        agent.vms.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, Revision::ZERO);
         agent.vms.add_versions(&agent.cache);
         for id in agent.vms.keys().cloned().collect::<Vec<_>>() {
             agent.follow_grants(&id, now);
@@ -203,6 +203,7 @@ impl<I: RuleIndex> Agent<I> {
 mod tests {
     use epochwall_lease::{LeaseCommand, LeaseTable, Renewer};
     use epochwall_protocol::messages::{GrantState, *};
+    use epochwall_protocol::{Epoch, SessionId};
 
     use super::*;
 
@@ -233,11 +234,15 @@ mod tests {
     #[test]
     fn final_view_survives_a_reload_unless_its_session_is_from_release_0_1() {
         let mut leases = LeaseTable::new(1, Time::from_secs(5));
-        leases.apply(5, &LeaseCommand::InstallSecret([0; 32]));
-        let renewer = Renewer::new(leases.get_session_terms(0, 1).unwrap(), leases.get_witness_view(), Time::ZERO);
+        leases.apply(Revision(5), &LeaseCommand::InstallSecret([0; 32]));
+        let renewer =
+            Renewer::new(leases.get_session_terms(0, SessionId(1)).unwrap(), leases.get_witness_view(), Time::ZERO);
         for (renewer, expected_count) in [(None, 0), (Some(renewer), 1)] {
             let mut agent = Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO);
-            agent.session = Some(Session { renewer, ..Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4) });
+            agent.session = Some(Session {
+                renewer,
+                ..Session::new(SessionKey { history: 1, id: SessionId(1) }, Time::MAX, Revision(4))
+            });
             agent.record_final_view();
             assert!(agent.list_final_views(0..2).is_empty(), "the session of history 1 continues");
             agent.adopt_session(2, None);
@@ -252,23 +257,23 @@ mod tests {
         let source = Peer { host: "source".parse().unwrap(), handoff_address: String::new() };
         let view = VmView {
             arrival: Default::default(),
-            modified: 4,
-            spec_version: 3,
+            modified: Revision(4),
+            spec_version: Revision(3),
             tenant: id.clone(),
             policies: Vec::new(),
             operator_policy_count: 0,
             identity: Default::default(),
             grants: vec![
-                GrantView { epoch: 3, state: GrantState::Active, peer: Some(source) },
-                GrantView { epoch: 4, state: GrantState::Staged, peer: None },
+                GrantView { epoch: Epoch(3), state: GrantState::Active, peer: Some(source) },
+                GrantView { epoch: Epoch(4), state: GrantState::Staged, peer: None },
             ],
             revocations: Default::default(),
         };
-        for (permitted_epoch, expected_deadline) in [(None, Some(Time::MAX)), (Some(4), None)] {
+        for (permitted_epoch, expected_deadline) in [(None, Some(Time::MAX)), (Some(Epoch(4)), None)] {
             let saved = SavedAgent {
-                session: Some(Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4)),
+                session: Some(Session::new(SessionKey { history: 1, id: SessionId(1) }, Time::MAX, Revision(4))),
                 vms: vec![(id.clone(), view.clone(), GrantTracker { permitted_epoch, ..GrantTracker::default() })],
-                table_records: BTreeMap::from([(id.clone(), ConnectionTableRecord::new(4, false))]),
+                table_records: BTreeMap::from([(id.clone(), ConnectionTableRecord::new(Epoch(4), false))]),
                 additions: None,
                 ..Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO).save()
             };

@@ -178,7 +178,7 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     pub fn get_current_version(&self) -> Revision {
-        self.versions.back().map_or(0, |last| last.version)
+        self.versions.back().map_or(Revision::ZERO, |last| last.version)
     }
 
     /// Returns the first version if all of its dependencies are indexed.

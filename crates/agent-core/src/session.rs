@@ -47,7 +47,7 @@ impl Session {
             lease_deadline,
             received,
             era: 0,
-            term: 0,
+            term: Term::ZERO,
             report: None,
             early_effects: BTreeMap::new(),
         }
@@ -61,7 +61,7 @@ impl Session {
     pub fn enter_era(&mut self, era: Era) {
         if std::mem::replace(&mut self.era, era) != era {
             self.early_effects.clear();
-            self.term = 0;
+            self.term = Term::ZERO;
         }
         if let Some(renewer) = &mut self.renewer {
             renewer.set_era(era);
@@ -200,7 +200,7 @@ impl<I: RuleIndex> Agent<I> {
         let is_own = |(offer, _): &(&SessionOffer, _)| offer.nonce == self.secrets.get_nonce() && !self.is_stopping;
         let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
         self.cache.enter_history(history);
-        let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, 0));
+        let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, Revision::ZERO));
         let deadline = session.lease_deadline;
         session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
         self.set_witness_view(&offer.witnesses);

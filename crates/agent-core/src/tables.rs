@@ -45,7 +45,7 @@ impl TableLabel {
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
-        self.spec_version.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
+        self.spec_version.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch.to_revision()))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
@@ -80,7 +80,10 @@ fn may_have_connections(view: &VmView, own: &GrantView, session_id: SessionId) -
     match *view.arrival {
         Some(arrival) => arrival != Arrival::Placement,
         // A gap would drop the first queries of each new VM, so one that is newer than the session needs another host's grant.
-        None => get_existence_revision(view) < session_id || view.list_predecessors(own.epoch).next().is_some(),
+        None => {
+            get_existence_revision(view) < session_id.to_revision()
+                || view.list_predecessors(own.epoch).next().is_some()
+        }
     }
 }
 
@@ -180,7 +183,8 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Says that this is the first process since the host's boot. Call it after [`Self::inherit_position`].
     pub fn record_reboot(&mut self) {
-        self.previous_boot_revision = self.abandoned_session.as_ref().map_or(0, |session| session.position.revision);
+        self.previous_boot_revision =
+            self.abandoned_session.as_ref().map_or(Revision::ZERO, |session| session.position.revision);
     }
 
     pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
@@ -233,7 +237,7 @@ impl<I: RuleIndex> Agent<I> {
                                 history,
                                 vm: id.clone(),
                                 epoch: record.epoch,
-                                version: 0,
+                                version: Revision::ZERO,
                                 caveats: Default::default(),
                             },
                         ));
@@ -273,10 +277,10 @@ impl<I: RuleIndex> Agent<I> {
                     // Only a placement that no earlier session of this boot can have seen starts a guest without flows.
                     let has_loss = match own.state {
                         GrantState::Staged => vm.view.list_predecessors(own.epoch).next().is_none(),
-                        _ if own.epoch <= self.previous_boot_revision => false,
+                        _ if own.epoch <= Epoch::from_revision(self.previous_boot_revision) => false,
                         _ => {
                             may_have_connections(&vm.view, own, session_id)
-                                || own.epoch < session_id
+                                || own.epoch.to_revision() < session_id.to_revision()
                                 || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
                         }
                     };

@@ -29,16 +29,19 @@ impl<I: RuleIndex> Agent<I> {
 
     pub(super) fn record_acknowledged_ages(&mut self, changes: &RuleChanges, now: Time) {
         if let Some(ages) = &*changes.acknowledged_ages {
-            self.timelines.acknowledged.merge_ages(ages, to_milliseconds(now));
+            self.timelines.acknowledged.merge_ages(
+                &Vec::from_iter(ages.iter().map(|&(age, revision)| (age, revision.0))),
+                to_milliseconds(now),
+            );
         }
     }
 
     pub(super) fn expire_records(&mut self, now: Time) {
         let Timelines { received, expired_revision, .. } = &mut self.timelines;
-        received.add_checkpoint(to_milliseconds(now), self.session.as_ref().map_or(0, |session| session.received));
+        received.add_checkpoint(to_milliseconds(now), self.session.as_ref().map_or(0, |session| session.received.0));
         let revision = received.find_expired_revision(to_milliseconds(now));
-        if std::mem::replace(expired_revision, revision) < revision {
-            self.cache.expire_records(revision);
+        if std::mem::replace(expired_revision, Revision(revision)) < Revision(revision) {
+            self.cache.expire_records(Revision(revision));
         }
     }
 }

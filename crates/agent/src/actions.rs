@@ -104,7 +104,7 @@ impl AgentNode {
                     }
                 };
                 let vm = handoff.vm.clone();
-                core.tables[&vm].record_gate_version(handoff.version);
+                core.tables[&vm].record_gate_version(handoff.version.0);
                 transfer.finish(handoff, core.traffic.hash_tenant(&vm));
                 transfer.set_traffic(self.sample_traffic(core, &vm, false));
                 core.traffic.mark_handed_off(vm.clone());
@@ -125,7 +125,7 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
         GateIndex::Rules(index) => epochwall_datapath::GateIndex::Policy(index.0),
         GateIndex::Addresses(set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(set)),
     };
-    epochwall_datapath::IndexReplacement { vm, version, position, index, record }
+    epochwall_datapath::IndexReplacement { vm, version: version.0, position, index, record }
 }
 
 impl AgentCore {
@@ -147,8 +147,8 @@ impl AgentCore {
         epochwall_datapath::Gate {
             connections: self.tables[&vm].clone(),
             vm,
-            epoch,
-            version,
+            epoch: epoch.0,
+            version: version.0,
             identity,
             policies,
             tiers: epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count },

@@ -26,8 +26,8 @@ impl LoggedState {
 
     pub fn log_changes(self, agent: &Agent<Index>, now: Time) {
         match (self.session, agent.get_session_key()) {
-            (old, Some(new)) if old != Some(new) => tracing::info!(session = new.id, "session opened"),
-            (Some(old), None) => tracing::info!(session = old.id, "session ended; every gate is closed"),
+            (old, Some(new)) if old != Some(new) => tracing::info!(session = %new.id, "session opened"),
+            (Some(old), None) => tracing::info!(session = %old.id, "session ended; every gate is closed"),
             _ => {}
         }
         if !self.lease_deadline.is_zero() && self.lease_deadline < now && agent.has_lease(now) {
@@ -35,7 +35,7 @@ impl LoggedState {
         }
         if let Some(required) = agent.get_required_revision().filter(|_| self.required_revision.is_none()) {
             let applied = agent.get_applied_revision();
-            tracing::warn!(required, applied, "the witnesses renew the lease only once an overdue change is enforced");
+            tracing::warn!(%required, %applied, "the witnesses renew the lease only once an overdue change is enforced");
         }
         let (primary_link, address) = agent.get_primary_link().unzip();
         if primary_link != self.primary_link {

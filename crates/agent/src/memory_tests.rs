@@ -4,6 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
 use epochwall_agent_core::TableLabel;
+use epochwall_protocol::Epoch;
 
 use super::*;
 
@@ -55,7 +56,7 @@ fn dropped_tables_leave_no_memory_for_their_vm_ids() {
     let live_bytes = [0..100, 100..1100].map(|indexes| {
         for vm in indexes.map(|index| format!("vm-{index:032}").parse::<Id>().unwrap()) {
             core.start_vm_state(&datapath, vm.clone());
-            core.label_table(vm.clone(), TableLabel::new(1, 1));
+            core.label_table(vm.clone(), TableLabel::new(1, Epoch(1)));
             core.remove_vm_state(&vm);
         }
         LIVE_BYTES.get()

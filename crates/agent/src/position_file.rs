@@ -9,8 +9,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochwall_protocol::compute_digest;
 use epochwall_protocol::lineage::Position;
+use epochwall_protocol::{Revision, Term, compute_digest};
 use tokio::sync::{Notify, watch};
 
 const FILE_NAME: &str = "position";
@@ -90,7 +90,7 @@ async fn run_file_operation(path: &Path, operation: impl FnOnce(&Path) -> io::Re
 }
 
 fn write_position(path: &Path, Position { history, era, revision, term }: Position) -> io::Result<()> {
-    let fields = [history, era, revision, term].map(u64::to_le_bytes).concat();
+    let fields = [history, era, revision.0, term.0].map(u64::to_le_bytes).concat();
     let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
     file.write_all_at(&[&fields[..], &compute_digest(&fields)].concat(), 0)
 }
@@ -99,7 +99,12 @@ fn read_position(path: &Path) -> Option<Position> {
     let bytes = std::fs::read(path).ok()?;
     let (fields, digest) = bytes.split_first_chunk::<FIELD_BYTES>()?;
     let [history, era, revision, term] = std::array::from_fn(|index| u64::from_le_bytes(fields.as_chunks().0[index]));
-    digest.starts_with(&compute_digest(fields)).then_some(Position { history, era, revision, term })
+    digest.starts_with(&compute_digest(fields)).then_some(Position {
+        history,
+        era,
+        revision: Revision(revision),
+        term: Term(term),
+    })
 }
 
 #[cfg(test)]
@@ -110,7 +115,7 @@ mod tests {
     fn a_damaged_file_holds_no_position() {
         let directory = tempfile::tempdir().unwrap();
         let (path, position) =
-            (directory.path().join(FILE_NAME), Position { history: 1, era: 2, revision: 3, term: 4 });
+            (directory.path().join(FILE_NAME), Position { history: 1, era: 2, revision: Revision(3), term: Term(4) });
         write_position(&path, position).unwrap();
         assert_eq!(PositionFile::open(directory.path()).get_position(), Some(position));
         let bytes = std::fs::read(&path).unwrap();

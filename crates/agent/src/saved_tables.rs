@@ -172,7 +172,8 @@ mod tests {
             (record.clone(), "boot", saved_at + MAX_AGE, 0),
             (record.clone(), "other", saved_at, 0),
         ] {
-            let chunks = decode_tables(&bytes, boot_id, now).remove(&("vm".parse().unwrap(), 7)).unwrap_or_default();
+            let chunks =
+                decode_tables(&bytes, boot_id, now).remove(&("vm".parse().unwrap(), Epoch(7))).unwrap_or_default();
             let table = datapath.create_connection_table();
             Source::Chunks(chunks).import_into(&table).unwrap();
             assert_eq!(table.get_counters().connections, expected_count);
@@ -183,7 +184,8 @@ mod tests {
     fn copies_of_different_epochs_or_histories_are_never_merged() {
         let vm: Id = "vm".parse().unwrap();
         let copies = [(1, 5, 'a'), (2, 7, 'b'), (1, 7, 'c'), (1, 6, 'd'), (1, 7, 'e')];
-        let copies = copies.map(|(history, epoch, source)| (vm.clone(), TableLabel::new(history, epoch), source));
-        assert_eq!(select_newest_copies(copies.into_iter())[&vm], (TableLabel::new(1, 7), vec!['c', 'e']));
+        let copies =
+            copies.map(|(history, epoch, source)| (vm.clone(), TableLabel::new(history, Epoch(epoch)), source));
+        assert_eq!(select_newest_copies(copies.into_iter())[&vm], (TableLabel::new(1, Epoch(7)), vec!['c', 'e']));
     }
 }

@@ -20,6 +20,7 @@ use az::WrappingAs;
 use epochwall_agent_core::TableLabel;
 use epochwall_datapath::{ConnectionTable, CopyHolder, Datapath, LateGap, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
+use epochwall_protocol::Epoch;
 
 use crate::{AgentCore, AgentNode};
 
@@ -153,7 +154,7 @@ fn parse_file_name(name: &str) -> Option<(Id, TableLabel, u32)> {
     let version = version.parse().ok().filter(|version| (1..=TABLE_FILE_VERSION).contains(version))?;
     let (vm, rest) = stem.rsplit_once('@')?;
     let (history, epoch) = rest.split_once('-')?;
-    Some((vm.parse().ok()?, TableLabel::new(history.parse().ok()?, epoch.parse().ok()?), version))
+    Some((vm.parse().ok()?, TableLabel::new(history.parse().ok()?, Epoch(epoch.parse().ok()?)), version))
 }
 
 fn read_label(table_path: &Path) -> Option<TableLabel> {
@@ -224,7 +225,7 @@ impl AgentCore {
     pub(crate) fn apply_table_label(&self, vm: &Id) {
         let Some((table, label)) = self.tables.get(vm).zip(self.agent.get_table_label(vm)) else { return };
         let create_gap = |deadline| LateGap { fence_time: label.get_fence_time(), deadline };
-        table.set_epoch(label.epoch, label.get_delivery_deadline().map(create_gap));
+        table.set_epoch(label.epoch.0, label.get_delivery_deadline().map(create_gap));
         table.set_released(label.may_deliver_table());
         table.set_copy_holder(CopyHolder::Source, label.may_return_to_source());
     }

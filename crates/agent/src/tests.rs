@@ -3,8 +3,8 @@
 use epochwall_agent_core::LISTED_STATUS_COUNT;
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_lease::{LeaseCommand, LeaseTable};
-use epochwall_protocol::compute_digest;
 use epochwall_protocol::messages::{GrantState, *};
+use epochwall_protocol::{Epoch, Revision, SessionId, compute_digest};
 use epochwall_transport::Role;
 
 use super::*;
@@ -12,24 +12,24 @@ use super::*;
 /// Returns a whole state with `vm_count` VMs, for the session that `nonce` requested.
 fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
     let mut table = LeaseTable::new(1, Duration::from_secs(5));
-    table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
-    let (terms, witnesses) = (table.get_session_terms(0, 2).unwrap(), table.get_witness_view());
+    table.apply(Revision(1), &LeaseCommand::InstallSecret([1; 32]));
+    let (terms, witnesses) = (table.get_session_terms(0, SessionId(2)).unwrap(), table.get_witness_view());
     let view = VmView {
         arrival: Default::default(),
-        modified: 3,
-        spec_version: 3,
+        modified: Revision(3),
+        spec_version: Revision(3),
         tenant: "acme".parse().unwrap(),
         policies: Vec::new(),
         operator_policy_count: 0,
         identity: Default::default(),
-        grants: vec![GrantView { epoch: 3, state: GrantState::Active, peer: None }],
+        grants: vec![GrantView { epoch: Epoch(3), state: GrantState::Active, peer: None }],
         revocations: Default::default(),
     };
     let vms = (0..vm_count).map(|index| (format!("vm-{index}").parse().unwrap(), view.clone())).collect();
     let (session, rules) = (Some(SessionOffer { nonce, terms, witnesses }), RuleChanges { vms, ..Default::default() });
     let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));
-    let effect = Arc::new(Effect { history: 1, era: 0, revision: 3, kind });
-    RelayToAgent::Update(vec![ChainedEffect { previous: 0, effect }])
+    let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(3), kind });
+    RelayToAgent::Update(vec![ChainedEffect { previous: Revision::ZERO, effect }])
 }
 
 #[tokio::test]

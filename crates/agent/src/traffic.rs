@@ -223,11 +223,15 @@ mod tests {
         let mut histories = TrafficHistories::default();
         histories.inherit_traffic(vm.clone(), traffic.clone(), None);
         assert!(histories.vms.values().all(|history| history.inherited.is_none()));
-        let baseline =
-            Some(Baseline { counters: VmCounters::default(), drop_sequence: 0, spec_version: 7, owned_epoch: None });
+        let baseline = Some(Baseline {
+            counters: VmCounters::default(),
+            drop_sequence: 0,
+            spec_version: Revision(7),
+            owned_epoch: None,
+        });
         histories.vms.insert(vm.clone(), TrafficHistory { baseline, ..TrafficHistory::default() });
         for (version, is_inherited) in [(6, false), (7, true)] {
-            histories.inherit_traffic(vm.clone(), traffic.clone(), Some(version));
+            histories.inherit_traffic(vm.clone(), traffic.clone(), Some(Revision(version)));
             assert_eq!(histories.vms[&vm].inherited.is_some(), is_inherited);
         }
     }

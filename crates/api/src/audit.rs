@@ -1,6 +1,7 @@
 //! Describes each write for the audit trail. Only its method, path and body are used, so a new operation needs no code.
 
 use epochwall_policy::Id;
+use epochwall_protocol::Revision;
 use epochwall_protocol::content::get_policy_owner;
 use epochwall_state::command::Command;
 use epochwall_state::{AuditNote, AuditScope};
@@ -30,7 +31,7 @@ impl Call {
 
     /// Records a write that is not a log entry itself, before it is carried out.
     pub async fn record_request(&self) -> Result<()> {
-        self.commit(Command::Acknowledge { through: 0, except: Vec::new() }).await.map(drop)
+        self.commit(Command::Acknowledge { through: Revision::ZERO, except: Vec::new() }).await.map(drop)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
-use epochwall_protocol::HostIndex;
+use epochwall_protocol::{HostIndex, Revision};
 use epochwall_state::command::Command;
 use epochwall_state::{State, Vm};
 use epochwall_store::Store;
@@ -138,7 +138,8 @@ impl Drop for WorkPermit {
         };
         runtime.spawn(async move {
             // This entry changes nothing, and is applied after the write.
-            let _ = store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await;
+            let _ =
+                store.submit(Command::Acknowledge { through: Revision::ZERO, except: Vec::new() }.into(), || ()).await;
             drop(permit);
         });
     }
@@ -171,6 +172,7 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use epochwall_policy::{Action, Direction, Reference, Rule, RuleSet};
+    use epochwall_protocol::Term;
     use epochwall_protocol::messages::VmSpec;
     use epochwall_state::command::Command;
     use epochwall_state::{Quota, Tables};
@@ -198,7 +200,7 @@ mod tests {
     fn write_of_a_vm_is_charged_for_the_references_of_its_policies() {
         let parse_id = |text: &str| text.parse::<Id>().unwrap();
         let mut state = State::from(Tables::new(1, Duration::from_secs(5)));
-        let mut apply = |command: Command| state.apply(1, Some(command.into())).0.unwrap();
+        let mut apply = |command: Command| state.apply(Term(1), Some(command.into())).0.unwrap();
         let mut rules = Vec::new();
         for index in 0..2_000 {
             let id = parse_id(&format!("acme.s{index}"));

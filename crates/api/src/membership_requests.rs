@@ -5,6 +5,7 @@
 //! is carried out again only while no other has begun since, because that cannot undo anything.
 
 use axum::http::StatusCode;
+use epochwall_protocol::Revision;
 use epochwall_state::command::{Command, Idempotency, Refusal, Request};
 use tokio::time::{sleep, timeout_at};
 
@@ -50,7 +51,7 @@ impl Call {
             Err(error) if is_repeat => return Err(error.with_unknown_state()),
             Err(error) => return Err(self.finalize_refusal(error).await),
         }
-        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        let no_change = Command::Acknowledge { through: Revision::ZERO, except: Vec::new() };
         let completion = Request { idempotency: Some(idempotency), ..self.build_bare_request(no_change) };
         let is_recorded = !self.has_left_cluster()
             && matches!(timeout_at(self.deadline, store.submit(completion, || ())).await, Ok(Ok(_)));

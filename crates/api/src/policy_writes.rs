@@ -167,7 +167,7 @@ fn describe_skipped_version(id: &DependencyId, version: Revision) -> ApiError {
 }
 
 fn get_base_version<C: Uploadable>(current: Option<&Versioned<C>>) -> Revision {
-    current.map_or(0, Versioned::get_version)
+    current.map_or(Revision::ZERO, Versioned::get_version)
 }
 
 fn count_chunk_bytes(chunk: &UploadChunk) -> usize {

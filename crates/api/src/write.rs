@@ -107,7 +107,7 @@ impl Attempt<'_> {
             predecessor: self.predecessor,
             is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
-            expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0),
+            expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0).map(Revision),
             ..self.call.build_bare_request(command)
         }
     }
@@ -156,11 +156,12 @@ impl Call {
 
     /// Answers a write whose change is committed.
     pub async fn await_completion(&self, outcome: Outcome, completion: Completion) -> Result<Response> {
-        let mut change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
+        let mut change =
+            Change { epoch: outcome.epoch.map(u64::from), ..Change::new(outcome.revision.0, ChangeState::Committed) };
         // `/v1/changes` cannot tell this write from a lost one with the same revision, nor a placement before a restore from
         // the restore itself, so the caller could not wait there.
         let is_ambiguous = |state: &Tables| {
-            let is_restored = state.is_restored_history() && outcome.revision == state.history;
+            let is_restored = state.is_restored_history() && outcome.revision == Revision(state.history);
             state.is_skipped(outcome.revision) || is_restored && !matches!(completion, Completion::Acknowledged)
         };
         if !self.parameters.should_wait && self.api.store.read_state(|state| is_ambiguous(state)) != Some(true) {
@@ -223,7 +224,7 @@ impl Call {
                     let guard = match command {
                         Command::RevokeToken { .. } => {
                             // This entry changes nothing, and follows a revocation that has timed out.
-                            let barrier = Command::Acknowledge { through: 0, except: Vec::new() };
+                            let barrier = Command::Acknowledge { through: Revision::ZERO, except: Vec::new() };
                             let flush_log = self.api.store.submit(barrier.into(), || ());
                             Some(attempt.run_until_deadline(self.api.token_revocation_lock.acquire(flush_log)).await??)
                         }
@@ -298,7 +299,7 @@ impl Call {
         {
             return Ok(());
         }
-        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        let no_change = Command::Acknowledge { through: Revision::ZERO, except: Vec::new() };
         match self
             .api
             .store
@@ -363,7 +364,7 @@ impl Call {
 
 /// Returns the first revision of the current history. A restored history starts at its own id, and a new one at 1.
 pub fn get_first_revision(tables: &Tables) -> Revision {
-    if tables.is_restored_history() { tables.history } else { 1 }
+    if tables.is_restored_history() { Revision(tables.history) } else { Revision(1) }
 }
 
 /// Returns the first `N` bytes of the SHA-256 digest of the concatenated `parts`.
@@ -391,7 +392,7 @@ pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>
             awaited_host_count: Some(status.awaited_hosts.len()),
             awaited_hosts: status.awaited_hosts.iter().take(NAMED_HOST_LIMIT).map(|host| host.id.clone()).collect(),
             blocking_witnesses: witnesses.into_iter().cloned().collect(),
-            ..Change::new(revision, ChangeState::Committed)
+            ..Change::new(revision.0, ChangeState::Committed)
         }
     }))
 }
@@ -404,12 +405,12 @@ pub fn find_progress_within_budget(api: &Api, revision: Revision) -> Result<Opti
     let progress = api.progress_budget.run_if_available(read_authority_clock(), || find_progress(&api.store, revision));
     progress.unwrap_or_else(|| {
         let is_acknowledged = api.store.read_leader(|leader, state, _| leader.is_acknowledged(state, revision))?;
-        Ok((!is_acknowledged).then(|| Change::new(revision, ChangeState::Committed)))
+        Ok((!is_acknowledged).then(|| Change::new(revision.0, ChangeState::Committed)))
     })
 }
 
 pub fn describe_unmet_condition(api: &Api, condition: &Condition, mut change: Change) -> Change {
-    if let Ok(Some(progress)) = find_progress_within_budget(api, change.revision) {
+    if let Ok(Some(progress)) = find_progress_within_budget(api, Revision(change.revision)) {
         return Change { epoch: change.epoch, ..progress };
     }
     // Every live holder has the change, so the host that the epoch is granted to is down or not yet ready.

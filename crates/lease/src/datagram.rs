@@ -97,22 +97,35 @@ impl Datagram {
             REQUEST | ROUND_TRIP_NOTICE | SERIAL_NOTICE => None,
             APPROVAL | EXTENSION => Some(Verdict::Approved {
                 lease: Duration::from_nanos(first),
-                floor_revision: second,
+                floor_revision: Revision(second),
                 is_extension: kind == EXTENSION,
             }),
-            REFUSAL => Some(Verdict::Refused { floor: Floor { session: first, revision: second } }),
+            REFUSAL => {
+                Some(Verdict::Refused { floor: Floor { session: SessionId(first), revision: Revision(second) } })
+            }
             _ => return None,
         };
         let host = (head >> 32) as HostIndex;
-        let claim = Floor { session, revision };
+        let claim = Floor { session: SessionId(session), revision: Revision(revision) };
         let sent_at = Duration::from_nanos(sent_at);
         let (contact_revision, term) = if verdict.is_none() { (first, second) } else { (0, 0) };
         // An encoded position implies its era by its term.
-        let term = if get_era(term) == era { term } else { 0 };
+        let term = if get_era(Term(term)) == era { term } else { 0 };
         let round_trip = (kind == ROUND_TRIP_NOTICE).then(|| Duration::from_nanos(first));
         let serial = (kind == SERIAL_NOTICE).then_some(SerialDigest(first));
-        let request =
-            Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip, serial };
+        let request = Request {
+            history,
+            era,
+            term: Term(term),
+            host,
+            claim,
+            set: Revision(set),
+            member,
+            sent_at,
+            contact_revision: Revision(contact_revision),
+            round_trip,
+            serial,
+        };
         Some((request, verdict))
     }
 }
@@ -132,24 +145,24 @@ impl Signer {
     }
 
     pub fn derive_session_key(&self, host: HostIndex, session: SessionId) -> Secret {
-        Secret(self.compute_digest(&[&host.to_le_bytes(), &session.to_le_bytes()]))
+        Secret(self.compute_digest(&[&host.to_le_bytes(), &session.0.to_le_bytes()]))
     }
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
             None => match (request.round_trip, request.serial) {
-                (None, None) => (REQUEST, request.contact_revision, request.term),
-                (None, Some(serial)) => (SERIAL_NOTICE, serial.0, request.term),
+                (None, None) => (REQUEST, request.contact_revision.0, request.term.0),
+                (None, Some(serial)) => (SERIAL_NOTICE, serial.0, request.term.0),
                 (Some(round_trip), _) => {
-                    (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term)
+                    (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term.0)
                 }
             },
             Some(Verdict::Approved { lease, floor_revision, is_extension }) => (
                 if is_extension { EXTENSION } else { APPROVAL },
                 lease.as_nanos().saturating_as::<u64>(),
-                floor_revision,
+                floor_revision.0,
             ),
-            Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
+            Some(Verdict::Refused { floor }) => (REFUSAL, floor.session.0, floor.revision.0),
         };
         let Request { history, era, host, claim, set, member, sent_at, .. } = *request;
         let head = u64::from(host) << 32 | u64::from(kind);
@@ -157,9 +170,9 @@ impl Signer {
             head,
             history,
             era,
-            claim.session,
-            claim.revision,
-            set,
+            claim.session.0,
+            claim.revision.0,
+            set.0,
             member,
             sent_at.as_nanos().saturating_as::<u64>(),
             first,

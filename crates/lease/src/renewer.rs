@@ -124,11 +124,11 @@ impl Renewer {
             relay_round_trip: None,
             serial: None,
             grant_count: 0,
-            claimed: 0,
+            claimed: Revision::ZERO,
             era: 0,
-            term: 0,
+            term: Term::ZERO,
             floor: Floor::default(),
-            contact_revision: 0,
+            contact_revision: Revision::ZERO,
             actions: VecDeque::new(),
         };
         renewer.set_view(view);
@@ -412,7 +412,7 @@ impl Renewer {
     /// Returns 90 to 100% of the renewal interval, so that hosts that start or recover together drift apart. The first
     /// interval spreads them at once.
     fn choose_interval(&self) -> Duration {
-        let seed = [self.terms.host.into(), self.terms.session, self.grant_count].map(u64::to_le_bytes);
+        let seed = [self.terms.host.into(), self.terms.session.0, self.grant_count].map(u64::to_le_bytes);
         let random = u32::from(compute_digest(seed.as_flattened())[0]);
         let interval = self.lease / RENEWALS_PER_LEASE;
         interval - interval * random / if self.grant_count == 1 { 256 } else { 2560 }
@@ -421,6 +421,8 @@ impl Renewer {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::SessionId;
+
     use epochwall_protocol::messages::{Member, SetKind};
 
     use super::*;
@@ -440,11 +442,11 @@ mod tests {
             nonce: 1,
             replaces: None,
         });
-        let installation = LeaseCommand::InstallSet { id: 4, kind: SetKind::Store, members: members.clone() };
+        let installation = LeaseCommand::InstallSet { id: Revision(4), kind: SetKind::Store, members: members.clone() };
         for command in [LeaseCommand::InstallSecret([1; 32])].into_iter().chain(registrations).chain([installation]) {
             table.apply(table.get_revision() + 1, &command);
         }
-        let terms = table.get_session_terms(0, SESSION).unwrap();
+        let terms = table.get_session_terms(0, SessionId(SESSION)).unwrap();
         let signer = Signer::new(&terms.key);
         let mut renewer = Renewer::new(terms, table.get_witness_view(), Time::ZERO);
         let (mut replies, mut stated_round_trip) = (Vec::<(Time, Datagram)>::new(), None);
@@ -452,12 +454,12 @@ mod tests {
             replies
                 .extract_if(.., |(time, _)| now >= *time)
                 .for_each(|(_, reply)| renewer.handle_datagram(&reply, now));
-            renewer.handle_timeout(SESSION, now);
+            renewer.handle_timeout(Revision(SESSION), now);
             while let Some(action) = renewer.poll_action() {
                 let RenewerAction::Send { address, datagram } = action else { continue };
                 let (request, _) = Datagram::parse(&datagram).unwrap();
                 stated_round_trip = stated_round_trip.or(request.round_trip);
-                let verdict = Verdict::Approved { lease: LEASE, floor_revision: 0, is_extension: false };
+                let verdict = Verdict::Approved { lease: LEASE, floor_revision: Revision::ZERO, is_extension: false };
                 let arrival = if &*address == "near" { now } else { now + delay };
                 replies.push((arrival, signer.sign_datagram(&Request { round_trip: None, ..request }, Some(verdict))));
             }

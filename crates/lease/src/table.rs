@@ -30,7 +30,7 @@ pub type ClusterSecret = [u8; 32];
 
 /// Returns the id of the set that stands for every witness that the source of the restored `history` does not list.
 pub fn get_unlisted_set_id(history: HistoryId) -> SetId {
-    history - 1
+    Revision(history - 1)
 }
 
 /// A session and a revision, ordered in that way: a host's claim, or the lowest claim that witnesses approve.
@@ -162,7 +162,7 @@ impl LeaseTable {
             lease,
             longest_lease: lease,
             max_lease: lease.max(DEFAULT_MAX_LEASE),
-            first_set_id: 0,
+            first_set_id: Revision::ZERO,
             lease_secret: None,
             sets: Vec::new(),
             view: WitnessView::default(),
@@ -171,10 +171,10 @@ impl LeaseTable {
         };
         Self {
             history,
-            revision: 0,
+            revision: Revision::ZERO,
             secret: None,
             settings: Arc::new(settings),
-            settings_revision: 0,
+            settings_revision: Revision::ZERO,
             hosts: OrdMap::new(),
             host_changes: OrdSet::new(),
             probation_hosts: OrdSet::new(),
@@ -194,7 +194,7 @@ impl LeaseTable {
         let members = sets.into_iter().map(|(_, members)| members).filter(|members| !members.is_empty());
         let sets = (0..).zip([Vec::new()].into_iter().chain(members)).map(|(id, members)| {
             let status = if members.is_empty() { SetStatus::Stopped } else { SetStatus::Current };
-            WitnessSet { id, kind: SetKind::Inherited, members, status }
+            WitnessSet { id: Revision(id), kind: SetKind::Inherited, members, status }
         });
         table.edit_settings(revision).sets = sets.collect();
         table
@@ -221,12 +221,12 @@ impl LeaseTable {
             members: Vec::new(),
             status,
         });
-        let settings = table.edit_settings(history);
+        let settings = table.edit_settings(Revision(history));
         settings.max_lease = self.settings.max_lease;
-        settings.first_set_id = history;
+        settings.first_set_id = Revision(history);
         settings.sets = sets;
         if let Some(secret) = self.secret {
-            table.install_secret(history, secret);
+            table.install_secret(Revision(history), secret);
         }
         table
     }
@@ -396,7 +396,7 @@ impl LeaseTable {
 
     /// Returns what changed after revision `base`, or the whole table.
     pub(super) fn build_update(&self, base: Option<Revision>) -> TableUpdate {
-        let first_revision = base.map_or(0, |base| base + 1);
+        let first_revision = base.map_or(Revision::ZERO, |base| base + 1);
         let hosts = self.host_changes.range((first_revision, 0)..).map(|&(_, host)| (host, self.get_terms(host)));
         TableUpdate {
             history: self.history,

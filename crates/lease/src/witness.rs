@@ -250,7 +250,7 @@ impl Witness {
         if !signer.verify_datagram(datagram) {
             return None;
         }
-        let position = Position { history, era, revision: claim.revision.max(claim.session), term };
+        let position = Position { history, era, revision: claim.revision.max(claim.session.to_revision()), term };
         if !table.settings.lineage.permits_lease(history, position) {
             self.divergent_claim = Some((host, position));
             return None;
@@ -297,7 +297,7 @@ impl Witness {
         } else {
             let minimum_lease = minimum_lease.min(lease);
             let mut lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
-            let floor_revision = if floor.session == claim.session { floor.revision } else { 0 };
+            let floor_revision = if floor.session == claim.session { floor.revision } else { Revision::ZERO };
             // A late host that has not reached a relay since would delay the next change by a further lease.
             if contact_revision < floor_revision && has_leader {
                 lease = lease.min(provisional_lease);

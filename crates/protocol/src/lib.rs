@@ -9,19 +9,14 @@
 
 pub mod content;
 pub mod feature_level;
+mod ids;
 pub mod lineage;
 pub mod messages;
 pub mod revocations;
 pub mod timing;
 
-/// A position in the replicated log.
-pub type Revision = u64;
-/// The fencing token of a grant: the revision that created the grant.
-pub type Epoch = u64;
-/// One incarnation of a host's agent: the revision that opened the session.
-pub type SessionId = u64;
-/// A Raft term.
-pub type Term = u64;
+pub use self::ids::{Epoch, Revision, SessionId, Term};
+
 /// Identifies one lineage of the log. A restore starts a history with a greater id.
 pub type HistoryId = u64;
 /// A host's position in the state's host table. It never changes within a history.

@@ -30,7 +30,7 @@ pub const MICROSECONDS_PER_REVISION: u64 = 2;
 pub type Era = u64;
 
 pub fn get_era(term: Term) -> Era {
-    term / TERMS_PER_ERA
+    term.0 / TERMS_PER_ERA
 }
 
 /// The least jump in revisions while the clock is behind them: 100 years at 300 changes per second.
@@ -39,7 +39,7 @@ pub const REVISION_JUMP: u64 = 1 << 40;
 /// Returns an id beyond every revision of the history that has reached `known_revision`. Two restores of one backup must not
 /// get the same id, so they differ in `unix_time_us`.
 pub fn choose_later_history(known_revision: Revision, unix_time_us: u64) -> HistoryId {
-    known_revision.saturating_add(REVISION_JUMP + unix_time_us % REVISION_JUMP)
+    known_revision.saturating_add(REVISION_JUMP + unix_time_us % REVISION_JUMP).0
 }
 
 /// An era, or with [`TERM_FLAG`] a term, which implies its era.
@@ -50,13 +50,13 @@ const TERM_FLAG: EraField = 1 << 63;
 
 /// `term` is 0, or a term of `era`.
 pub fn encode_era_field(era: Era, term: Term) -> EraField {
-    if term == 0 { era } else { term | TERM_FLAG }
+    if term == Term::ZERO { era } else { term.0 | TERM_FLAG }
 }
 
 /// Returns the era, and the term or 0.
 pub fn decode_era_field(field: EraField) -> (Era, Term) {
     let term = field & !TERM_FLAG;
-    if term == field { (field, 0) } else { (get_era(term), term) }
+    if term == field { (field, Term::ZERO) } else { (get_era(Term(term)), Term(term)) }
 }
 
 /// The newest entry that a node's state reflects.
@@ -140,7 +140,7 @@ impl From<EncodedEraEnds> for EraEnds {
 
 impl From<EraEnds> for EncodedEraEnds {
     fn from(EraEnds { revisions, terms }: EraEnds) -> Self {
-        terms.into_iter().map(|term| (encode_era_field(get_era(term), term), 0)).chain(revisions).collect()
+        terms.into_iter().map(|term| (encode_era_field(get_era(term), term), Revision::ZERO)).chain(revisions).collect()
     }
 }
 
@@ -155,7 +155,7 @@ impl Lineage {
 
     /// Returns the revision after the previous era's last. A stride can put this era's first entry beyond it.
     pub fn get_first_revision(&self) -> Revision {
-        self.ends.revisions.last().map_or(0, |&(_, last)| last + 1)
+        self.ends.revisions.last().map_or(Revision::ZERO, |&(_, last)| last + 1)
     }
 
     /// Returns the era of the entry at `revision`.
@@ -174,7 +174,7 @@ impl Lineage {
 
     /// Returns the term of the last entry, or 0 if it is not recorded.
     pub fn get_term(&self) -> Term {
-        self.find_last_term(self.era).unwrap_or(0)
+        self.find_last_term(self.era).unwrap_or(Term::ZERO)
     }
 
     /// Returns the term in which `era` ended, or `None` if it is the current one or has no recorded term.
@@ -188,7 +188,7 @@ impl Lineage {
 
     /// Call this for each entry of feature level 3, after [`Self::record_term`]. Returns whether `term` is new.
     pub fn record_last_term(&mut self, term: Term) -> bool {
-        let is_new = term > self.ends.terms.last().copied().unwrap_or(0);
+        let is_new = term > self.ends.terms.last().copied().unwrap_or(Term::ZERO);
         if is_new {
             self.ends.terms.pop_if(|last| get_era(*last) == get_era(term));
             self.ends.terms.push(term);
@@ -209,7 +209,7 @@ impl Lineage {
         if self.continuity == Continuity::Verified {
             self.serving_era = self.era;
         }
-        self.is_unused &= term == 0;
+        self.is_unused &= term == Term::ZERO;
         is_new_era
     }
 
@@ -219,7 +219,7 @@ impl Lineage {
     /// a later era, so it proves a loss only if the lineage is known to be current.
     pub fn is_divergent(&self, history: HistoryId, position: Position) -> bool {
         if position.history != history {
-            return position.history.max(position.revision) >= history;
+            return position.history.max(position.revision.0) >= history;
         }
         let has_revision = |&(era, last): &(Era, Revision)| era == position.era && position.revision <= last;
         let lacks_term = self.find_final_term(position.era).is_some_and(|last| position.term > last);

@@ -22,12 +22,12 @@ pub struct VersionedRecord {
 impl VersionedRecord {
     /// Returns the record of a version that has arrived without one.
     pub fn from_unknown_version(version: Revision) -> Self {
-        Self { version, record: RevocationRecord::from_pruned_revision(version) }
+        Self { version, record: RevocationRecord::from_pruned_revision(version.0) }
     }
 
     /// Returns a record that has every edit through `version`.
     pub fn get_record(&self, version: Revision) -> RevocationRecord {
-        if version <= self.version { self.record.clone() } else { RevocationRecord::from_pruned_revision(version) }
+        if version <= self.version { self.record.clone() } else { RevocationRecord::from_pruned_revision(version.0) }
     }
 }
 
@@ -39,7 +39,7 @@ pub trait Revocation {
 
 impl Revocation for RuleDelta {
     fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, _: &DependencyId, _: usize) {
-        record.add_rule_edit(version, self);
+        record.add_rule_edit(version.0, self);
     }
 }
 
@@ -49,7 +49,7 @@ impl Revocation for AddressDelta {
             DependencyId::Group { .. } => MAX_REMOVED_GROUP_MEMBERS,
             _ => BASE_REMOVED_SET_MEMBERS + 2 * (item_count + self.removed.len()),
         };
-        record.add_member_edit(version, self, member_limit);
+        record.add_member_edit(version.0, self, member_limit);
     }
 }
 

@@ -111,6 +111,7 @@ pub(super) fn to_microseconds(duration: Duration) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Term;
     use epochwall_protocol::lineage::Position;
     use epochwall_protocol::messages::SessionRequest;
     use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
@@ -118,7 +119,7 @@ mod tests {
     use super::*;
 
     fn create_notice(revision: Revision) -> HostEvent {
-        let position = Position { history: 1, era: 0, revision, term: 0 };
+        let position = Position { history: 1, era: 0, revision, term: Term::ZERO };
         HostEvent::Abandoned(AbandonedSession { position, witnesses: Default::default() })
     }
 
@@ -136,7 +137,7 @@ mod tests {
                 feature_level: Default::default(),
             };
             for slot in 0..1000 {
-                batcher.add_event(slot, create_notice(5), Duration::ZERO, now);
+                batcher.add_event(slot, create_notice(Revision(5)), Duration::ZERO, now);
                 batcher.add_event(slot, HostEvent::Open(request.clone()), Duration::ZERO, now);
             }
             let events = batcher.take_due_batch(4, now).unwrap().events;
@@ -153,12 +154,12 @@ mod tests {
     fn a_new_notice_does_not_wait_for_a_request() {
         let mut batcher = ReportBatcher::default();
         for revision in [9, 9, 5] {
-            batcher.add_event(0, create_notice(revision), Duration::ZERO, Time::ZERO);
+            batcher.add_event(0, create_notice(Revision(revision)), Duration::ZERO, Time::ZERO);
         }
         let events = batcher.take_due_batch(1, Time::ZERO).unwrap().events;
         let [(0, HostEvent::Abandoned(first)), (0, HostEvent::Abandoned(second))] = &events[..] else {
             panic!("{events:?}")
         };
-        assert_eq!((first.position.revision, second.position.revision), (9, 5));
+        assert_eq!((first.position.revision, second.position.revision), (Revision(9), Revision(5)));
     }
 }

@@ -6,7 +6,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Era, Position, get_era};
 use epochwall_protocol::messages::RelayToStore;
 use epochwall_protocol::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, STORE_CATCH_UP_DURATION};
-use epochwall_protocol::{HistoryId, LinkId, Term, Time};
+use epochwall_protocol::{HistoryId, LinkId, Revision, Term, Time};
 
 #[derive(Clone, Debug)]
 struct StoreLink {
@@ -90,7 +90,8 @@ impl StoreLinks {
         let led_era = self.links.get(&link).and_then(|store| store.led_era).filter(|&led| led < (history, era));
         let Some((led_history, _)) = led_era else { return Vec::new() };
         let leader_link = self.leader_link.filter(|_| led_history < history);
-        let notice = (link, RelayToStore::Position(Position { history, era, revision: 0, term: 0 }));
+        let notice =
+            (link, RelayToStore::Position(Position { history, era, revision: Revision::ZERO, term: Term::ZERO }));
         leader_link.map(|link| (link, RelayToStore::EarlierStore)).into_iter().chain([notice]).collect()
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochwall_protocol::lineage::{Era, get_era};
 use epochwall_protocol::messages::{ChainedEffect, Effect, EffectKind};
-use epochwall_protocol::{HistoryId, Term};
+use epochwall_protocol::{HistoryId, Revision, Term};
 
 /// The leader of an era that this many others have followed has long since stopped sending effects.
 const ERA_LIMIT: usize = 16;
@@ -35,7 +35,9 @@ impl TermNotices {
             let key = (chained.effect.history, chained.effect.era);
             if previous_key.replace(key) != Some(key) {
                 let notice = self.0.iter().find(|(other, _)| *other == key);
-                update.extend(notice.map(|(_, notice)| ChainedEffect { previous: 0, effect: notice.clone() }));
+                update.extend(
+                    notice.map(|(_, notice)| ChainedEffect { previous: Revision::ZERO, effect: notice.clone() }),
+                );
             }
             // The notice counts only for a host that is in its era, which a whole state may have brought about just now.
             if matches!(chained.effect.kind, EffectKind::Host(_)) {

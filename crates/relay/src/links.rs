@@ -65,7 +65,7 @@ impl RelayNode {
             };
             for message in &messages {
                 if let StoreToRelay::Leading { term, .. } = message {
-                    tracing::info!(leader = %peer.id, term, "store node announced its leadership");
+                    tracing::info!(leader = %peer.id, %term, "store node announced its leadership");
                 }
             }
             self.update(|relay, now| {

@@ -82,6 +82,7 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Revision;
     use epochwall_protocol::content::{Content, DependencyId};
     use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent};
     use epochwall_transport::encode;
@@ -93,11 +94,11 @@ mod tests {
 
     /// Returns what 10,000 fetches that are answered with `content` cost.
     fn measure_fetch_cost(content: Option<Content>) -> Duration {
-        let key = BodyKey { id: DependencyId::Set("acme.set".parse().unwrap()), revision: 1, token: [0; 16] };
+        let key = BodyKey { id: DependencyId::Set("acme.set".parse().unwrap()), revision: Revision(1), token: [0; 16] };
         let fetch = AgentToRelay::Fetch(key.clone());
         let answer = encode(&RelayToAgent::Body(Body {
             key,
-            rules: content.map(|content| (1, content)),
+            rules: content.map(|content| (Revision(1), content)),
             revocations: Default::default(),
         }));
         let throttle = Throttle::default();

@@ -12,6 +12,7 @@ use epochwall_policy::{
     Action, AddressDelta, Direction, Id, PortRange, Reference, RevocationRecord, Rule, RuleDelta, RulePatch, RuleSet,
     VmIdentity, protocol,
 };
+use epochwall_protocol::Term;
 use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_state::command::Command;
@@ -97,7 +98,7 @@ fn measure_entries(level: FeatureLevel, [setup, commands]: [Vec<Command>; 2]) ->
     let mut state = State::from(tables);
     let mut apply_command = |command: Command| {
         let start = Instant::now();
-        let (result, _effects) = state.apply(1, Some(command.into()));
+        let (result, _effects) = state.apply(Term(1), Some(command.into()));
         result.expect("the command is valid");
         start.elapsed()
     };

@@ -90,7 +90,8 @@ impl Tables {
 
     /// Returns whether [`Command::RecordReplacement`] would tell reconciliation anything about `id`.
     pub fn needs_replacement_record(&self, id: &DependencyId) -> bool {
-        !self.restore_sources.is_empty() && self.answers.dependencies.get(id).is_none_or(|&last| last < self.history)
+        !self.restore_sources.is_empty()
+            && self.answers.dependencies.get(id).is_none_or(|&last| last < Revision(self.history))
     }
 }
 
@@ -167,7 +168,7 @@ impl State {
                     });
                 }),
                 Subject::UneditedNics(id, nics) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
-                    if answers.unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < history) {
+                    if answers.unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < Revision(history)) {
                         answers.unedited_nics = Some((revision, nics.clone()));
                     }
                 }),
@@ -175,7 +176,7 @@ impl State {
                     self.tables.answers.update_vm(id, is_reconciliation, |answers| answers.placement = revision);
                 }
                 Subject::Dependency(id) => {
-                    if self.get_version(&id) == 0 && self.answers.dependencies.len() >= DEPENDENCY_LIMIT {
+                    if self.get_version(&id) == Revision::ZERO && self.answers.dependencies.len() >= DEPENDENCY_LIMIT {
                         self.tables.answers.dependencies.remove(&id);
                     } else {
                         self.tables.answers.dependencies.insert(id, revision);

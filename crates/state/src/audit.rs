@@ -297,7 +297,7 @@ mod tests {
         let record = AuditRecord {
             tenant: tenant.parse().ok(),
             unix_time_ms,
-            revision: 1,
+            revision: Revision(1),
             author: "author".parse().unwrap(),
             method: "PUT".to_owned(),
             path: "/v1/policies/id".to_owned(),

@@ -101,7 +101,7 @@ impl State {
             Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. } => command.get_dependency_id()?,
             _ => return None,
         };
-        if self.get_version(&id) != 0 {
+        if self.get_version(&id) != Revision::ZERO {
             return None;
         }
         let detachments = self.list_detachments(&id);

@@ -31,8 +31,8 @@ impl Tables {
     /// Returns the id under which a restore that has never served can begin again, beyond `position` of another history.
     pub fn choose_restarted_history(&self, position: Position) -> Option<HistoryId> {
         let is_unserved = !self.restore_sources.is_empty() && !self.lineage.was_verified();
-        let history = choose_later_history(position.history.max(position.revision), self.history);
-        let is_valid = self.revision < history && history <= MAX_RESTARTED_HISTORY;
+        let history = choose_later_history(Revision(position.history.max(position.revision.0)), self.history);
+        let is_valid = self.revision < Revision(history) && history <= MAX_RESTARTED_HISTORY;
         (is_unserved && position.history != self.history && is_valid).then_some(history)
     }
 
@@ -82,7 +82,7 @@ impl State {
     /// No host has had a session of this history, so it can begin again as if `store init` had chosen `history`.
     pub(super) fn restart_history(&mut self, term: Term, history: HistoryId) -> Result<Outcome, Refusal> {
         let is_attested = self.find_attestable_history() == Some(history);
-        if !is_attested && (self.lineage.continuity != Continuity::Restored || history <= self.revision) {
+        if !is_attested && (self.lineage.continuity != Continuity::Restored || history <= self.revision.0) {
             return Err(Refusal::Void);
         }
         let mut tables = self.clone().start_history(history);

@@ -126,7 +126,7 @@ impl Indexes {
             self.host_vms.push(BTreeSet::new());
             self.host_vm_bytes.push(0);
             self.placed_vm_counts.push(0);
-            self.epoch_bounds.push(0);
+            self.epoch_bounds.push(Epoch::ZERO);
             self.sessions.len().az::<HostIndex>() - 1
         });
         self.host_by_id.insert(id, host);

@@ -194,7 +194,7 @@ impl Tables {
         Self {
             feature_level: FEATURE_LEVEL,
             history,
-            revision: 0,
+            revision: Revision::ZERO,
             lineage: Lineage::new(Continuity::Verified),
             leases: LeaseTable::new(history, lease),
             policies: OrdMap::new(),
@@ -251,7 +251,7 @@ impl Tables {
 
     /// Returns 0 for a policy that does not exist.
     pub fn get_policy_version(&self, id: &Id) -> Revision {
-        self.policies.get(id).map_or(0, |policy| policy.get_version())
+        self.policies.get(id).map_or(Revision::ZERO, |policy| policy.get_version())
     }
 
     pub fn get_quota(&self, tenant: &str) -> Quota {
@@ -385,7 +385,7 @@ impl State {
             self.check_author(&id, author)?;
             // "Not found" also tells the caller that it is gone.
             if matches!(request.command, Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. })
-                && self.get_version(&id) == 0
+                && self.get_version(&id) == Revision::ZERO
             {
                 self.record_answers([answers::Subject::Dependency(id)]);
             }
@@ -516,7 +516,7 @@ impl State {
             | Command::RevertMigration { id, .. }
             | Command::CutOverAtVersion { id, .. }
             | Command::FinishMigration { id, .. } => {
-                Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
+                Some(self.get_vm(id.as_str()).map_or(Revision::ZERO, |vm| self.get_vm_version(vm)))
             }
             Command::SetFleetPolicies { .. } => Some(self.fleet.version),
             _ => command.get_dependency_id().map(|id| self.get_version(&id)),

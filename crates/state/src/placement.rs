@@ -3,9 +3,8 @@
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
-use epochwall_protocol::messages::Arrival;
 use epochwall_protocol::messages::GrantState::{Active, Pending, Revoked, Staged};
-use epochwall_protocol::messages::HandoffResult;
+use epochwall_protocol::messages::{Arrival, HandoffResult};
 use epochwall_protocol::{Epoch, HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +36,8 @@ impl Vm {
         self.migration.as_deref().filter(|migration| {
             let Some((decision, revision)) = migration.result else { return true };
             let is_granted_by_decision = |grant: &Grant| {
-                grant.host == migration.get_host(decision) && [migration.epoch, revision].contains(&grant.epoch)
+                grant.host == migration.get_host(decision)
+                    && [migration.epoch, Epoch::from_revision(revision)].contains(&grant.epoch)
             };
             self.get_placement().is_some_and(is_granted_by_decision)
         })
@@ -64,10 +64,18 @@ impl Vm {
     /// Lists the revisions of the placement and migration writes that this record still shows. It may repeat one.
     pub(super) fn list_placement_revisions(&self) -> impl Iterator<Item = Revision> {
         // A bulk load that also writes the specification does not wait for the gate.
-        let epochs = self.grants.iter().map(|grant| grant.epoch).filter(|&epoch| epoch != self.spec_version);
+        let epochs = self
+            .grants
+            .iter()
+            .map(|grant| grant.epoch)
+            .filter(|&epoch| epoch != Epoch::from_revision(self.spec_version));
         let migration = self.migration.as_deref();
         let decision = migration.and_then(|migration| migration.result).map(|(_, revision)| revision);
-        epochs.chain(migration.map(|migration| migration.epoch)).chain(decision).filter(|_| !self.is_deleted)
+        epochs
+            .chain(migration.map(|migration| migration.epoch))
+            .map(Epoch::to_revision)
+            .chain(decision)
+            .filter(|_| !self.is_deleted)
     }
 }
 
@@ -97,23 +105,23 @@ impl State {
         if let Some(record) = self.placement_outcomes.find_record(revision) {
             return Some(record.write.clone());
         }
-        let id = self.find_vm_placed_at(revision).filter(|_| revision != self.history)?;
+        let id = self.find_vm_placed_at(revision).filter(|_| revision != Revision(self.history))?;
         let vm = &self.vms[id];
         let migration = vm.migration.as_deref();
-        let is_staging = migration.is_some_and(|migration| migration.epoch == revision);
+        let is_staging = migration.is_some_and(|migration| migration.epoch == Epoch::from_revision(revision));
         let keeps_staged_epoch = |migration: &&Migration| {
             migration.result == Some((Decision::Cutover, revision))
-                && vm.grants.iter().all(|grant| grant.epoch != revision)
+                && vm.grants.iter().all(|grant| grant.epoch != Epoch::from_revision(revision))
         };
-        let epoch = migration.filter(keeps_staged_epoch).map_or(revision, |migration| migration.epoch);
-        Some(PlacementWrite { vm: id.clone(), epoch, is_staging })
+        let epoch = migration.filter(keeps_staged_epoch).map_or(revision, |migration| migration.epoch.to_revision());
+        Some(PlacementWrite { vm: id.clone(), epoch: Epoch::from_revision(epoch), is_staging })
     }
 
     /// Returns the outcome of the staging of VM `id` at `epoch`, if that migration is open and goes to `target`.
     pub fn find_open_staging(&self, id: &Id, target: &Id, epoch: Epoch) -> Option<Outcome> {
         let migration = self.get_vm(id.as_str())?.get_open_migration()?;
         (migration.epoch == epoch && self.find_host(target.as_str()) == Some(migration.target))
-            .then_some(Outcome { revision: epoch, epoch: Some(epoch) })
+            .then_some(Outcome { revision: epoch.to_revision(), epoch: Some(epoch) })
     }
 
     /// Returns the migration of `vm` that refuses other moves of it, and the removal of its hosts.
@@ -195,19 +203,19 @@ impl State {
         self.check_cordon(None, host)?;
         self.check_host_sizes([(&id, &vm.spec, Some(host))])?;
         let epoch = self.revision;
-        vm.latest_epoch = epoch;
-        vm.grants.push(Grant { host, epoch, state: Staged, since: epoch });
+        vm.latest_epoch = Epoch::from_revision(epoch);
+        vm.grants.push(Grant { host, epoch: Epoch::from_revision(epoch), state: Staged, since: epoch });
         vm.migration = Some(Box::new(Migration {
             source,
             target: host,
-            epoch,
+            epoch: Epoch::from_revision(epoch),
             result: None,
             handoff: None,
             reverted_epoch: Default::default(),
             arrival_epoch: Extension(arrival_epoch.filter(|_| self.feature_level >= LEVEL_4)),
         }));
         self.store_vm(id, vm);
-        Ok(Outcome { revision: epoch, epoch: Some(epoch) })
+        Ok(Outcome { revision: epoch, epoch: Some(Epoch::from_revision(epoch)) })
     }
 
     pub(super) fn finish_migration(&mut self, id: Id, epoch: Epoch, decision: Decision) -> Result<Outcome, Refusal> {
@@ -223,8 +231,11 @@ impl State {
             None => Ok(self.move_vm(id, vm, host)),
             Some((first, revision)) if first == decision => {
                 // A cutover issues a new epoch only if a recovery has revoked the staged one.
-                let has_new_epoch = decision == Decision::Abort || vm.latest_epoch == revision;
-                Ok(Outcome { revision, epoch: Some(if has_new_epoch { revision } else { epoch }) })
+                let has_new_epoch = decision == Decision::Abort || vm.latest_epoch == Epoch::from_revision(revision);
+                Ok(Outcome {
+                    revision,
+                    epoch: Some(if has_new_epoch { Epoch::from_revision(revision) } else { epoch }),
+                })
             }
             Some((decision, _)) => Err(Refusal::AlreadyDecided { vm: id, epoch, decision }),
         }
@@ -237,7 +248,7 @@ impl State {
             Some(&Migration { source, result: Some((Decision::Cutover, _)), .. }) => {
                 let source = self.require_host(&self.get_host(source).id)?;
                 if let Some(migration) = vm.migration.as_mut().filter(|_| self.feature_level >= LEVEL_4) {
-                    *migration.reverted_epoch = Some(self.revision);
+                    *migration.reverted_epoch = Some(Epoch::from_revision(self.revision));
                 }
                 Ok(self.move_vm(id, vm, source))
             }
@@ -246,7 +257,7 @@ impl State {
                 Some((&Migration { source, epoch: staged, result: Some((Decision::Cutover, _)), .. }, grant))
                     if staged == epoch && grant.host == source =>
                 {
-                    Ok(Outcome { revision: grant.epoch, epoch: Some(grant.epoch) })
+                    Ok(Outcome { revision: grant.epoch.to_revision(), epoch: Some(grant.epoch) })
                 }
                 _ => self.finish_migration(id, epoch, Decision::Abort),
             },
@@ -266,7 +277,7 @@ impl State {
         let host = migration.get_host(decision);
         match (migration.result, vm.get_placement()) {
             (None, _) if self.get_host(host).is_removed => Err(Refusal::UnknownHost(self.get_host(host).id.clone())),
-            (Some(result), Some(grant)) if result == (decision, grant.epoch) && grant.host != host => {
+            (Some(result), Some(grant)) if result == (decision, grant.epoch.to_revision()) && grant.host != host => {
                 Err(Refusal::AlreadyPlaced { vm: id.clone(), host: self.get_host(grant.host).id.clone() })
             }
             _ => Ok(()),
@@ -294,7 +305,7 @@ impl State {
         let revision = self.revision;
         let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
         let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
-        vm.latest_epoch = staged_epoch.unwrap_or(revision);
+        vm.latest_epoch = staged_epoch.unwrap_or(Epoch::from_revision(revision));
         vm.grants.retain(|grant| !is_staged_here(grant));
         vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
         vm.grants.push(Grant { host, epoch: vm.latest_epoch, state: Pending, since: revision });

@@ -128,7 +128,7 @@ impl State {
             return;
         }
         let outcomes = &mut self.tables.placement_outcomes;
-        outcomes.tracked.get_or_insert(TrackedRevisions { first: revision, evicted_through: 0 });
+        outcomes.tracked.get_or_insert(TrackedRevisions { first: revision, evicted_through: Revision::ZERO });
         let Some(((vm, is_staging), epoch)) = placed_vm.zip(outcome.epoch).filter(|_| outcome.revision == revision)
         else {
             return;
@@ -169,17 +169,17 @@ mod tests {
 
     #[test]
     fn revisions_through_an_evicted_failure_are_unknown() {
-        let tracked = Some(TrackedRevisions { first: 2, evicted_through: 0 });
+        let tracked = Some(TrackedRevisions { first: Revision(2), evicted_through: Revision::ZERO });
         let mut outcomes = PlacementOutcomes { tracked, ..PlacementOutcomes::default() };
-        let write = PlacementWrite { vm: "vm".parse().unwrap(), epoch: 1, is_staging: false };
+        let write = PlacementWrite { vm: "vm".parse().unwrap(), epoch: Epoch(1), is_staging: false };
         let record = Arc::new(PlacementRecord { write, origins: Vec::new(), outcome: None });
-        outcomes.insert_record(2, record.clone());
+        outcomes.insert_record(Revision(2), record.clone());
         for revision in (4..).step_by(2).take(FAILED_PLACEMENT_LIMIT + 1) {
-            outcomes.insert_record(revision, record.clone());
-            outcomes.decide_write(revision, Superseded);
+            outcomes.insert_record(Revision(revision), record.clone());
+            outcomes.decide_write(Revision(revision), Superseded);
         }
         assert_eq!(outcomes.failed.len(), FAILED_PLACEMENT_LIMIT);
-        let actual = [1, 2, 3, 4, 5, 6].map(|revision| outcomes.find_outcome(revision));
+        let actual = [1, 2, 3, 4, 5, 6].map(|revision| outcomes.find_outcome(Revision(revision)));
         assert_eq!(actual, [None, None, Some(Unknown), Some(Unknown), Some(Ready), Some(Superseded)]);
     }
 }

@@ -57,7 +57,8 @@ impl State {
         dependencies: Vec<DependencyId>,
     ) -> Result<Outcome, Refusal> {
         let bodies = dependencies.into_iter().map(|id| (self.get_version(&id), id));
-        let bodies = bodies.filter(|(version, _)| *version > 0).map(|(version, id)| (id, version)).collect();
+        let bodies =
+            bodies.filter(|(version, _)| *version > Revision::ZERO).map(|(version, id)| (id, version)).collect();
         self.effects.preparation = Some(Preparation { bodies, hosts: self.list_dependent_hosts(dependent) });
         self.accept()
     }

@@ -212,7 +212,7 @@ impl<'a> Comparison<'a> {
 
     /// Returns the revision above which an answer is later than everything that the hosts held in `history`.
     fn find_end(&self, history: HistoryId) -> Revision {
-        self.find_source(history).map_or(history, |source| source.revision)
+        self.find_source(history).map_or(Revision(history), |source| source.revision)
     }
 
     fn group_reports(&self) -> BTreeMap<HistoryId, Vec<HostReport<'a>>> {
@@ -226,7 +226,8 @@ impl<'a> Comparison<'a> {
                     inventory,
                     source,
                     has_lost_entries: source.is_none_or(|source| !source.contains_position(position)),
-                    shared_revision: source.map_or(position.history, |source| source.find_shared_revision(position)),
+                    shared_revision: source
+                        .map_or(Revision(position.history), |source| source.find_shared_revision(position)),
                     is_ordered: source.is_none_or(|source| source.precedes_position(position)),
                 };
                 histories.entry(position.history).or_default().push(report);
@@ -290,7 +291,7 @@ impl<'a> Comparison<'a> {
             claims.retain(|(report, claim)| is_lost_claim(report, claim));
             if let Some(((report, claim), obstacle)) = self.select_claim(&claims) {
                 let spec = claim.spec.as_deref().cloned();
-                let obstacle = obstacle.or(report.check_order(claim.epoch));
+                let obstacle = obstacle.or(report.check_order(claim.epoch.to_revision()));
                 let obstacle = obstacle.or(spec.is_none().then_some(Obstacle::UnknownOrder));
                 differences.push(self.propose(id, DifferenceKind::Created, report.host, spec, obstacle));
             }
@@ -315,7 +316,8 @@ impl<'a> Comparison<'a> {
         let restored_report = restored_host
             .and_then(|host| reports.binary_search_by_key(&host, |report| report.host).ok())
             .map(|index| &reports[index]);
-        let is_current = |(report, claim): &&Claim| report.may_be_lost(claim.epoch) || names_host(vm, report.host);
+        let is_current =
+            |(report, claim): &&Claim| report.may_be_lost(claim.epoch.to_revision()) || names_host(vm, report.host);
         let claims: SmallVec<[Claim; 1]> = all_claims.iter().filter(is_current).copied().collect();
         let change = self.compare_spec(id, vm, answers, all_claims, end);
         let Some(((report, claim), obstacle)) = self.select_claim(&claims) else {
@@ -349,8 +351,9 @@ impl<'a> Comparison<'a> {
         let obstacle =
             spec_obstacle.clone().filter(|it| is_refused || *it == Obstacle::EarlierReconciliation).or(obstacle);
         if is_movable && is_moved {
-            let obstacle =
-                obstacle.or(spec_obstacle).or(report.check_order(claim.epoch).filter(|_| source().is_none()));
+            let obstacle = obstacle
+                .or(spec_obstacle)
+                .or(report.check_order(claim.epoch.to_revision()).filter(|_| source().is_none()));
             let obstacle = obstacle.or((!report.is_ordered).then_some(Obstacle::UnknownOrder));
             return Some(self.propose(id, DifferenceKind::Moved, report.host, change.and_then(|it| it.spec), obstacle));
         }
@@ -481,7 +484,7 @@ fn list_expired_hosts(reports: &[HostReport]) -> BTreeSet<HostIndex> {
 }
 
 fn is_lost_claim(report: &HostReport, claim: &InventoryVm) -> bool {
-    report.may_be_lost(claim.epoch) || has_lost_spec(report, claim)
+    report.may_be_lost(claim.epoch.to_revision()) || has_lost_spec(report, claim)
 }
 
 fn has_lost_spec(report: &HostReport, claim: &InventoryVm) -> bool {

@@ -119,16 +119,16 @@ mod tests {
     fn a_full_table_evicts_an_expired_refusal_or_else_one_of_the_largest_owner() {
         let (mut index, mut table) = (RefusalIndex::default(), RefusedRequests::new());
         let mut insert_refusal = |revision: Revision, owner, time_ms| {
-            let idempotency = Idempotency { key: revision.into(), fingerprint: 0 };
+            let idempotency = Idempotency { key: revision.0.into(), fingerprint: 0 };
             let request = RefusedRequest { idempotency, code: Refusal::Void.get_code(), owner, time_ms };
             index.insert(&mut table, revision, request, 3);
             let indexed: Vec<_> = (0..20).filter_map(|key| index.revisions.get(key).copied()).collect();
             assert!(table.keys().eq(&indexed));
             indexed
         };
-        insert_refusal(1, 1, 0);
-        (2..9).for_each(|revision| drop(insert_refusal(revision, 2, 1)));
-        assert_eq!(insert_refusal(9, 2, RETENTION_MS), [1, 8, 9]);
-        assert_eq!(insert_refusal(10, 2, RETENTION_MS + 1), [8, 9, 10]);
+        insert_refusal(Revision(1), 1, 0);
+        (2..9).for_each(|revision| drop(insert_refusal(Revision(revision), 2, 1)));
+        assert_eq!(insert_refusal(Revision(9), 2, RETENTION_MS), [1, 8, 9].map(Revision));
+        assert_eq!(insert_refusal(Revision(10), 2, RETENTION_MS + 1), [8, 9, 10].map(Revision));
     }
 }

@@ -214,6 +214,7 @@ fn check_fingerprint((fingerprint, outcome): (u64, Outcome), repeat: Idempotency
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Revision;
     use std::collections::BTreeSet;
 
     use super::*;
@@ -231,7 +232,7 @@ mod tests {
         fn retain_keys(&mut self, owner: u64, keys: std::ops::Range<u128>, unix_time_ms: u64) {
             for key in keys {
                 let (idempotency, outcome) =
-                    (Idempotency { key, fingerprint: 0 }, Outcome { revision: 1, epoch: None });
+                    (Idempotency { key, fingerprint: 0 }, Outcome { revision: Revision(1), epoch: None });
                 let request = AcceptedRequest { idempotency, outcome, owner, unix_time_ms };
                 self.index.retain(&mut self.retained, request, unix_time_ms, LIMIT);
             }
@@ -265,10 +266,10 @@ mod tests {
         let apply_requests = |state: &mut State, author: &Author, keys: std::ops::Range<u128>, command: Command| {
             for key in keys {
                 let (author, idempotency) = (Some(author.clone()), Some(create_key(key)));
-                let _ = state.apply(1, Some(Request { author, idempotency, ..command.clone().into() }));
+                let _ = state.apply(Term(1), Some(Request { author, idempotency, ..command.clone().into() }));
             }
         };
-        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        let no_change = Command::Acknowledge { through: Revision::ZERO, except: Vec::new() };
         state.tables.advance_request_clock(create_reading(1, 0));
         apply_requests(&mut state, &writer, 0..1_000_001, no_change.clone());
         apply_requests(&mut state, &refused, 2_000_000..2_100_001, Command::Refuse(Refusal::Void.get_code()));

@@ -6,7 +6,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_3};
 use epochwall_protocol::lineage::{Continuity, Lineage, Position};
 use epochwall_protocol::messages::{SOURCE_LIMIT, VmSpec};
-use epochwall_protocol::{HistoryId, Revision};
+use epochwall_protocol::{Epoch, HistoryId, Revision};
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,7 @@ impl Tables {
 
     /// Returns whether `spec` changes a field of `vm` that was written since the last restore.
     pub fn overrides_answered_field(&self, id: &Id, vm: &Vm, spec: &VmSpec) -> bool {
-        let answered_fields = self.list_answered_fields(&self.get_vm_answers(id), vm, self.history);
+        let answered_fields = self.list_answered_fields(&self.get_vm_answers(id), vm, Revision(self.history));
         copy_fields(spec.clone(), &vm.spec, answered_fields) != *spec
     }
 
@@ -96,13 +96,13 @@ impl Tables {
         // The epoch does not show this for a migration: the leader gives the source of a restored one a new epoch by
         // itself, and a cutover keeps the staged epoch.
         match &vm.migration {
-            Some(migration) => migration.epoch == self.history && migration.result.is_none(),
-            None => vm.latest_epoch <= self.history,
+            Some(migration) => migration.epoch == Epoch(self.history) && migration.result.is_none(),
+            None => vm.latest_epoch <= Epoch(self.history),
         }
     }
 
     fn has_restored_spec(&self, vm: &Vm) -> bool {
-        vm.spec_version == self.history
+        vm.spec_version == Revision(self.history)
     }
 }
 
@@ -115,12 +115,12 @@ impl State {
             (None, _) => return Err(Refusal::VmNotFound(id)),
             (Some(_), LostWrite::Create(_)) => Some("created"),
             (Some(vm), LostWrite::Place { .. } | LostWrite::Delete)
-                if !self.has_restored_placement(vm) || self.get_vm_answers(&id).placement > self.history =>
+                if !self.has_restored_placement(vm) || self.get_vm_answers(&id).placement > Revision(self.history) =>
             {
                 Some("placed")
             }
             (Some(vm), LostWrite::Delete)
-                if self.list_answered_fields(&self.get_vm_answers(&id), vm, self.history).contains(&true) =>
+                if self.list_answered_fields(&self.get_vm_answers(&id), vm, Revision(self.history)).contains(&true) =>
             {
                 Some("changed")
             }

@@ -36,8 +36,8 @@ impl<C: Collection> Versioned<C> {
     /// Adds the edit that made the current version. `expired_revision` is the result of [`Tables::get_expired_revision`].
     pub(super) fn record_last_edit(&mut self, id: &DependencyId, expired_revision: Option<Revision>) {
         let Some((edit, expired_revision)) = self.get_last_edit().cloned().zip(expired_revision) else { return };
-        let record = self.revocations.get_or_insert_with(|| RevocationRecord::from_pruned_revision(edit.base));
-        record.expire_through(expired_revision);
+        let record = self.revocations.get_or_insert_with(|| RevocationRecord::from_pruned_revision(edit.base.0));
+        record.expire_through(expired_revision.0);
         edit.delta.add_to_record(record, edit.version, id, self.content.count_items());
     }
 }
@@ -52,7 +52,7 @@ impl Policy {
 impl Tables {
     /// Returns the revision through which records may drop their removals, or `None` if the state keeps no records.
     pub fn get_expired_revision(&self) -> Option<Revision> {
-        (self.feature_level >= LEVEL_4).then(|| self.expired_revision.unwrap_or(0))
+        (self.feature_level >= LEVEL_4).then(|| self.expired_revision.unwrap_or(Revision::ZERO))
     }
 
     /// Returns the record of something that the current entry creates.
@@ -84,7 +84,7 @@ impl Tables {
         // A deleted VM forwards nothing again.
         let Some(old) = old.filter(|_| !new.is_deleted) else { return self.create_record::<0>().0 };
         let record =
-            old.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(old.spec_version));
+            old.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(old.spec_version.0));
         let (old, new) = (&old.spec, &new.spec);
         if old.tenant != new.tenant {
             // Every policy that stays names the groups of another tenant.
@@ -102,12 +102,12 @@ impl Tables {
         detached: impl Iterator<Item = &'a Id>,
     ) -> Option<RevocationRecord> {
         let expired_revision = self.get_expired_revision()?;
-        record.add_change(self.revision);
+        record.add_change(self.revision.0);
         for policy in detached.map(|id| &self.policies[id]) {
             let policy_record = policy.get_record().unwrap_or_default().get_record(policy.get_version());
-            record.add_detachment(self.revision, policy.get_allowed_ports(), &policy_record);
+            record.add_detachment(self.revision.0, policy.get_allowed_ports(), &policy_record);
         }
-        record.expire_through(expired_revision);
+        record.expire_through(expired_revision.0);
         Some(record)
     }
 }

@@ -37,7 +37,7 @@ impl State {
     /// Call this after a write of `id`. `rollback_author` is set if it was a rollback.
     pub(super) fn track_rollback(&mut self, id: DependencyId, rollback_author: Option<&Id>) {
         match (self.get_version(&id), rollback_author) {
-            (0, _) => _ = self.tables.last_rollbacks.remove(&id),
+            (Revision::ZERO, _) => _ = self.tables.last_rollbacks.remove(&id),
             (version, Some(token)) if version == self.revision => {
                 let versions = self.tables.last_rollbacks.entry(id).or_default().entry(token.clone()).or_default();
                 versions.insert(0, version);

@@ -8,7 +8,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::lineage::{Continuity, Lineage};
 use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind};
-use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
+use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 use super::{Host, Session, State, Tables, Vm};
 use crate::command::{Outcome, Refusal};
@@ -28,7 +28,7 @@ impl Tables {
 
     /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
     pub fn inherit_witness_sets(&mut self, sets: Vec<(Revision, Vec<Member>)>) {
-        let revision = sets.last().map_or(0, |(generation, _)| *generation);
+        let revision = sets.last().map_or(Revision::ZERO, |(generation, _)| *generation);
         self.leases = LeaseTable::from_version_1(self.history, revision, self.leases.get_lease(), sets.clone());
         self.released_witness_sets = sets;
     }
@@ -49,7 +49,7 @@ impl State {
             }
             self.end_sessions(&[(host, live.id)])?;
         }
-        let session = Session { id: self.revision, nonce: request.nonce };
+        let session = Session { id: SessionId::from_revision(self.revision), nonce: request.nonce };
         let SessionRequest { failure_domain, handoff_address, feature_level, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         self.store_host(
@@ -168,7 +168,7 @@ impl State {
     pub fn start_history(mut self, history: HistoryId) -> Tables {
         self.tables.record_restore();
         self.tables.history = history;
-        self.tables.revision = history;
+        self.tables.revision = Revision(history);
         let list_session = |host| Some((host, self.get_session_id(host)?));
         let sessions: Vec<_> = (0..self.hosts.len().az::<HostIndex>()).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
@@ -186,13 +186,13 @@ impl State {
             if !vm.is_deleted {
                 self.tables.first_spec_versions.entry(id.clone()).or_insert(vm.spec_version);
             }
-            let mut vm = Vm { spec_version: history, modified: history, ..Vm::clone(&vm) };
+            let mut vm = Vm { spec_version: Revision(history), modified: Revision(history), ..Vm::clone(&vm) };
             for (age, grant) in (0..).zip(vm.grants.iter_mut().rev()) {
-                (grant.epoch, grant.since, vm.latest_epoch) = (history - age, history, history);
+                (grant.epoch, grant.since, vm.latest_epoch) = (Epoch(history - age), Revision(history), Epoch(history));
             }
             vm.migration = vm.get_open_migration().cloned().map(Box::new);
             if let Some(migration) = &mut vm.migration {
-                migration.epoch = history;
+                migration.epoch = Epoch(history);
             }
             self.tables.vms.insert(id, Arc::new(vm));
         }

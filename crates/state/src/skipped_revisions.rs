@@ -26,7 +26,7 @@ impl Tables {
     /// Returns whether this history's revisions start at its id. A skip or a stride can take those of a new cluster beyond it too.
     pub fn is_restored_history(&self) -> bool {
         let first_jumps = self.skipped_revisions.front().into_iter().chain(self.strides.gaps.front());
-        first_jumps.map(|range| range.start).fold(self.revision, Ord::min) >= self.history
+        first_jumps.map(|range| range.start).fold(self.revision, Ord::min) >= Revision(self.history)
     }
 
     /// Returns whether the leader must skip revisions before it verifies the current era.
@@ -53,9 +53,9 @@ impl Tables {
         let target = start + unix_time_us.saturating_sub(self.history) / MICROSECONDS_PER_REVISION;
         let fallback = match self.is_restored_history() {
             true => revision.saturating_add(RESTORED_REVISION_JUMP + unix_time_us % RESTORED_REVISION_JUMP),
-            false => choose_later_history(revision, unix_time_us),
+            false => Revision(choose_later_history(revision, unix_time_us)),
         };
-        if target > revision { target } else { fallback }
+        if target > revision.0 { Revision(target) } else { fallback }
     }
 }
 
@@ -86,6 +86,6 @@ impl State {
         }
         let end = self.choose_skip_target(self.revision, unix_time_us);
         self.tables.skipped_revisions.push_back(start..end);
-        Ok(end - std::mem::replace(&mut self.tables.revision, end))
+        Ok(end.get_distance_from(std::mem::replace(&mut self.tables.revision, end)))
     }
 }

@@ -66,7 +66,7 @@ impl State {
     /// Gives the next entry its revision, once the lineage has the era of its `term`.
     pub(super) fn advance_revision(&mut self, term: Term) {
         // A recovery skips about 10^11 terms, whose strides would exceed 2^53.
-        let term_count = term.saturating_sub(self.lineage.get_term().max(get_era(term) * TERMS_PER_ERA));
+        let term_count = term.get_distance_from(self.lineage.get_term().max(Term(get_era(term) * TERMS_PER_ERA)));
         if self.feature_level < LEVEL_4 || term_count == 0 {
             self.tables.revision += 1;
             return;

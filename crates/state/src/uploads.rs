@@ -174,7 +174,7 @@ impl<C: Uploadable> Write<C> {
         let chunks = old.plan_chunks(&delta, &new);
         Ok(UploadPlan {
             id: C::qualify_id(id.clone()),
-            base: current.map_or(0, Versioned::get_version),
+            base: current.map_or(Revision::ZERO, Versioned::get_version),
             item_count: new.count_items(),
             edit_count: delta.count_edits(),
             digest: chunks.iter().fold([0; 32], |digest, chunk| chunk.extend_digest(digest)),

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_encoding::{Extension, tags};
-use epochwall_policy::RevocationRecord;
-use epochwall_policy::{Id, RuleDelta, RuleSet};
+use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{DependencyId, Difference, Edit};
 use epochwall_protocol::feature_level::LEVEL_3;
@@ -187,7 +186,7 @@ impl Tables {
     pub fn get_version(&self, id: &DependencyId) -> Revision {
         match id {
             DependencyId::Policy(id) => self.get_policy_version(id),
-            _ => self.find_addresses(id).map_or(0, |addresses| addresses.get_version()),
+            _ => self.find_addresses(id).map_or(Revision::ZERO, |addresses| addresses.get_version()),
         }
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
-use epochwall_protocol::Revision;
 use epochwall_protocol::content::get_policy_owner;
 use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::VmSpec;
+use epochwall_protocol::{Epoch, Revision};
 
 use super::address_sets::check_address_count;
 use super::validation::Proposal;
@@ -85,7 +85,7 @@ impl State {
             self.check_cordon(self.vms.get(&vm.id).map(Arc::as_ref), host)?;
             if let Some(old) = self.vms.get(&vm.id).filter(|_| checks_placements) {
                 match (old.get_placement(), old.get_open_migration()) {
-                    (Some(grant), _) => prerequisites.extend([grant.epoch, grant.since]),
+                    (Some(grant), _) => prerequisites.extend([grant.epoch.to_revision(), grant.since]),
                     (None, Some(migration)) => {
                         return Err(Refusal::MigrationInProgress { vm: vm.id.clone(), epoch: migration.epoch });
                     }
@@ -102,7 +102,7 @@ impl State {
         self.check_proposal(&proposal, None)?;
         // A load places only the VMs that have never been placed.
         let find_new_host = |vm: &BulkVm| {
-            let is_new = self.vms.get(&vm.id).is_none_or(|old| old.latest_epoch == 0);
+            let is_new = self.vms.get(&vm.id).is_none_or(|old| old.latest_epoch == Epoch::ZERO);
             self.find_host(vm.host.as_ref().filter(|_| is_new)?.as_str())
         };
         self.check_host_sizes(vms.iter().map(|vm| (&vm.id, &vm.spec, find_new_host(vm))))?;
@@ -119,8 +119,8 @@ impl State {
                 continue;
             }
             prerequisites.push(self.store_spec(id.clone(), spec)?.revision);
-            if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == 0) {
-                self.place_vm(id, &host, 0)?;
+            if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == Epoch::ZERO) {
+                self.place_vm(id, &host, Epoch::ZERO)?;
             }
         }
         self.effects.prerequisites.extend(prerequisites);
@@ -235,7 +235,7 @@ fn create_vm(spec: VmSpec, revision: Revision) -> Vm {
         modified: revision,
         is_deleted: false,
         grants,
-        latest_epoch: 0,
+        latest_epoch: Epoch::ZERO,
         migration: None,
         revocations: Default::default(),
     }

@@ -25,18 +25,23 @@ impl AcknowledgedRevisions {
         if state.lineage.continuity == Continuity::Verified {
             let first_pending = state.unacknowledged.get_min().map(|(revision, _)| *revision);
             let revision: Revision = first_pending.map_or(state.revision, |first| first.saturating_sub(1));
-            self.0.add_checkpoint(to_milliseconds(now), revision);
+            self.0.add_checkpoint(to_milliseconds(now), revision.0);
         }
     }
 
     /// The expired revision outlasts this process. So after a restart, a host still disregards every expired removal.
     pub fn list_ages(&self, state: &State, now: Time) -> RevisionAges {
         let expired = state.get_expired_revision().map(|revision| (to_milliseconds(REVOCATION_RETENTION), revision));
-        self.0.list_ages(to_milliseconds(now)).into_iter().chain(expired).collect()
+        self.0
+            .list_ages(to_milliseconds(now))
+            .into_iter()
+            .map(|(age, revision)| (age, Revision(revision)))
+            .chain(expired)
+            .collect()
     }
 
     pub fn plan_expiry(&self, state: &State, now: Time) -> Option<Command> {
         let through = self.0.find_expired_revision(to_milliseconds(now));
-        (through > state.get_expired_revision()?).then_some(Command::ExpireRevocations { through })
+        (through > state.get_expired_revision()?.0).then_some(Command::ExpireRevocations { through: Revision(through) })
     }
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use az::Az;
 use epochwall_policy::{Id, Reference};
-use epochwall_protocol::HostIndex;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{EffectKind, RuleChanges};
+use epochwall_protocol::{HostIndex, SessionId};
 use epochwall_state::{Effects, State};
 
 use super::views::{announce_dependency, announce_prepared_body, build_body_key, build_rule_changes, list_references};
@@ -26,7 +26,9 @@ pub fn derive_effects(
     limit_bytes: usize,
 ) -> Vec<(Option<EffectKind>, Vec<HostIndex>)> {
     // A session that this entry opened gets its whole state.
-    let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
+    let is_addressed = |host: &HostIndex| {
+        state.get_session_id(*host).is_some_and(|session| session < SessionId::from_revision(state.revision))
+    };
     if changed.has_new_witnesses || changed.is_notice {
         let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
         return vec![(Some(EffectKind::Witnesses(state.leases.get_witness_view())), hosts)];

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
-use epochwall_encoding::Encoded;
-use epochwall_encoding::Extension;
+use epochwall_encoding::{Encoded, Extension};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent, StoreToRelay};

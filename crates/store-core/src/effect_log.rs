@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use epochwall_protocol::messages::{ChainedEffect, Effect, EffectKind, RevisionAges, VmView};
-use epochwall_protocol::{HostIndex, Revision};
+use epochwall_protocol::{Epoch, HostIndex, Revision};
 use epochwall_state::{Effects, State};
 
 use super::audiences::derive_effects;
@@ -71,8 +71,9 @@ impl EffectLog {
                 omitted_hosts.extend(hosts.into_iter().map(|(host, _)| host));
                 continue;
             };
-            let has_new_grant =
-                |view: &VmView| view.grants.iter().any(|grant| grant.peer.is_none() && grant.epoch == revision);
+            let has_new_grant = |view: &VmView| {
+                view.grants.iter().any(|grant| grant.peer.is_none() && grant.epoch == Epoch::from_revision(revision))
+            };
             if let EffectKind::Rules(changes) = &mut kind
                 && changes.vms.iter().any(|(_, view)| has_new_grant(view))
             {

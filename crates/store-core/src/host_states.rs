@@ -6,9 +6,8 @@ use epochwall_encoding::Extension;
 use epochwall_policy::{Id, Reference};
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::RevisionAges;
 use epochwall_protocol::messages::{
-    Effect, EffectKind, HostState, ITEM_BYTES, RuleChanges, SessionOffer, estimate_identity_bytes,
+    Effect, EffectKind, HostState, ITEM_BYTES, RevisionAges, RuleChanges, SessionOffer, estimate_identity_bytes,
 };
 use epochwall_state::{State, Tables};
 

@@ -140,9 +140,9 @@ impl StoreNode {
             effect_log_limit_bytes,
             replica: None,
             leader: None,
-            applied_term: 0,
+            applied_term: Term::ZERO,
             raft_era: 0,
-            committed_revision: 0,
+            committed_revision: Revision::ZERO,
             has_stored_entries: false,
             history_started_at: None,
             probation_times: BTreeMap::new(),
@@ -276,7 +276,7 @@ impl StoreNode {
         }
         let acknowledged_revision = match request.as_ref().map(|request| &request.command) {
             Some(&Command::Acknowledge { through, .. }) => through,
-            _ => 0,
+            _ => Revision::ZERO,
         };
         let is_expiry = matches!(request, Some(Request { command: Command::ExpireRevocations { .. }, .. }));
         let (result, changed) = replica.state.apply(term, request);

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::{DependencyId, Difference, Edit};
 use epochwall_protocol::lineage::encode_era_field;
-use epochwall_protocol::messages::FleetPolicies;
 use epochwall_protocol::messages::{
-    Announcement, BodyKey, ContentSource, GrantView, ITEM_BYTES, Peer, RuleChanges, VmView, estimate_identity_bytes,
+    Announcement, BodyKey, ContentSource, FleetPolicies, GrantView, ITEM_BYTES, Peer, RuleChanges, VmView,
+    estimate_identity_bytes,
 };
-use epochwall_protocol::{HostIndex, Revision};
+use epochwall_protocol::{HostIndex, Revision, Term};
 use epochwall_state::{Collection, Grant, State, Tables, Versioned, Vm};
 
 /// A larger record would delay the other changes in a host's chain of effects.
@@ -76,7 +76,7 @@ pub fn build_rule_changes<'a>(
 
 /// Returns `None` if a host needs no list.
 pub fn copy_fleet(tables: &Tables) -> Option<FleetPolicies> {
-    (tables.fleet.version > 0 || tables.fleet.revocations.is_some()).then(|| tables.fleet.clone())
+    (tables.fleet.version > Revision::ZERO || tables.fleet.revocations.is_some()).then(|| tables.fleet.clone())
 }
 
 pub fn list_references(tables: &Tables, policy: &Id) -> Vec<Reference> {
@@ -116,8 +116,12 @@ fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revi
 pub fn build_body_key(tables: &Tables, id: &DependencyId, revision: Revision) -> BodyKey {
     // Relays cache bodies by their keys, and this log may have another entry at the revision of a lost one.
     let era = tables.lineage.find_era(revision);
-    let fields =
-        (tables.history, encode_era_field(era, tables.lineage.find_final_term(era).unwrap_or(0)), revision, id);
+    let fields = (
+        tables.history,
+        encode_era_field(era, tables.lineage.find_final_term(era).unwrap_or(Term::ZERO)),
+        revision,
+        id,
+    );
     let message = postcard::to_extend(&fields, Vec::with_capacity(64)).expect("a key has no unserializable field");
     // Installing the secret ends every chain, so no host receives a key from before it.
     let digest = tables.leases.compute_keyed_digest("body", &message).unwrap_or_default();

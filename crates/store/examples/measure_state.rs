@@ -11,8 +11,8 @@ use az::Az;
 use clap::Parser;
 use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
 use epochwall_policy::{Digest, Id, NicIdentity, RulePatch, RuleSet};
-use epochwall_protocol::compute_digest;
 use epochwall_protocol::messages::{SessionRequest, VmSpec};
+use epochwall_protocol::{Epoch, Term, compute_digest};
 use epochwall_state::command::{Author, BulkVm, Command, Idempotency, Request};
 use epochwall_state::{Decision, State, Tables};
 
@@ -44,14 +44,14 @@ struct Benchmark {
 impl Benchmark {
     /// Times decoding `command` as a request, and applying it.
     fn apply_command(&mut self, label: &'static str, command: Command) -> anyhow::Result<()> {
-        let key = u128::from_le_bytes(compute_digest(&self.state.revision.to_le_bytes())[..16].try_into()?);
+        let key = u128::from_le_bytes(compute_digest(&self.state.revision.0.to_le_bytes())[..16].try_into()?);
         let is_tenant = matches!(command, Command::PatchPolicy { .. });
-        let author = Author { name: "tenant-token".parse()?, is_tenant, unix_time_ms: self.state.revision };
+        let author = Author { name: "tenant-token".parse()?, is_tenant, unix_time_ms: self.state.revision.0 };
         let idempotency = Some(Idempotency { key, fingerprint: 0 });
         let entry = Request { author: Some(author), idempotency, ..command.into() }.encode();
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         let start = Instant::now();
-        let (result, _) = self.state.apply(1, Some(Request::decode(&entry)?));
+        let (result, _) = self.state.apply(Term(1), Some(Request::decode(&entry)?));
         self.durations.entry(label).or_default().push(start.elapsed());
         Ok(result.map(drop)?)
     }
@@ -133,7 +133,11 @@ impl Benchmark {
         let (source_epoch, epoch) = (self.state.vms[id].latest_epoch, self.state.revision + 1);
         [
             Command::PrepareMigration { id: id.clone(), target: target.clone() },
-            Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Cutover },
+            Command::FinishMigration {
+                id: id.clone(),
+                epoch: Epoch::from_revision(epoch),
+                decision: Decision::Cutover,
+            },
             Command::RetireGrant { vm: id.clone(), epoch: source_epoch, handoff: None },
         ]
         .into_iter()

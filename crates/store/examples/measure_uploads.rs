@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use epochwall_policy::{Action, Direction, Id, Rule, RuleSet};
+use epochwall_protocol::Term;
 use epochwall_state::command::{Command, Request};
 use epochwall_state::{PolicyWrite, State, Tables};
 
@@ -22,7 +23,7 @@ fn build_rules(rule_count: u32, stride: u32) -> Result<RuleSet> {
 /// Returns the time to decode and apply the command's entry.
 fn apply_command(state: &mut State, command: Command) -> Result<Duration> {
     let (entry, start) = (Request::from(command).encode(), Instant::now());
-    let (result, _effects) = state.apply(1, Some(Request::decode(&entry)?));
+    let (result, _effects) = state.apply(Term(1), Some(Request::decode(&entry)?));
     result?;
     Ok(start.elapsed())
 }

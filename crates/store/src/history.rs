@@ -13,7 +13,7 @@ use epochwall_lease::LeaseCommand;
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, Proof, choose_later_history};
 use epochwall_protocol::messages::{SetId, SetKind, SetStatus};
-use epochwall_protocol::{HistoryId, Time};
+use epochwall_protocol::{HistoryId, Revision, Term, Time};
 use epochwall_state::{State, Tables};
 use parking_lot::Mutex;
 
@@ -63,7 +63,7 @@ pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Resul
     let mut tables = State::from(tables).start_history(history);
     tables.leases.set_max_lease(max_lease);
     if let Some(lease) = options.lease {
-        tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+        tables.leases.apply(Revision(history), &LeaseCommand::SetLease(lease));
     }
     if options.holds_sessions {
         tables.hold_sessions();
@@ -77,13 +77,13 @@ pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Resul
 /// No history commits a million entries per second, so a correct time in microseconds exceeds every earlier revision.
 /// If a wrong one goes unnoticed here, an agent, relay or witness proves it to the new leader.
 fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
-    let mut known_revision = tables.history.max(tables.revision);
+    let mut known_revision = tables.history.max(tables.revision.0);
     if let Continuity::Stopped(Proof { position, .. }) = &tables.lineage.continuity {
-        known_revision = known_revision.max(position.history).max(position.revision);
+        known_revision = known_revision.max(position.history).max(position.revision.0);
     }
     match unix_time_us > known_revision {
         true => unix_time_us,
-        false => choose_later_history(known_revision, unix_time_us),
+        false => choose_later_history(Revision(known_revision), unix_time_us),
     }
 }
 
@@ -182,8 +182,9 @@ impl StateMachine for OfflineMachine {
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<()> {
         let mut state = self.0.lock();
         let state = state.as_mut().expect("a snapshot is restored before any entry is applied");
-        let apply_entry =
-            |CommittedEntry { term, data }| drop(state.apply(term, crate::machine::decode_request(data.as_deref())));
+        let apply_entry = |CommittedEntry { term, data }| {
+            drop(state.apply(Term(term), crate::machine::decode_request(data.as_deref())))
+        };
         entries.into_iter().map(apply_entry).collect()
     }
 
@@ -212,7 +213,9 @@ mod tests {
         // An address without a port gives neither a connection nor a refusal, like a machine that does not answer.
         let id: Id = "store-0".parse().unwrap();
         let members = vec![Member { id: id.clone(), address: "no-port".into(), failure_domain: String::new() }];
-        tables.leases.apply(1, &LeaseCommand::InstallSet { id: 0, kind: SetKind::Store, members });
+        tables
+            .leases
+            .apply(Revision(1), &LeaseCommand::InstallSet { id: Revision::ZERO, kind: SetKind::Store, members });
         let restore = |unreachable_nodes| {
             let (lease, max_lease) = (None, None);
             let options = RestoreOptions {
@@ -232,9 +235,9 @@ mod tests {
     #[test]
     fn two_restores_of_one_backup_get_increasing_ids() {
         let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
-        tables.revision = HISTORY + 1000;
+        tables.revision = Revision(HISTORY + 1000);
         for time in [HISTORY - 60_000_000, HISTORY + 60_000_000] {
-            assert!(choose_history_id(&tables, time) > tables.revision);
+            assert!(choose_history_id(&tables, time) > tables.revision.0);
             assert!(choose_history_id(&tables, time + 5_000_000) > choose_history_id(&tables, time) + 1_000_000);
         }
     }
@@ -242,8 +245,8 @@ mod tests {
     #[test]
     fn a_new_history_exceeds_the_position_that_stopped_the_old_one() {
         let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
-        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 7, term: 0 };
+        let position = Position { history: 2 * HISTORY, era: 0, revision: Revision(2 * HISTORY + 7), term: Term::ZERO };
         tables.lineage.continuity = Continuity::Stopped(Proof { node: "host-0".parse().unwrap(), position });
-        assert!(choose_history_id(&tables, HISTORY + 1) > position.revision + REVISION_JUMP / 2);
+        assert!(choose_history_id(&tables, HISTORY + 1) > (position.revision + REVISION_JUMP / 2).0);
     }
 }

@@ -14,7 +14,7 @@ use epochwall_lease::StoreToWitness;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_4};
 use epochwall_protocol::messages::StoreToRelay;
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{LinkId, Term, Time};
 use epochwall_state::command::{Outcome, Refusal, Request};
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::{LeaderConfig, Resolution, WatchId};
@@ -261,7 +261,7 @@ impl StateMachine for Machine {
     }
 
     fn record_term(&self, term: u64) {
-        self.core.lock().node.record_raft_term(term);
+        self.core.lock().node.record_raft_term(Term(term));
     }
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
@@ -284,7 +284,7 @@ impl StateMachine for Machine {
         while requests.len() > 0 {
             self.update(|core, now| {
                 for (term, request) in requests.by_ref() {
-                    let (output, values) = core.node.apply_entry(term, request, now);
+                    let (output, values) = core.node.apply_entry(Term(term), request, now);
                     self.logged_access.lock().applied_count += 1;
                     outputs.push(output);
                     garbage.push(values);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwall_policy::Id;
+use epochwall_protocol::Term;
 use epochwall_store_core::leader::Suspension;
 use epochwall_transport::Endpoint;
 use tokio::time::MissedTickBehavior;
@@ -32,7 +33,7 @@ impl Store {
                 None => tracing::info!(term = status.term, "leading"),
             }
             let voters = status.members.into_iter().filter(|member| member.is_voter).map(|member| member.id).collect();
-            self.0.machine.update(|core, now| core.node.handle_raft_status(term, voters, now));
+            self.0.machine.update(|core, now| core.node.handle_raft_status(term.map(Term), voters, now));
             if statuses.changed().await.is_err() {
                 return;
             }

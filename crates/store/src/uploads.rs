@@ -99,7 +99,7 @@ impl Store {
         build_request: impl Fn(Command) -> Request,
     ) -> Result<Outcome, StoreError> {
         // No upload has the id 0, so the entry changes nothing.
-        let command = Command::CommitUpload { id: id.clone(), base, upload: 0, digest: [0; 32] };
+        let command = Command::CommitUpload { id: id.clone(), base, upload: Revision::ZERO, digest: [0; 32] };
         match self.submit(build_request(command), || ()).await {
             Err(StoreError::Refused(Refusal::UploadIncomplete)) => Err(refusal.into()),
             result => result,

@@ -54,7 +54,7 @@ impl Store {
         let found = self
             .read_leader(|_, state, _| find_vacated_set(state, &vacated).filter(|_| state.lineage.get_era() == era));
         if let Ok(Some(set)) = found {
-            tracing::info!(set, "the voters have moved, so their witness set has stopped");
+            tracing::info!(%set, "the voters have moved, so their witness set has stopped");
             let request = Request::from(Command::Lease(LeaseCommand::AttestStopped { set }));
             // The next check repeats a proposal that has failed.
             let _ = self.0.consensus.propose(self.0.machine.encode_request(&request)).await;
@@ -79,6 +79,7 @@ fn find_vacated_set(tables: &Tables, vacated: &[(Id, String)]) -> Option<SetId> 
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Term;
     use epochwall_protocol::lineage::TERMS_PER_ERA;
     use epochwall_state::State;
 
@@ -89,12 +90,12 @@ mod tests {
         let nodes: Vec<(Id, String)> = ["a", "b", "c"].map(|id| (id.parse().unwrap(), format!("{id}:1"))).into();
         let members = nodes.iter().cloned().map(|(id, address)| Member { id, address, failure_domain: String::new() });
         let mut state = State::from(Tables::new(1, Duration::from_secs(5)));
-        let _ = state.apply(1, None);
+        let _ = state.apply(Term(1), None);
         let id = state.leases.get_revision();
         let installation = LeaseCommand::InstallSet { id, kind: SetKind::Store, members: members.collect() };
-        state.apply(1, Some(Command::Lease(installation).into())).0.unwrap();
+        state.apply(Term(1), Some(Command::Lease(installation).into())).0.unwrap();
         assert_eq!(find_vacated_set(&state, &nodes), None);
-        let _ = state.apply(TERMS_PER_ERA, None);
+        let _ = state.apply(Term(TERMS_PER_ERA), None);
         assert_eq!([1, 2].map(|count| find_vacated_set(&state, &nodes[..count])), [None, Some(id)]);
     }
 }

@@ -8,7 +8,7 @@ use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
 use epochwall_consensus::{ConsensusConfig, create_cluster};
 use epochwall_lease::{FencerConfig, Renewer, RenewerAction};
-use epochwall_protocol::Location;
+use epochwall_protocol::{Location, Revision, SessionId};
 use epochwall_store::{Store, StoreConfig, create_tables};
 use epochwall_transport::{Endpoint, Role};
 use tokio::net::UdpSocket;
@@ -62,13 +62,13 @@ async fn obtain_lease(store: &Store, witness_address: SocketAddr) {
     loop {
         sleep(POLL_INTERVAL).await;
         let renewer = store.read_state(|state| {
-            let terms = state.leases.get_session_terms(0, 1)?;
+            let terms = state.leases.get_session_terms(0, SessionId(1))?;
             let mut renewer = Renewer::new(terms, state.leases.get_witness_view(), Duration::ZERO);
             renewer.set_era(state.lineage.get_era());
             Some(renewer)
         });
         let Some(mut renewer) = renewer.flatten() else { continue };
-        renewer.handle_timeout(0, read_lease_clock());
+        renewer.handle_timeout(Revision::ZERO, read_lease_clock());
         while let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() {
             socket.send_to(&datagram, witness_address).await.unwrap();
         }

@@ -63,7 +63,7 @@ impl SharedContents {
             return shared.message.clone();
         }
         let Ok(RelayToAgent::Body(Body { rules: Some((version, content)), .. })) = decode(&message) else {
-            self.record_mismatch(id, 0);
+            self.record_mismatch(id, Revision::ZERO);
             return message;
         };
         match partition.get_mut(id).filter(|shared| shared.version >= version) {
@@ -131,16 +131,16 @@ mod tests {
             let key = BodyKey { id: id.clone(), revision, token: [0; 16] };
             encode(&RelayToAgent::Body(Body { key, rules: Some((revision, content)), revocations: Extension::NONE }))
         };
-        let first_message = contents.add_body(&id, encode_body(5, 1));
-        assert_eq!(contents.add_body(&id, encode_body(5, 1)).as_ptr(), first_message.as_ptr());
+        let first_message = contents.add_body(&id, encode_body(Revision(5), 1));
+        assert_eq!(contents.add_body(&id, encode_body(Revision(5), 1)).as_ptr(), first_message.as_ptr());
         let empty_body = decode_empty_body(&first_message).unwrap();
-        assert_eq!(empty_body.rules, Some((5, Content::Addresses(AddressSet::default()))));
+        assert_eq!(empty_body.rules, Some((Revision(5), Content::Addresses(AddressSet::default()))));
 
         let delta = Delta::Addresses(AddressDelta { added: vec![prefixes[1]], removed: Vec::new() });
-        contents.apply_edit(&id, &Edit { base: 5, version: 7, delta });
-        contents.add_body(&id, encode_body(7, 2));
+        contents.apply_edit(&id, &Edit { base: Revision(5), version: Revision(7), delta });
+        contents.add_body(&id, encode_body(Revision(7), 2));
         assert_eq!(contents.count_mismatches(), 0);
-        contents.add_body(&id, encode_body(7, 1));
+        contents.add_body(&id, encode_body(Revision(7), 1));
         assert_eq!(contents.count_mismatches(), 1);
     }
 }

@@ -94,7 +94,7 @@ impl Worker {
                 first_lease_unix_time_ms: None,
                 last_opening_unix_time_ms: None,
                 unenforced_revisions: VecDeque::new(),
-                last_sampled_revision: 0,
+                last_sampled_revision: Revision::ZERO,
             });
             self.update_host(host_index, now, |_| ());
         }
@@ -190,7 +190,7 @@ impl Worker {
             self.statistics.counters.effects += effects.len() as u64;
             effects.iter().for_each(|chained| self.record_receipt(index, chained.effect.revision));
             let SimulatedHost { agent, set_edits, .. } = &mut self.hosts[index];
-            let received = agent.get_position().map_or(0, |position| position.revision);
+            let received = agent.get_position().map_or(Revision::ZERO, |position| position.revision);
             self.statistics.counters.deferred_set_edits += set_edits.rewrite_effects(effects, received);
         }
         self.update_host(index, now, |agent| agent.handle_relay_message(link, message, now));

@@ -76,7 +76,7 @@ impl SimulatedRelay {
         };
         let config =
             RelayConfig { location, capacity: DEDICATED_CAPACITY, body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES };
-        Ok(Self { relay: Relay::new(config), store_senders: HashMap::new(), last_sampled_revision: 0 })
+        Ok(Self { relay: Relay::new(config), store_senders: HashMap::new(), last_sampled_revision: Revision::ZERO })
     }
 }
 

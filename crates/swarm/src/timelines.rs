@@ -75,7 +75,10 @@ impl Worker {
         Timelines {
             first_leases: self.hosts.iter().filter_map(|host| host.first_lease_unix_time_ms).collect(),
             last_gate_openings: self.hosts.iter().filter_map(|host| host.last_opening_unix_time_ms).collect(),
-            wide_changes: std::mem::take(&mut self.wide_changes),
+            wide_changes: std::mem::take(&mut self.wide_changes)
+                .into_iter()
+                .map(|(revision, timeline)| (revision.0, timeline))
+                .collect(),
         }
     }
 }

@@ -7,6 +7,7 @@ use clap::Parser;
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_lease::*;
 use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::{Revision, SessionId};
 use epochwall_transport::{Endpoint, Role, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 
@@ -34,13 +35,14 @@ fn read_witness_cpu_time() -> Duration {
 }
 
 fn build_requests(table: &LeaseTable, hosts: impl Iterator<Item = u32>, round_count: u32) -> Vec<Datagram> {
-    let create_renewer =
-        |host| Renewer::new(table.get_session_terms(host, 1).unwrap(), table.get_witness_view(), Duration::ZERO);
+    let create_renewer = |host| {
+        Renewer::new(table.get_session_terms(host, SessionId(1)).unwrap(), table.get_witness_view(), Duration::ZERO)
+    };
     let mut renewers: Vec<_> = hosts.map(create_renewer).collect();
     let mut requests = Vec::new();
     for round in 0..round_count {
         for renewer in &mut renewers {
-            renewer.handle_timeout(0, Duration::from_secs(10) * round);
+            renewer.handle_timeout(Revision::ZERO, Duration::from_secs(10) * round);
             if let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() {
                 requests.push(datagram);
             }
@@ -88,9 +90,12 @@ async fn main() {
     let message = link.receiver.receive().await.unwrap();
     let WitnessToStore::Status(WitnessStatus { nonce, .. }) = message else { panic!("expected a status") };
     let mut table = LeaseTable::new(1, Duration::from_secs(5));
-    table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
-    table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce, replaces: None });
-    table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Dedicated, members: vec![member] });
+    table.apply(Revision(1), &LeaseCommand::InstallSecret([1; 32]));
+    table.apply(Revision(2), &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce, replaces: None });
+    table.apply(
+        Revision(3),
+        &LeaseCommand::InstallSet { id: Revision(2), kind: SetKind::Dedicated, members: vec![member] },
+    );
     link.sender.send(&WitnessFeed::default().handle_message(&table, &message).unwrap());
     while !node.get_statistics().is_member {
         tokio::time::sleep(Duration::from_millis(10)).await;

@@ -142,7 +142,7 @@ impl WitnessNode {
             phase: status.phase,
             is_accepted: status.phase == WitnessPhase::Active && witness.get_refusal().is_none(),
             is_member: witness.is_member(),
-            table_revision: status.table.map_or(0, |(_, revision)| revision),
+            table_revision: status.table.map_or(Revision::ZERO, |(_, revision)| revision),
             store_link_count: Arc::strong_count(&self.shared.link_token) - 1,
             counters: witness.get_counters(),
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
 use epochwall_lease::*;
-use epochwall_protocol::Time;
 use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::{Revision, SessionId, Time};
 use epochwall_transport::{Endpoint, Link, Listener, Role, services};
 use epochwall_witness::{LeaseSocket, WitnessConfig, WitnessNode};
 
@@ -44,7 +44,7 @@ impl Fixture {
             record_path: None,
         };
         let mut table = LeaseTable::new(1, Duration::from_secs(1));
-        table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
+        table.apply(Revision(1), &LeaseCommand::InstallSecret([1; 32]));
         Self {
             table,
             listener,
@@ -85,11 +85,11 @@ impl Fixture {
         let socket = LeaseSocket::new(source_address).unwrap();
         let view = self.table.get_witness_view();
         socket.set_view(&view);
-        let mut renewer = Renewer::new(self.table.get_session_terms(host, 1).unwrap(), view, Time::ZERO);
+        let mut renewer = Renewer::new(self.table.get_session_terms(host, SessionId(1)).unwrap(), view, Time::ZERO);
         let deadline = read_lease_clock() + TIMEOUT;
         while renewer.get_lease_deadline() < read_lease_clock() {
             assert!(read_lease_clock() < deadline, "host {host} got no lease");
-            renewer.handle_timeout(0, read_lease_clock());
+            renewer.handle_timeout(Revision::ZERO, read_lease_clock());
             while let Some(RenewerAction::Send { address, datagram }) = renewer.poll_action() {
                 socket.send(&address, &datagram);
             }
@@ -115,7 +115,7 @@ async fn a_witness_renews_by_address_and_by_name_and_answers_queries() {
                 break answer;
             }
         };
-        assert_eq!(answer.hosts[0].claim, Floor { session: 1, revision: 0 });
+        assert_eq!(answer.hosts[0].claim, Floor { session: SessionId(1), revision: Revision::ZERO });
         let statistics = node.get_statistics();
         assert!(statistics.is_member && statistics.store_link_count == 1 && statistics.counters.approved > 0);
     }

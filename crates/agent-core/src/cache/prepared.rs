@@ -159,7 +159,7 @@ fn is_build_of(build: &Build, id: &DependencyId, key: Revision) -> bool {
 
 /// An owner's bodies start in the order of their keys.
 fn create_task(id: &DependencyId, key: Revision, item_count: usize) -> Task {
-    Task { id: id.clone(), key: Some(key), priority: BuildPriority::Preparation, item_count, turn: key }
+    Task { id: id.clone(), key: Some(key), priority: BuildPriority::Preparation, item_count, turn: key.0 }
 }
 
 fn count_bytes<'a, I: 'a>(bodies: impl Iterator<Item = &'a PreparedBody<I>>) -> usize {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 
 use super::{CachedDependency, DependencyCache};
@@ -98,7 +99,7 @@ impl<I: RuleIndex> CachedDependency<I> {
     /// Whether the task is needed, be it running or not.
     fn needs_task(&self, kind: TaskKind) -> bool {
         // An outdated index can catch up only with newer rules.
-        let outdated_version = self.outdated_index.as_ref().map_or(0, |outdated| outdated.version);
+        let outdated_version = self.outdated_index.as_ref().map_or(Revision::ZERO, |outdated| outdated.version);
         let can_build = (self.content.as_ref())
             .is_some_and(|(version, content)| content.as_rules().is_some() && *version > outdated_version);
         let is_indexed = self.get_index_version() >= self.get_content_version();

@@ -14,7 +14,7 @@ pub type RecordedIndex<I> = (Index<I>, RevocationRecord);
 impl<I: RuleIndex> DependencyCache<I> {
     /// Like [`Self::get_current`], with the record.
     pub fn get_recorded_index(&self, id: &DependencyId) -> (Revision, Option<RecordedIndex<I>>) {
-        let Some(entry) = self.entries.get(id) else { return (0, None) };
+        let Some(entry) = self.entries.get(id) else { return (Revision::ZERO, None) };
         (entry.announced, entry.get_current_index().map(|index| (index, entry.record.get_record(entry.announced))))
     }
 
@@ -35,7 +35,7 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Gates keep their records until the next change.
     pub fn expire_records(&mut self, revision: Revision) {
-        self.entries.values_mut().for_each(|entry| entry.record.record.expire_through(revision));
+        self.entries.values_mut().for_each(|entry| entry.record.record.expire_through(revision.0));
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{AgentAction, BuildPriority};
 
 const HISTORY: HistoryId = 1;
 const POLICY: &str = "acme.web";
-const KEY: Revision = 7;
+const KEY: Revision = Revision(7);
 const LARGE_RULE_COUNT: u32 = 25_000;
 
 #[derive(Clone, Debug)]
@@ -61,7 +61,7 @@ impl Fixture {
     fn new() -> Self {
         let mut cache = DependencyCache::default();
         cache.enter_history(HISTORY);
-        Self { cache, urgent_ids: Vec::new(), last_version: 10 }
+        Self { cache, urgent_ids: Vec::new(), last_version: Revision(10) }
     }
 
     /// [`POLICY`] has one rule, and is indexed.
@@ -430,7 +430,7 @@ fn prepared_body_is_dropped_when_discarded_and_with_its_history() {
 #[test]
 fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
     let (mut fixture, id) = (Fixture::new(), parse_id(POLICY));
-    assert_eq!((0..100).filter(|&key| fixture.cache.prepare(&id, key)).count(), 32);
+    assert_eq!((0..100).filter(|&key| fixture.cache.prepare(&id, Revision(key))).count(), 32);
     let rules = build_rules(0..100_000)
         .iter()
         .map(|rule| Rule { id: format!("{:x<40}", rule.id).parse().unwrap(), ..rule })
@@ -442,10 +442,13 @@ fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
         fetched_count += 1;
     }
     assert_eq!(fetched_count, (64_usize << 20).div_ceil(rules.get_encoded_size()));
-    assert!(fixture.cache.is_preparing(&id, 0) && !fixture.cache.is_preparing(&id, 31), "no write waits for room");
+    assert!(
+        fixture.cache.is_preparing(&id, Revision::ZERO) && !fixture.cache.is_preparing(&id, Revision(31)),
+        "no write waits for room"
+    );
     assert!(fixture.cache.prepare(&parse_id("other.web"), KEY));
     assert_eq!(fixture.start_fetches(), [("other.web".to_owned(), Some(KEY))]);
-    fixture.cache.discard_prepared(&id, 0);
+    fixture.cache.discard_prepared(&id, Revision::ZERO);
     assert_eq!(fixture.start_fetches().len(), 1);
 }
 

@@ -11,7 +11,7 @@ use epochwall_client::DEFAULT_TIMEOUT_MS;
 use epochwall_client::local::{AgentStatus, GateStatus, GrantState, OpenQuery};
 use epochwall_client::types::StagedEpoch;
 use epochwall_policy::Id;
-use epochwall_protocol::{Time, messages};
+use epochwall_protocol::{Epoch, Time, messages};
 
 use super::NodeState;
 use super::problem::{LocalError, Result};
@@ -32,7 +32,7 @@ impl AgentNode {
             let version =
                 self.datapath.get_gate(status.vm.as_str()).filter(|_| status.is_open).map(|gate| gate.version);
             let (vm, epoch, is_ready, is_open) = (status.vm, status.epoch, status.is_ready, status.is_open);
-            Some(GateStatus { vm, epoch, grant, is_ready, is_open, version })
+            Some(GateStatus { vm, epoch: epoch.0, grant, is_ready, is_open, version })
         })
     }
 
@@ -46,7 +46,7 @@ pub(super) async fn get_status(State(node): NodeState) -> Json<AgentStatus> {
     Json(node.read(|agent, now| AgentStatus {
         host: node.endpoint.get_identity().id,
         process_id: std::process::id(),
-        session: agent.get_session_key().map(|key| key.id),
+        session: agent.get_session_key().map(|key| key.id).map(u64::from),
         lease_remaining_ms: agent.get_lease_deadline().saturating_sub(now).as_millis().saturating_as::<u64>(),
         gates: node.list_gates(agent, now).collect(),
     }))
@@ -78,9 +78,9 @@ pub(super) async fn release_vm(
     let deadline = tokio::time::Instant::now() + TARGET_VERSION_TIMEOUT;
     let is_behind = |error: Option<&ReleaseError>| matches!(error, Some(ReleaseError::TargetBehind { .. }));
     let release = loop {
-        let release = node.update(|agent, now| agent.release_for_cutover(&vm, epoch, now));
-        let catch_up =
-            node.wait_until(|agent, _| (!is_behind(agent.check_release(&vm, epoch).as_ref().err())).then_some(()));
+        let release = node.update(|agent, now| agent.release_for_cutover(&vm, Epoch(epoch), now));
+        let catch_up = node
+            .wait_until(|agent, _| (!is_behind(agent.check_release(&vm, Epoch(epoch)).as_ref().err())).then_some(()));
         if !is_behind(release.as_ref().err()) || tokio::time::timeout_at(deadline, catch_up).await.is_err() {
             break release;
         }
@@ -90,7 +90,14 @@ pub(super) async fn release_vm(
         _ => LocalError::new(StatusCode::CONFLICT, error),
     })?;
     node.find_gate(&vm).or_else(|error| {
-        let epoch = node.read(|agent, _| agent.find_completed_release(&vm, epoch)).ok_or(error)?;
-        Ok(Json(GateStatus { vm, epoch, grant: GrantState::Revoked, is_ready: false, is_open: false, version: None }))
+        let epoch = node.read(|agent, _| agent.find_completed_release(&vm, Epoch(epoch))).ok_or(error)?;
+        Ok(Json(GateStatus {
+            vm,
+            epoch: epoch.0,
+            grant: GrantState::Revoked,
+            is_ready: false,
+            is_open: false,
+            version: None,
+        }))
     })
 }

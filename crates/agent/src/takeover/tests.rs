@@ -2,8 +2,8 @@
 
 use epochwall_agent_core::{Agent, AgentConfig};
 use epochwall_encoding::encode;
-use epochwall_protocol::Time;
 use epochwall_protocol::messages::Handoff;
+use epochwall_protocol::{Epoch, Revision, Time};
 use epochwall_transport::services;
 
 use super::*;
@@ -58,7 +58,8 @@ fn takeover_messages_match_their_version() {
 #[test]
 fn handoff_message_matches_its_version() {
     assert_eq!(services::HANDOFF.name, "epochwall/handoff/2");
-    let handoff = Handoff { history: 2, vm: parse_id("vm"), epoch: 3, version: 4, caveats: Default::default() };
+    let handoff =
+        Handoff { history: 2, vm: parse_id("vm"), epoch: Epoch(3), version: Revision(4), caveats: Default::default() };
     assert_eq!(encode(&Destination::from(&handoff)), &b"\x02\x02vm\x03"[..]);
     let last_message = SourceMessage::Handoff { last_chunk: Some("b".into()), handoff };
     let messages = [SourceMessage::Chunk("a".into()), SourceMessage::CopyComplete, last_message];
@@ -66,7 +67,7 @@ fn handoff_message_matches_its_version() {
     let answers = [
         TargetMessage::Merged,
         TargetMessage::MergeFailed,
-        TargetMessage::Version(Some(4)),
+        TargetMessage::Version(Some(Revision(4))),
         TargetMessage::HandoffConfirmed,
     ];
     assert_eq!(encode(&answers), &b"\x00\x01\x02\x01\x04\x03"[..]);

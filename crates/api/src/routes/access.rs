@@ -64,10 +64,10 @@ pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
         let detail = format!(
             "an earlier attempt created token {id}, and its secret is not stored; revoke it and create it again"
         );
-        let change = Change::new(revision, ChangeState::Committed);
+        let change = Change::new(revision.0, ChangeState::Committed);
         return Err(ApiError::new(StatusCode::CONFLICT, "token-exists", detail).with_change(change));
     }
-    Ok(encode_json(&CreatedToken { id, secret, revision }))
+    Ok(encode_json(&CreatedToken { id, secret, revision: revision.0 }))
 }
 
 /// Lists tokens in id order, without their secrets.
@@ -105,7 +105,7 @@ pub async fn revoke_token(Extension(call): CallExtension, PathId(id): PathId) ->
     while matches!(is_awaited(), Ok(true)) && Instant::now() < deadline {
         sleep(HOST_NOTICE_POLL_INTERVAL).await;
     }
-    Ok(encode_json(&Change::new(revision, ChangeState::Enforced)))
+    Ok(encode_json(&Change::new(revision.0, ChangeState::Enforced)))
 }
 
 /// Revokes a node certificate. Each node closes that certificate's connections when it learns of this.
@@ -120,7 +120,7 @@ pub async fn revoke_certificate(Extension(call): CallExtension) -> Result<Respon
     let _guard = super::cluster::check_revocation(&call, &serial).await?;
     // No node confirms a revocation, so the answer cannot say that it is enforced.
     let revision = call.commit(Command::RevokeCertificate { serial }).await?.revision;
-    Ok(encode_json(&Change::new(revision, ChangeState::Committed)))
+    Ok(encode_json(&Change::new(revision.0, ChangeState::Committed)))
 }
 
 /// Lists the serial numbers of revoked certificates.
@@ -216,7 +216,7 @@ pub async fn reset_quota(Extension(call): CallExtension, PathId(tenant): PathId)
 
 /// Commits a command that no host has to confirm.
 pub async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
-    Ok(encode_json(&Change::new(call.commit(command).await?.revision, ChangeState::Enforced)))
+    Ok(encode_json(&Change::new(call.commit(command).await?.revision.0, ChangeState::Enforced)))
 }
 
 fn describe_token(token: &epochwall_state::Token, is_suspended: bool) -> Token {

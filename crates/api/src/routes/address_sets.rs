@@ -7,6 +7,7 @@ use epochwall_client::types::{
     PageQuery, PolicyFilter, PolicyQuery, Rollback,
 };
 use epochwall_policy::{AddressDelta, AddressSet, Id, Reference};
+use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_state::command::Command;
 use epochwall_state::{AddressSetWrite, State, Versioned};
@@ -55,7 +56,7 @@ pub async fn delete_address_set(Extension(call): CallExtension, PathId(id): Path
 pub async fn roll_back_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let Rollback { version } = call.parse_body().await?;
-    write_set(&call, &id, AddressSetWrite::Rollback(version)).await
+    write_set(&call, &id, AddressSetWrite::Rollback(Revision(version))).await
 }
 
 async fn write_set(call: &Call, id: &Id, write: AddressSetWrite) -> Result<Response> {
@@ -69,8 +70,8 @@ pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId)
     let count_users =
         |state: &State| (count_referrers(state, &id), state.list_hosts(&DependencyId::Set(id.clone())).len());
     let (version, addresses, (policy_count, host_count)) = read_version(&call, &id, count_users).await?;
-    let create_body = move |addresses| NamedAddressSet { id, version, policy_count, host_count, addresses };
-    encode_with_items(call, version, addresses, create_body).await
+    let create_body = move |addresses| NamedAddressSet { id, version: version.0, policy_count, host_count, addresses };
+    encode_with_items(call, version.0, addresses, create_body).await
 }
 
 /// Lists the retained versions of an address set, with author and time.
@@ -79,14 +80,17 @@ pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId)
 pub async fn get_address_set_history(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let (rows, rollback_versions) = list_versions::<AddressSet>(&call, &id).await?;
     let versions = rows.into_iter().map(|row| AddressSetVersion {
-        version: row.version,
+        version: row.version.0,
         author: row.author,
         unix_time_ms: row.unix_time_ms,
         address_count: row.item_count,
         added_address_count: row.added_count,
         removed_address_count: row.removed_count,
     });
-    Ok(encode_json(&AddressSetHistory { versions: versions.collect(), rollback_versions }))
+    Ok(encode_json(&AddressSetHistory {
+        versions: versions.collect(),
+        rollback_versions: rollback_versions.map(|versions| versions.into_iter().map(u64::from).collect()),
+    }))
 }
 
 /// Lists address sets in id order, without their addresses.
@@ -95,7 +99,7 @@ pub async fn get_address_set_history(Extension(call): CallExtension, PathId(id):
 pub async fn list_address_sets(Extension(call): CallExtension) -> Result<Response> {
     let summarize = |id, set: &Versioned<AddressSet>, policy_count| AddressSetSummary {
         id,
-        version: set.get_version(),
+        version: set.get_version().0,
         address_count: set.content.len(),
         policy_count,
     };

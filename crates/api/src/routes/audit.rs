@@ -72,7 +72,7 @@ fn describe_record(sequence: AuditSequence, record: epochwall_state::AuditRecord
     }
     AuditRecord {
         sequence,
-        revision: record.revision,
+        revision: record.revision.0,
         unix_time_ms: record.unix_time_ms,
         author: record.author,
         tenant: record.tenant,

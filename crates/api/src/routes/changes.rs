@@ -31,7 +31,7 @@ pub async fn get_change(
 ) -> Result<Response> {
     let Path(revision) = revision.map_err(ApiError::invalid)?;
     let check_revision = |state: &State| {
-        if revision == 0 || revision > state.revision {
+        if revision == Revision::ZERO || revision > state.revision {
             Err(ApiError::not_found(format!("revision {revision} does not exist")))
         } else if revision < get_first_revision(state) {
             let detail =
@@ -65,9 +65,9 @@ pub async fn get_change(
             let detail = format!(
                 "no host is awaited for revision {revision}, but it is too old to tell whether it was a superseded placement"
             );
-            return Err(describe_unknown_outcome(detail).with_change(Change::new(revision, ChangeState::Committed)));
+            return Err(describe_unknown_outcome(detail).with_change(Change::new(revision.0, ChangeState::Committed)));
         }
-        Ok(encode_change(&Change::new(revision, ChangeState::Enforced)))
+        Ok(encode_change(&Change::new(revision.0, ChangeState::Enforced)))
     };
     if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
         return confirm_change();
@@ -81,7 +81,7 @@ pub async fn get_change(
     if let Some(tenant) = call.caller.get_tenant()
         && !is_change_of_tenant(&call, &change, tenant).await?
     {
-        change = Change::new(revision, ChangeState::Committed);
+        change = Change::new(revision.0, ChangeState::Committed);
     }
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
 }
@@ -116,15 +116,15 @@ async fn get_placement_change(call: &Call, revision: Revision, write: PlacementW
     let condition = write.clone().into();
     let is_met = match call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &condition))? {
         Some(false) => {
-            let change = Change { epoch: Some(epoch), ..Change::new(revision, ChangeState::Committed) };
+            let change = Change { epoch: Some(epoch.0), ..Change::new(revision.0, ChangeState::Committed) };
             call.check_revoked_placement(revision, &write).map_err(|error| error.with_change(change))?;
             true
         }
         result => result.is_some() || call.is_placement_confirmed(revision, &write)?,
     };
     let state = if is_met { ChangeState::Enforced } else { ChangeState::Committed };
-    let change = find_progress(&call.api.store, revision)?.unwrap_or(Change::new(revision, state));
-    Ok(encode_change(&Change { epoch: Some(epoch), ..change }))
+    let change = find_progress(&call.api.store, revision)?.unwrap_or(Change::new(revision.0, state));
+    Ok(encode_change(&Change { epoch: Some(epoch.0), ..change }))
 }
 
 /// Returns whether the change is known to have written one of the tenant's VMs, policies or address sets.
@@ -137,9 +137,9 @@ async fn is_change_of_tenant(call: &Call, change: &Change, tenant: &Id) -> Resul
     let tenant = tenant.clone();
     call.run_blocking(move || {
         let mut vms = vms.iter().map(|id| &tables.vms[id]);
-        Ok(vms.any(|vm| vm.spec.tenant == tenant && vm.spec_version == revision)
-            || has_version::<RuleSet>(&tables, &tenant, revision)
-            || has_version::<AddressSet>(&tables, &tenant, revision))
+        Ok(vms.any(|vm| vm.spec.tenant == tenant && vm.spec_version == Revision(revision))
+            || has_version::<RuleSet>(&tables, &tenant, Revision(revision))
+            || has_version::<AddressSet>(&tables, &tenant, Revision(revision)))
     })
     .await
 }
@@ -151,8 +151,10 @@ pub async fn list_changes(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let paging = Paging::parse(call.get_query())?;
     let after: Revision = match paging.after.as_str() {
-        "" => 0,
-        text => text.parse().map_err(|_| ApiError::invalid(format!("after {text:.80?}: use a revision")))?,
+        "" => Revision::ZERO,
+        text => {
+            text.parse().map(Revision).map_err(|_| ApiError::invalid(format!("after {text:.80?}: use a revision")))?
+        }
     };
     call.read_state(|_| Ok(())).await?;
     let store = call.api.store.clone();

@@ -95,11 +95,11 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
     Cluster {
         leader: None,
         term: status.term,
-        revision: state.revision,
+        revision: state.revision.0,
         history_id: state.history,
         feature_level: state.feature_level,
         suspension: None,
-        unaccepted_loss_after_revision: state.find_unaccepted_restore(),
+        unaccepted_loss_after_revision: state.find_unaccepted_restore().map(u64::from),
         are_sessions_held: state.are_sessions_held(),
         suspended_token_count: state.suspended_tokens.len(),
         members: members.collect(),

@@ -41,7 +41,7 @@ pub async fn read_version<C: Collection, T>(
     call.caller.require_policy_access(id)?;
     let query: PolicyQuery = parse_query(call.get_query())?;
     let (record, usage) = call.read_state(|state| Ok((find_record::<C>(state, id)?, describe_use(state)))).await?;
-    let (id, version) = (id.clone(), query.version.unwrap_or(record.get_version()));
+    let (id, version) = (id.clone(), query.version.map_or(record.get_version(), Revision));
     if version == record.get_version() {
         return Ok((version, record.content.clone(), usage));
     }

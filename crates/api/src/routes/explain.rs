@@ -193,8 +193,8 @@ fn build_explanation(
         rule,
         tier,
         passes: passes.into_iter().map(|(tier, found)| matcher.describe_pass(tier, found, header)).collect(),
-        version: matcher.tables.get_vm_version(matcher.vm),
-        epoch: placement.map_or(0, |grant| grant.epoch),
+        version: matcher.tables.get_vm_version(matcher.vm).0,
+        epoch: placement.map_or(0, |grant| grant.epoch.0),
         host: placement.map(|grant| matcher.tables.get_host(grant.host).id.clone()),
     }
 }

@@ -25,8 +25,9 @@ pub async fn put_fleet_policies(Extension(call): CallExtension) -> Result<Respon
     responses((status = 200, description = "The fleet policies.", body = FleetPolicies)))]
 pub async fn get_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let fleet = call
-        .read_state(|state| Ok(FleetPolicies { policies: state.fleet.policies.clone(), version: state.fleet.version }));
+    let fleet = call.read_state(|state| {
+        Ok(FleetPolicies { policies: state.fleet.policies.clone(), version: state.fleet.version.0 })
+    });
     let fleet = fleet.await?;
     Ok(encode_versioned_json(&fleet, fleet.version))
 }

@@ -9,7 +9,7 @@ use az::{Az, SaturatingAs};
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::DropCause;
-use epochwall_protocol::{HostIndex, SessionId, Time};
+use epochwall_protocol::{HostIndex, Revision, SessionId, Time};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 use epochwall_store::Store;
@@ -181,8 +181,8 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
     };
     let (current_session, host_state) = wait_for_known_state(&call, host).await?;
     match current_session {
-        Some(other) if other != session && is_repeat => {}
-        Some(other) if other != session => {
+        Some(other) if other != SessionId(session) && is_repeat => {}
+        Some(other) if other != SessionId(session) => {
             let detail = format!("host {id} has session {other}, not {session}");
             return Err(ApiError::new(StatusCode::CONFLICT, "session-mismatch", detail));
         }
@@ -194,10 +194,10 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             let detail = format!("host {id} has not been silent for a lease, so it may still be running");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
-        Some(_) => call.record_request().await.and_then(|()| Ok(store.force_expiry(host, session)?))?,
+        Some(_) => call.record_request().await.and_then(|()| Ok(store.force_expiry(host, SessionId(session))?))?,
         None => call.record_request().await?,
     }
-    let has_ended = |state: &State| state.get_session_id(host) != Some(session);
+    let has_ended = |state: &State| state.get_session_id(host) != Some(SessionId(session));
     wait_for_fence(&call, has_ended, timeout_detail).await
 }
 
@@ -209,12 +209,12 @@ pub async fn wait_for_fence(call: &Call, has_ended: impl Fn(&State) -> bool, tim
             tokio::time::sleep(FENCE_POLL_INTERVAL).await;
         }
         // The newest revision may be another caller's pending change, so the answer names an entry that changes nothing.
-        store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await
+        store.submit(Command::Acknowledge { through: Revision::ZERO, except: Vec::new() }.into(), || ()).await
     };
     let result = timeout_at(call.deadline, wait_until_ended).await;
     let result = result.map_err(|_| ApiError::timeout(timeout_detail));
     let outcome = result.and_then(|result| Ok(result?)).map_err(ApiError::with_unknown_state)?;
-    Ok(encode_json(&Change::new(outcome.revision, ChangeState::Enforced)))
+    Ok(encode_json(&Change::new(outcome.revision.0, ChangeState::Enforced)))
 }
 
 fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
@@ -241,9 +241,9 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
         state: get_host_state(leader, state, index, now),
-        session: state.get_session_id(index),
+        session: state.get_session_id(index).map(u64::from),
         relay: status.relay,
-        applied_revision: if host.session.is_some() { status.applied_revision } else { Some(0) },
+        applied_revision: if host.session.is_some() { status.applied_revision.map(u64::from) } else { Some(0) },
         vm_count: state.get_host_vms(index).len(),
         closed_gate_count: status.closed_gate_count.az::<u32>(),
         dropped_vm_seconds: status.dropped_vm_ms.get_total() as f64 / 1000.0,

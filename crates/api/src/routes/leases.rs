@@ -13,6 +13,7 @@ use epochwall_client::types::{
 };
 use epochwall_clock::read_authority_clock;
 use epochwall_lease::{LeaseCommand, MIN_LEASE, WitnessHealth, WitnessRefusal};
+use epochwall_protocol::Revision;
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus};
 use epochwall_state::State;
 use epochwall_state::command::Command;
@@ -78,7 +79,8 @@ pub async fn fence_witness_set(
         )
     })?;
     // The attestation for absent hosts says that no unlisted set runs.
-    let is_attested = |set: &WitnessSet| set.id == id || id == history && set.kind == WitnessSetKind::Unlisted;
+    let is_attested =
+        |set: &WitnessSet| set.id == id.0 || id == Revision(history) && set.kind == WitnessSetKind::Unlisted;
     let listed_set = settings.witness_sets.into_iter().find(is_attested);
     match &listed_set {
         Some(set) => {
@@ -90,11 +92,11 @@ pub async fn fence_witness_set(
             }
             if let Some((named, current)) = registration.zip(set.registration.as_ref())
                 && !is_repeat
-                && set.id == id
+                && set.id == id.0
             {
                 check_registration(&named, current)?;
             }
-            call.commit(Command::Lease(LeaseCommand::AttestStopped { set: set.id })).await.map(drop)?;
+            call.commit(Command::Lease(LeaseCommand::AttestStopped { set: Revision(set.id) })).await.map(drop)?;
         }
         None if is_attestable => call.record_request().await?,
         // An earlier attempt has dropped the set.
@@ -129,7 +131,7 @@ pub fn describe_leases(
         }),
     };
     let describe_set = |set: &epochwall_protocol::messages::WitnessSet| WitnessSet {
-        id: set.id,
+        id: set.id.0,
         kind: match set.kind {
             SetKind::Dedicated => WitnessSetKind::Dedicated,
             SetKind::Store => WitnessSetKind::Store,

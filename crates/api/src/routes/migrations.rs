@@ -33,7 +33,7 @@ const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let Placement { host, expected_epoch } = call.parse_body().await?;
-    let command = Command::PlaceVm { id: id.clone(), host, expected_epoch: expected_epoch.unwrap_or(0) };
+    let command = Command::PlaceVm { id: id.clone(), host, expected_epoch: Epoch(expected_epoch.unwrap_or(0)) };
     call.write(command, Completion::Open(id)).await
 }
 
@@ -43,7 +43,8 @@ pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
 pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let MigrationTarget { target, expected_epoch } = call.parse_body().await?;
-    let command = call.read_local_state(|state| Ok(build_preparation(state, &id, &target, expected_epoch)))?;
+    let command =
+        call.read_local_state(|state| Ok(build_preparation(state, &id, &target, expected_epoch.map(Epoch))))?;
     let result = call.write(command, Completion::Staged(id.clone())).await;
     result.map_err(|error| explain_staging_timeout(&call, &id, &target, error))
 }
@@ -52,7 +53,8 @@ fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option
     let (id, target) = (id.clone(), target.clone());
     let Some(expected_epoch) = expected_epoch else { return Command::PrepareMigration { id, target } };
     // A staging that has survived a recovery may never have been answered, and its caller waits for it this way.
-    let is_recovered = expected_epoch < state.lineage.get_first_revision() && expected_epoch != state.history;
+    let is_recovered = expected_epoch < Epoch::from_revision(state.lineage.get_first_revision())
+        && expected_epoch != Epoch(state.history);
     if is_recovered && state.find_open_staging(&id, &target, expected_epoch).is_some() {
         return Command::RepeatStaging { id, target, epoch: expected_epoch };
     }
@@ -67,7 +69,7 @@ fn explain_staging_timeout(call: &Call, id: &Id, target: &Id, mut error: ApiErro
     let Some(epoch) = error.0.epoch.filter(|_| error.0.status == StatusCode::GATEWAY_TIMEOUT) else { return error };
     let link = call.api.store.read_leader(|leader, replica, _| {
         let state = &replica.state;
-        let source = state.get_host(leader.find_unconnected_source(state, id, epoch)?).id.clone();
+        let source = state.get_host(leader.find_unconnected_source(state, id, Epoch(epoch))?).id.clone();
         Some((source, state.get_host(state.find_host(target.as_str())?).handoff_address.clone()))
     });
     if let Ok(Some((source, address))) = link {
@@ -87,14 +89,15 @@ fn explain_staging_timeout(call: &Call, id: &Id, target: &Id, mut error: ApiErro
 pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let StagedEpoch { epoch } = call.parse_body().await?;
-    finish_migration(&call, &id, commit_cutover(&call, &id, epoch)).await
+    finish_migration(&call, &id, commit_cutover(&call, &id, Epoch(epoch))).await
 }
 
 /// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
 /// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
 async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
     let attempt_cutover = || async {
-        let read_version = |state: &State| Ok(state.get_vm(id.as_str()).map_or(0, |vm| state.get_vm_version(vm)));
+        let read_version =
+            |state: &State| Ok(state.get_vm(id.as_str()).map_or(Revision::ZERO, |vm| state.get_vm_version(vm)));
         let version = call.read_local_state(read_version)?;
         wait_for_target_version(call, id, epoch, version).await?;
         call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await
@@ -128,11 +131,11 @@ pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId)
         return Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid-request", detail));
     }
     if unless_released {
-        check_source_forwards(&call, &id, epoch).await?;
+        check_source_forwards(&call, &id, Epoch(epoch)).await?;
     }
     let command = match reverts_cutover {
-        true => Command::RevertMigration { id: id.clone(), epoch },
-        false => Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort },
+        true => Command::RevertMigration { id: id.clone(), epoch: Epoch(epoch) },
+        false => Command::FinishMigration { id: id.clone(), epoch: Epoch(epoch), decision: Decision::Abort },
     };
     finish_migration(&call, &id, call.commit(command)).await
 }
@@ -177,7 +180,8 @@ async fn finish_migration(call: &Call, id: &Id, commit: impl Future<Output = Res
 /// A new request for a decision that was already made is confirmed only if its gate is open now. With `wait=false`, it fails
 /// only if that gate will never open.
 async fn wait_for_present_gate(call: &Call, id: &Id, outcome: Outcome) -> Result<()> {
-    let change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
+    let change =
+        Change { epoch: outcome.epoch.map(u64::from), ..Change::new(outcome.revision.0, ChangeState::Committed) };
     let epoch = outcome.epoch.unwrap_or_default();
     let condition = Condition::Open { vm: id.clone(), epoch };
     let result = match call.parameters.should_wait {

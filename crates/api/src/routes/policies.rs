@@ -7,6 +7,7 @@ use epochwall_client::types::{
     PolicyVersion, Rollback,
 };
 use epochwall_policy::{Id, RulePatch, RuleSet};
+use epochwall_protocol::Revision;
 use epochwall_state::command::Command;
 use epochwall_state::{PolicyWrite, State, Versioned};
 
@@ -54,7 +55,7 @@ pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -
 pub async fn roll_back_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let Rollback { version } = call.parse_body().await?;
-    write_policy(&call, &id, PolicyWrite::Rollback(version)).await
+    write_policy(&call, &id, PolicyWrite::Rollback(Revision(version))).await
 }
 
 async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Response> {
@@ -67,7 +68,14 @@ async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Respon
 pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let count_users = |state: &State| (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count());
     let (version, rules, (vm_count, host_count)) = read_version(&call, &id, count_users).await?;
-    encode_with_items(call, version, rules, move |rules| Policy { id, version, vm_count, host_count, rules }).await
+    encode_with_items(call, version.0, rules, move |rules| Policy {
+        id,
+        version: version.0,
+        vm_count,
+        host_count,
+        rules,
+    })
+    .await
 }
 
 /// Lists the retained versions of a policy, with author and time.
@@ -76,14 +84,17 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
 pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let (rows, rollback_versions) = list_versions::<RuleSet>(&call, &id).await?;
     let versions = rows.into_iter().map(|row| PolicyVersion {
-        version: row.version,
+        version: row.version.0,
         author: row.author,
         unix_time_ms: row.unix_time_ms,
         rule_count: row.item_count,
         added_rule_count: row.added_count,
         removed_rule_count: row.removed_count,
     });
-    Ok(encode_json(&PolicyHistory { versions: versions.collect(), rollback_versions }))
+    Ok(encode_json(&PolicyHistory {
+        versions: versions.collect(),
+        rollback_versions: rollback_versions.map(|versions| versions.into_iter().map(u64::from).collect()),
+    }))
 }
 
 /// Lists policies in id order, without their rules.
@@ -92,7 +103,7 @@ pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): Path
 pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
     let summarize = |id, policy: &Versioned<RuleSet>, vm_count| PolicySummary {
         id,
-        version: policy.get_version(),
+        version: policy.get_version().0,
         rule_count: policy.content.len(),
         vm_count,
     };

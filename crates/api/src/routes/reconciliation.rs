@@ -14,7 +14,7 @@ use epochwall_client::types::{
 };
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{HistoryInventory, HostQuery, SerialSummary};
-use epochwall_protocol::{HistoryId, HostIndex};
+use epochwall_protocol::{HistoryId, HostIndex, Revision};
 use epochwall_state::command::Refusal;
 use epochwall_state::reconciliation::{self, Comparison, Difference};
 use epochwall_state::{Host, Restore, Tables};
@@ -56,11 +56,14 @@ fn build_plan(tables: &Tables, reports: Reports) -> Result<ReconciliationPlan> {
     let Reports { inventories, silent_hosts, revocation_counts } = reports;
     let describe_host = |(index, host): (HostIndex, &Arc<Host>)| HostRevision {
         host: host.id.clone(),
-        last_revision: inventories.get(&index).and_then(|inventories| Some(inventories.last()?.position.revision)),
+        last_revision: inventories
+            .get(&index)
+            .and_then(|inventories| Some(inventories.last()?.position.revision))
+            .map(u64::from),
     };
     let mut plan = ReconciliationPlan {
         history_id: tables.history,
-        backup_revision: require_source_revision(tables)?,
+        backup_revision: require_source_revision(tables)?.0,
         differences: Vec::new(),
         outdated_policies: Vec::new(),
         outdated_address_sets: Vec::new(),
@@ -121,7 +124,7 @@ pub fn require_restore(tables: &Tables) -> Result<&Restore> {
 }
 
 /// Unlike [`require_restore`], this succeeds for as long as the lost changes await their acceptance.
-fn require_source_revision(tables: &Tables) -> Result<u64> {
+fn require_source_revision(tables: &Tables) -> Result<Revision> {
     tables.find_unaccepted_restore().map_or_else(|| Ok(require_restore(tables)?.backup_revision), Ok)
 }
 

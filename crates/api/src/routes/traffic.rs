@@ -4,6 +4,7 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::VmTraffic;
+use epochwall_protocol::Revision;
 use epochwall_protocol::messages::{GrantState, HostQuery};
 use epochwall_state::State;
 use epochwall_state::command::Refusal;
@@ -29,13 +30,14 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
         let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
         let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
         // A host that has not applied a change of tenant has the previous tenant's figures.
-        let first_version = call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(0);
+        let first_version =
+            call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(Revision::ZERO);
         Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version, PortQuery::new(state, &id, vm)))
     };
     let mut retry_delays = RETRY_DELAYS.into_iter();
     loop {
         let (host, epoch, first_version, port_query) = call.read_state(find_host).await?;
-        let query = match call.caller.get_tenant().filter(|_| first_version > 0) {
+        let query = match call.caller.get_tenant().filter(|_| first_version > Revision::ZERO) {
             Some(tenant) => HostQuery::TenantTraffic { vm: id.clone(), epoch, tenant: tenant.clone() },
             None => HostQuery::Traffic { vm: id.clone(), epoch },
         };
@@ -49,7 +51,7 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
                     traffic.ports.as_ref().is_none_or(|ports| ports.iter().any(|port| port.state.passes_frames()));
                 // The VM may have left the caller's tenant while its host answered.
                 call.read_local_state(|state| call.caller.find_vm(state, &id).map(drop))?;
-                traffic.drops.retain(|drop| drop.version >= first_version);
+                traffic.drops.retain(|drop| drop.version >= first_version.0);
                 // As in an explanation, a tenant learns which of the operator's policies decides, but not its rules.
                 let drops = traffic.drops.iter_mut();
                 drops
@@ -64,7 +66,9 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
                     sleep(delay).await;
                     continue;
                 }
-                None if first_version > 0 => format!("has not received epoch {epoch}, or the VM's change of tenant"),
+                None if first_version > Revision::ZERO => {
+                    format!("has not received epoch {epoch}, or the VM's change of tenant")
+                }
                 None => format!("has not received epoch {epoch}, and forwards nothing under it"),
             },
             Err(error) => describe_failure(&call.caller, &host, &error),

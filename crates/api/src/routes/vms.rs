@@ -67,8 +67,9 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
     match call.commit(command).await {
         // An earlier request may have removed the NIC, which is gone only once that write is enforced.
         Err(error) if error.0.get_code() == "unknown-nic" => {
-            let version = call.read_local_state(|state| Ok(state.vms.get(&id).map_or(0, |vm| vm.spec_version)))?;
-            if version == 0 || call.wait_for(Condition::Acknowledged(version)).await?.is_some() {
+            let version =
+                call.read_local_state(|state| Ok(state.vms.get(&id).map_or(Revision::ZERO, |vm| vm.spec_version)))?;
+            if version == Revision::ZERO || call.wait_for(Condition::Acknowledged(version)).await?.is_some() {
                 return Err(error);
             }
             let detail =
@@ -142,7 +143,8 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
         Ok((id, add_defaults(convert_patch(spec.into())?), host))
     });
     let patches = bulk.vm_patches.into_iter().map(|vm| Ok((vm.id, convert_patch(vm.patch)?, None)));
-    let convert_versions = |items: Vec<ItemVersion>| items.into_iter().map(|item| (item.id, item.version)).collect();
+    let convert_versions =
+        |items: Vec<ItemVersion>| items.into_iter().map(|item| (item.id, Revision(item.version))).collect();
     let edit = BulkEdit {
         address_sets: bulk.address_sets.into_iter().map(|set| (set.id, set.addresses)).collect(),
         policies: bulk.policies.into_iter().map(|policy| (policy.id, policy.rules)).collect(),
@@ -261,29 +263,30 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revi
         advertises_routers: nic.advertises_routers,
         additional_nics: vm.spec.identity.additional_nics.iter().cloned().map(Nic::from).collect(),
         host: placement.map(|grant| get_host_id(grant.host)),
-        epoch: placement.map_or(0, |grant| grant.epoch),
-        latest_epoch: vm.latest_epoch,
-        version,
+        epoch: placement.map_or(0, |grant| grant.epoch.0),
+        latest_epoch: vm.latest_epoch.0,
+        version: version.0,
         migration: vm.get_open_migration().map(|migration| Migration {
             source: get_host_id(migration.source),
             target: get_host_id(migration.target),
-            epoch: migration.epoch,
+            epoch: migration.epoch.0,
             state: vm.find_grant(GrantState::Active).map_or(MigrationState::SourceLost, |_| MigrationState::Staged),
         }),
-        recovered_migration_epoch: (vm.migration.as_deref())
+        recovered_migration_epoch: ((vm.migration.as_deref())
             .filter(|migration| migration.result.is_none() && vm.get_open_migration().is_none())
-            .map(|migration| migration.epoch),
+            .map(|migration| migration.epoch))
+        .map(u64::from),
         current_migration: vm.get_current_migration().map(|migration| MigrationRecord {
             source: get_host_id(migration.source),
             target: get_host_id(migration.target),
-            epoch: migration.epoch,
+            epoch: migration.epoch.0,
             decision: migration.result.map(|(decision, _)| match decision {
                 Decision::Cutover => MigrationDecision::Cutover,
                 Decision::Abort => MigrationDecision::Abort,
             }),
         }),
         last_cutover: cutover.map(|migration| Cutover {
-            epoch: migration.epoch,
+            epoch: migration.epoch.0,
             gap_us: migration.handoff.and_then(|handoff| handoff.gap_us),
         }),
     }
@@ -349,6 +352,7 @@ pub(super) fn add_defaults(edit: VmEdit) -> VmEdit {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Term;
     use std::time::Duration;
 
     use serde_json::json;
@@ -369,7 +373,7 @@ mod tests {
         };
         let rules = epochwall_policy::RuleSet::from_rules(serde_json::from_value::<Vec<_>>(rules).unwrap()).unwrap();
         for command in [Command::PutPolicy { id: policy, rules }, Command::PutVm { id, spec }] {
-            state.apply(1, Some(command.into())).0.unwrap();
+            state.apply(Term(1), Some(command.into())).0.unwrap();
         }
         state
     }
@@ -380,7 +384,7 @@ mod tests {
         let vms = Vec::from_iter(state.vms.iter().map(|(id, vm)| (id, &**vm)));
         let (cancellation, guard) = Cancellation::new(Instant::now() + Duration::from_secs(3600));
         let rows = describe_vms(&state, vms.clone(), &mut cache, &cancellation).unwrap();
-        assert_eq!(rows[0].version, state.get_vm_version(vms[0].1));
+        assert_eq!(rows[0].version, state.get_vm_version(vms[0].1).0);
         assert!(format!("{cache:?}").contains("acme.web"));
         drop(guard);
         let (expired_cancellation, _guard) = Cancellation::new(Instant::now());

@@ -188,7 +188,7 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
         writer.write_gauge(
             "agent_applied_revision",
             "Revision that is enforced",
-            agent.get_applied_revision() as f64,
+            agent.get_applied_revision().0 as f64,
         )?;
         writer.write_gauge(
             "agent_vms",

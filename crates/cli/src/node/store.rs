@@ -206,7 +206,7 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         let now_ms = read_unix_time().as_millis().saturating_as::<u64>();
         let overdue = tables.list_certificates(..).filter(|(_, certificate)| certificate.is_overdue(now_ms));
         writer.write_gauge("store_overdue_certificates", "Nodes whose renewal is overdue", overdue.count() as f64)?;
-        writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;
+        writer.write_gauge("store_revision", "Last applied revision", tables.revision.0 as f64)?;
         writer.write_gauge("store_policies", "Policies", tables.policies.len() as f64)?;
         writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;
         let host_count = tables.hosts.iter().filter(|host| !host.is_removed).count();

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE, SlotList, SlotState};
 use epochwall_policy::Id;
+use epochwall_protocol::Term;
 use epochwall_state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_nodes, restore_tables};
 use epochwall_transport::certificates::{WriteMode, write_file};
@@ -220,6 +221,6 @@ fn add_operator_token(tables: Tables) -> Result<(Tables, String)> {
     let id = if tables.restore.is_some() { format!("operator-{}", tables.history) } else { "operator".to_owned() };
     let (secret, command) = epochwall_api::generate_token(id.parse()?, TokenRole::Operator, false, None);
     let mut state = State::from(tables);
-    state.apply(0, Some(command.into())).0?;
+    state.apply(Term::ZERO, Some(command.into())).0?;
     Ok((Tables::clone(&state), secret))
 }

@@ -79,7 +79,7 @@ pub fn write_witness_metrics(node: &WitnessNode, writer: &mut MetricWriter) -> f
         is_active.into(),
     )?;
     writer.write_gauge("witness_is_member", "1 if it is active and in a witness set", statistics.is_member.into())?;
-    writer.write_gauge("witness_revision", "Revision of its lease table", statistics.table_revision as f64)?;
+    writer.write_gauge("witness_revision", "Revision of its lease table", statistics.table_revision.0 as f64)?;
     writer.write_gauge("witness_store_links", "Open links to store nodes", statistics.store_link_count as f64)?;
     let counters = statistics.counters;
     let counts = [("approved", counters.approved), ("refused", counters.refused), ("ignored", counters.ignored)];

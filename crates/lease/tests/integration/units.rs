@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use epochwall_lease::*;
-use epochwall_protocol::Time;
 use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::{Revision, SessionId, Time};
 
 const LEASE: Duration = Duration::from_secs(2);
 const SESSION: u64 = 1;
@@ -21,7 +21,7 @@ fn create_member() -> Member {
 }
 
 fn create_registration(nonce: u64, replaces: Option<u64>) -> LeaseCommand {
-    LeaseCommand::RegisterWitness { id: create_member().id, nonce, replaces }
+    LeaseCommand::RegisterWitness { id: create_member().id, nonce, replaces: replaces.map(Revision) }
 }
 
 impl Fixture {
@@ -30,7 +30,11 @@ impl Fixture {
         let mut fixture = Self { table: LeaseTable::new(1, LEASE), witness, feed: WitnessFeed::default() };
         fixture.apply_command(LeaseCommand::InstallSecret([1; 32]));
         fixture.apply_command(create_registration(1, None));
-        fixture.apply_command(LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![create_member()] });
+        fixture.apply_command(LeaseCommand::InstallSet {
+            id: Revision(2),
+            kind: SetKind::Store,
+            members: vec![create_member()],
+        });
         fixture
     }
 
@@ -43,7 +47,11 @@ impl Fixture {
     }
 
     fn create_renewer(&self) -> Renewer {
-        Renewer::new(self.table.get_session_terms(0, SESSION).unwrap(), self.table.get_witness_view(), Time::ZERO)
+        Renewer::new(
+            self.table.get_session_terms(0, SessionId(SESSION)).unwrap(),
+            self.table.get_witness_view(),
+            Time::ZERO,
+        )
     }
 
     fn query_host(&mut self, now: Time) -> Option<HostAnswer> {
@@ -61,7 +69,7 @@ impl Fixture {
 }
 
 fn create_request(renewer: &mut Renewer, revision: u64, now: Time) -> Datagram {
-    renewer.handle_timeout(revision, now);
+    renewer.handle_timeout(Revision(revision), now);
     let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() else { panic!("no request is due") };
     datagram
 }
@@ -104,16 +112,22 @@ fn a_repeated_request_neither_ends_the_silence_nor_prolongs_the_wait() {
 fn a_refused_renewer_retries_as_soon_as_it_meets_the_floor_and_stops_when_barred() {
     let mut fixture = Fixture::new();
     let mut renewer = fixture.create_renewer();
-    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor { session: SESSION, revision: 9 })]));
-    assert_eq!(fixture.renew_lease(&mut renewer, 8, LEASE), Some(RenewerAction::RequireRevision(9)));
-    assert!(!renewer.needs_relay_contact(8) && renewer.needs_relay_contact(9));
-    renewer.record_relay_contact(9);
+    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(
+        0,
+        Floor { session: SessionId(SESSION), revision: Revision(9) },
+    )]));
+    assert_eq!(fixture.renew_lease(&mut renewer, 8, LEASE), Some(RenewerAction::RequireRevision(Revision(9))));
+    assert!(!renewer.needs_relay_contact(Revision(8)) && renewer.needs_relay_contact(Revision(9)));
+    renewer.record_relay_contact(Revision(9));
     assert_eq!(fixture.renew_lease(&mut renewer, 9, LEASE), Some(RenewerAction::ExtendLease(2 * LEASE)));
-    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor::from_barred_session(SESSION))]));
-    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor { session: SESSION, revision: 9 })]));
+    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor::from_barred_session(SessionId(SESSION)))]));
+    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(
+        0,
+        Floor { session: SessionId(SESSION), revision: Revision(9) },
+    )]));
     assert_eq!(fixture.renew_lease(&mut renewer.clone(), u64::MAX, 2 * LEASE), None);
     assert_eq!(fixture.renew_lease(&mut renewer, 10, 2 * LEASE), Some(RenewerAction::SessionBarred));
-    renewer.handle_timeout(11, 9 * LEASE);
+    renewer.handle_timeout(Revision(11), 9 * LEASE);
     assert_eq!(renewer.poll_action(), None);
 }
 
@@ -143,13 +157,15 @@ fn a_set_is_installed_only_on_an_unchanged_table_and_a_stopped_set_approves_noth
     let mut fixture = Fixture::new();
     let mut renewer = fixture.create_renewer();
     let id = fixture.table.get_revision();
-    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(5, Floor { session: SESSION, revision: 9 })]));
-    assert!(
-        !fixture
-            .table
-            .apply(20, &LeaseCommand::InstallSet { id, kind: SetKind::Dedicated, members: vec![create_member()] })
-    );
-    fixture.apply_command(LeaseCommand::AttestStopped { set: 2 });
+    fixture.apply_command(LeaseCommand::RaiseFloors(vec![(
+        5,
+        Floor { session: SessionId(SESSION), revision: Revision(9) },
+    )]));
+    assert!(!fixture.table.apply(
+        Revision(20),
+        &LeaseCommand::InstallSet { id, kind: SetKind::Dedicated, members: vec![create_member()] }
+    ));
+    fixture.apply_command(LeaseCommand::AttestStopped { set: Revision(2) });
     assert_eq!(fixture.renew_lease(&mut renewer, 0, LEASE), None);
 }
 
@@ -159,7 +175,11 @@ fn a_renewer_ignores_a_set_that_left_its_view() {
     let mut renewer = fixture.create_renewer();
     let old_view = fixture.table.get_witness_view();
     let reply = fixture.witness.handle_datagram(&create_request(&mut renewer, 0, LEASE), LEASE).unwrap();
-    fixture.apply_command(LeaseCommand::InstallSet { id: 3, kind: SetKind::Store, members: vec![create_member()] });
+    fixture.apply_command(LeaseCommand::InstallSet {
+        id: Revision(3),
+        kind: SetKind::Store,
+        members: vec![create_member()],
+    });
     renewer.set_view(fixture.table.get_witness_view());
     renewer.set_view(old_view);
     renewer.handle_datagram(&reply, LEASE);
@@ -170,16 +190,18 @@ fn a_renewer_ignores_a_set_that_left_its_view() {
 fn an_update_carries_only_what_changed_and_a_gap_or_an_older_one_is_ignored() {
     let mut fixture = Fixture::new();
     let raise_floors = |hosts, revision| {
-        LeaseCommand::RaiseFloors((0..hosts).map(|host| (host, Floor { session: SESSION, revision })).collect())
+        LeaseCommand::RaiseFloors(
+            (0..hosts).map(|host| (host, Floor { session: SessionId(SESSION), revision })).collect(),
+        )
     };
     let mut lagging_witness = fixture.witness.clone();
-    let large_update = fixture.apply_command(raise_floors(100_000, 5));
-    let small_update = fixture.apply_command(raise_floors(1, 6));
+    let large_update = fixture.apply_command(raise_floors(100_000, Revision(5)));
+    let small_update = fixture.apply_command(raise_floors(1, Revision(6)));
     assert!(postcard::to_stdvec(&small_update).unwrap().len() < 20);
     fixture.witness.handle_message(&large_update, Time::ZERO);
-    assert_eq!(fixture.query_host(Time::ZERO).unwrap().floor.revision, 6);
+    assert_eq!(fixture.query_host(Time::ZERO).unwrap().floor.revision, Revision(6));
     lagging_witness.handle_message(&small_update, Time::ZERO);
-    assert_eq!(lagging_witness.get_status(Time::ZERO).table, Some((1, 3)));
+    assert_eq!(lagging_witness.get_status(Time::ZERO).table, Some((1, Revision(3))));
 }
 
 #[test]

@@ -146,8 +146,8 @@ impl World {
         let create_host = |index| Host {
             clock: Clock::new(&mut random),
             renewer: None,
-            enforced: 0,
-            announced: 0,
+            enforced: Revision::ZERO,
+            announced: Revision::ZERO,
             is_barred: false,
             is_paused: false,
             is_cut_from_relays: false,
@@ -157,9 +157,9 @@ impl World {
             needs_expiry: false,
             failure_domain: format!("rack-{index}"),
             session: None,
-            reported: 0,
-            received: 0,
-            changed: 0,
+            reported: Revision::ZERO,
+            received: Revision::ZERO,
+            changed: Revision::ZERO,
             awaited: BTreeMap::new(),
             latencies_ms: Vec::new(),
             lapsed_ms: 0,
@@ -405,10 +405,11 @@ impl World {
         if std::mem::take(&mut host.is_barred) || host.session.is_none() {
             self.fencer.handle_session_end(index.az::<HostIndex>());
             self.revision += 1;
-            host.session = Some(self.revision);
-            let terms = self.table.get_session_terms(index.az::<HostIndex>(), self.revision).unwrap();
+            host.session = Some(SessionId::from_revision(self.revision));
+            let terms =
+                self.table.get_session_terms(index.az::<HostIndex>(), SessionId::from_revision(self.revision)).unwrap();
             host.renewer = Some(Renewer::new(terms, self.table.get_witness_view(), Time::ZERO));
-            host.announced = 0;
+            host.announced = Revision::ZERO;
         }
         host.renewer.as_mut().unwrap().set_view(self.table.get_witness_view());
         host.received = match host.awaited.is_empty() || host.lag_ms == 0 {
@@ -469,7 +470,7 @@ impl World {
                 can_blame_hosts: self.can_blame_hosts,
                 session_count: self.hosts.len(),
                 voters: &self.voters,
-                acknowledged_view_revision: oldest_awaited.map_or(self.revision, |revision| revision - 1),
+                acknowledged_view_revision: oldest_awaited.map_or(self.revision, |&revision| revision - 1),
                 stored_revision: self.revision,
                 supports_slots: true,
                 has_resources: true,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_agent_core::AgentAction;
 use epochwall_policy::Reference;
-use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{GrantState, *};
+use epochwall_protocol::{Epoch, Revision};
 
 use crate::agent_fixture::*;
 use crate::fixture::*;
@@ -17,7 +17,7 @@ fn rules_include_every_edit_before_and_after_the_timer() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2]);
     fixture.edit_policy(&[], &[3]);
-    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3])));
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(12), vec![1, 2, 3])));
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
     fixture.run_timer();
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
@@ -30,17 +30,17 @@ fn handoff_carries_the_version_of_the_last_edit() {
     fixture.edit_policy(&[], &[2]);
     let mut changes = fixture.describe_vm("vm", &[POLICY]);
     let target = Peer { host: parse_id(HOSTS[1]), handoff_address: "target:7400".to_owned() };
-    changes.vms[0].1.spec_version = 10;
-    changes.vms[0].1.grants.push(GrantView { epoch: 12, state: GrantState::Staged, peer: Some(target) });
+    changes.vms[0].1.spec_version = Revision(10);
+    changes.vms[0].1.grants.push(GrantView { epoch: Epoch(12), state: GrantState::Staged, peer: Some(target) });
     fixture.send_changes(changes);
-    fixture.agent.handle_peer_contacted(&parse_id("vm"), 12, fixture.now);
-    fixture.agent.handle_peer_version(&parse_id("vm"), 12, Some(12));
-    fixture.agent.release_for_cutover(&parse_id("vm"), 12, fixture.now).unwrap();
+    fixture.agent.handle_peer_contacted(&parse_id("vm"), Epoch(12), fixture.now);
+    fixture.agent.handle_peer_version(&parse_id("vm"), Epoch(12), Some(Revision(12)));
+    fixture.agent.release_for_cutover(&parse_id("vm"), Epoch(12), fixture.now).unwrap();
     let version = std::iter::from_fn(|| fixture.agent.poll_action()).find_map(|action| match action {
         AgentAction::SendHandoff { handoff, .. } => Some(handoff.version),
         _ => None,
     });
-    assert_eq!(version, Some(11));
+    assert_eq!(version, Some(Revision(11)));
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn successor_resumes_with_the_deferred_edits() {
     fixture.edit_policy(&[], &[2]);
     let mut successor = fixture.resume_successor();
     successor.finish_build(&[1, 2]);
-    assert_eq!(successor.get_gate("vm"), Some((11, vec![1, 2])));
+    assert_eq!(successor.get_gate("vm"), Some((Revision(11), vec![1, 2])));
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn build_starts_from_the_deferred_edits_without_a_fetch() {
     fixture.edit_policy(&[], &[2, 3]);
     fixture.edit_policy(&[2], &[]);
     fixture.finish_build(&[1, 3]);
-    assert_eq!((fixture.get_gate("vm"), fixture.fetches.len()), (Some((12, vec![1, 3])), 0));
+    assert_eq!((fixture.get_gate("vm"), fixture.fetches.len()), (Some((Revision(12), vec![1, 3])), 0));
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
     fixture.run_timer();
     fixture.edit_policy(&[], &[6]);
     fixture.finish_build(&[1, 2, 3, 4, 5]);
-    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3, 4, 5, 6])));
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(12), vec![1, 2, 3, 4, 5, 6])));
     assert!(fixture.fetches.is_empty() && fixture.builds.is_empty());
 }
 
@@ -100,19 +100,25 @@ fn edit_that_fits_the_index_but_not_the_rules_replaces_both_at_the_timer() {
     let successor = fixture.resume_successor();
     assert!(successor.builds.is_empty() && successor.get_gate("vm").is_none());
     fixture.run_timer();
-    fixture.answer_fetch(12, &[1, 2, 3]);
+    fixture.answer_fetch(Revision(12), &[1, 2, 3]);
     fixture.finish_build(&[1, 2, 3]);
-    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3])));
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(12), vec![1, 2, 3])));
 }
 
 #[test]
 fn edit_that_fits_neither_is_not_reported_until_the_policy_is_fetched_and_indexed() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[7], &[]);
-    fixture.answer_fetch(11, &[2]);
-    assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((10, vec![1])), 10));
+    fixture.answer_fetch(Revision(11), &[2]);
+    assert_eq!(
+        (fixture.get_gate("vm"), fixture.agent.get_applied_revision()),
+        (Some((Revision(10), vec![1])), Revision(10))
+    );
     fixture.finish_build(&[2]);
-    assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((11, vec![2])), 11));
+    assert_eq!(
+        (fixture.get_gate("vm"), fixture.agent.get_applied_revision()),
+        (Some((Revision(11), vec![2])), Revision(11))
+    );
 }
 
 #[test]
@@ -132,9 +138,9 @@ fn gate_opens_after_its_policy_is_dropped_and_announced_again_during_its_build()
     fixture.edit_policy(&[], &[2]);
     fixture.finish_build(&[1]);
     assert_eq!(fixture.get_gate("vm"), None);
-    fixture.answer_fetch(10, &[1]);
+    fixture.answer_fetch(Revision(10), &[1]);
     fixture.finish_build(&[1, 2]);
-    assert_eq!(fixture.get_gate("vm"), Some((13, vec![1, 2])));
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(13), vec![1, 2])));
 }
 
 /// The heavy tenant's VMs sort first, and its builds never end.
@@ -165,10 +171,13 @@ fn effect_that_overtakes_its_predecessor_waits_for_it_and_a_repeat_changes_nothi
     let mut fixture = AgentFixture::open_gate();
     let [first, second, third] = [2, 3, 4].map(|priority| fixture.append_edit(POLICY, &[], &[priority]));
     fixture.receive(1, RelayToAgent::Update(vec![third.clone(), second.clone()]));
-    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((10, vec![1])), 10));
+    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((Revision(10), vec![1])), Revision(10)));
     fixture.send_effect(first.clone());
     fixture.receive(1, RelayToAgent::Update(vec![first, second, third]));
-    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((13, vec![1, 2, 3, 4])), 13));
+    assert_eq!(
+        (fixture.get_gate("vm"), fixture.get_report().received),
+        (Some((Revision(13), vec![1, 2, 3, 4])), Revision(13))
+    );
     assert_eq!(fixture.replacement_count, 1, "only the last edit of a burst reaches the datapath");
 }
 
@@ -179,7 +188,10 @@ fn effect_of_another_history_or_era_is_ignored() {
         let mut chained = fixture.append_edit(POLICY, &[], &[2]);
         chained.effect = Arc::new(Effect { history, era, ..Effect::clone(&chained.effect) });
         fixture.send_effect(chained);
-        assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((10, vec![1])), 10));
+        assert_eq!(
+            (fixture.get_gate("vm"), fixture.get_report().received),
+            (Some((Revision(10), vec![1])), Revision(10))
+        );
     }
 }
 
@@ -192,7 +204,7 @@ fn whole_state_closes_the_gates_that_it_omits_unless_it_is_late() {
     assert!(fixture.get_gate("vm").is_some());
     fixture.revision += 5;
     fixture.send_state(RuleChanges::default());
-    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (None, 16));
+    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (None, Revision(16)));
 }
 
 #[test]
@@ -206,12 +218,18 @@ fn report_excludes_exactly_the_changes_of_a_vm_that_lacks_an_index() {
     let unrelated_edit = fixture.append_edit("other.web", &[], &[2]);
     fixture.send_effect(unrelated_edit);
     fixture.edit_policy(&[], &[2]);
-    assert_eq!((fixture.get_report().received, &fixture.get_report().lagging[..]), (15, &[13..=13, 15..=15][..]));
+    assert_eq!(
+        (fixture.get_report().received, &fixture.get_report().lagging[..]),
+        (Revision(15), &[Revision(13)..=Revision(13), Revision(15)..=Revision(15)][..])
+    );
     let gates = ["vm", "slow-vm", "other-vm"].map(|vm| fixture.get_gate(vm).unwrap());
-    assert_eq!(gates, [(15, vec![1, 2]), (11, vec![1]), (14, vec![1, 2])]);
-    fixture.answer_fetch(13, &[8]);
+    assert_eq!(gates, [(Revision(15), vec![1, 2]), (Revision(11), vec![1]), (Revision(14), vec![1, 2])]);
+    fixture.answer_fetch(Revision(13), &[8]);
     fixture.finish_build(&[8]);
-    assert_eq!((fixture.get_gate("slow-vm"), fixture.get_report().lagging.len()), (Some((15, vec![1, 2])), 0));
+    assert_eq!(
+        (fixture.get_gate("slow-vm"), fixture.get_report().lagging.len()),
+        (Some((Revision(15), vec![1, 2])), 0)
+    );
 }
 
 #[test]
@@ -267,7 +285,7 @@ fn open_gate_with_set() -> AgentFixture {
     let mut fixture = AgentFixture::open_session();
     let mut changes = fixture.describe_vm("vm", &[POLICY]);
     changes.references.push((parse_id(POLICY), vec![Reference::Set(parse_id(SET))]));
-    changes.dependencies.push(announce_set(10, ContentSource::Body));
+    changes.dependencies.push(announce_set(Revision(10), ContentSource::Body));
     fixture.send_changes(changes);
     while let Some((link, key)) = fixture.fetches.pop() {
         let content = match key.id {
@@ -276,7 +294,7 @@ fn open_gate_with_set() -> AgentFixture {
         };
         fixture.receive(
             link,
-            RelayToAgent::Body(Body { key, rules: Some((10, content)), revocations: Default::default() }),
+            RelayToAgent::Body(Body { key, rules: Some((Revision(10), content)), revocations: Default::default() }),
         );
     }
     fixture.finish_build(&[1]);
@@ -298,7 +316,7 @@ fn add_set_edit(mut chained: ChainedEffect, base: Revision) -> ChainedEffect {
 fn set_and_policy_edits_reach_a_settled_gate_in_one_replacement_action() {
     let mut fixture = open_gate_with_set();
     let mut effects =
-        Vec::from([10, 11].map(|base| add_set_edit(fixture.append_edit(POLICY, &[], &[base]), base.into())));
+        Vec::from([10, 11].map(|base| add_set_edit(fixture.append_edit(POLICY, &[], &[base]), Revision(base.into()))));
     effects.push(fixture.append_edit(POLICY, &[], &[12]));
     fixture.agent.handle_relay_message(0, RelayToAgent::Update(effects), fixture.now);
     let mut batches = Vec::new();
@@ -308,18 +326,18 @@ fn set_and_policy_edits_reach_a_settled_gate_in_one_replacement_action() {
             batches.push(Vec::from_iter(batch.iter().map(|replacement| (replacement.position, replacement.version))));
         }
     }
-    assert_eq!(batches, [[(1, 12), (0, 13)]]);
+    assert_eq!(batches, [[(1, Revision(12)), (0, Revision(13))]]);
 }
 
 #[test]
 fn set_edit_waits_for_the_unindexed_policy_of_the_same_effect() {
     let mut fixture = open_gate_with_set();
-    let effect = add_set_edit(fixture.append_edit(POLICY, &[1], &[2]), 10);
+    let effect = add_set_edit(fixture.append_edit(POLICY, &[1], &[2]), Revision(10));
     fixture.send_effect(effect);
-    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((10, vec![1])), 0));
+    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((Revision(10), vec![1])), 0));
     fixture.finish_build(&[2]);
-    assert_eq!(fixture.get_gate("vm"), Some((11, vec![2])));
-    let effect = add_set_edit(fixture.append_effect(EffectKind::Rules(RuleChanges::default())), 11);
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(11), vec![2])));
+    let effect = add_set_edit(fixture.append_effect(EffectKind::Rules(RuleChanges::default())), Revision(11));
     fixture.send_effect(effect);
-    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((12, vec![2])), 1));
+    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((Revision(12), vec![2])), 1));
 }

@@ -9,7 +9,7 @@ use epochwall_lease::{Floor, LeaseCommand, LeaseTable, Witness, WitnessFeed, Wit
 use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet};
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{GrantState, Member, SetKind, *};
-use epochwall_protocol::{LinkId, Revision, Time};
+use epochwall_protocol::{Epoch, LinkId, Revision, SessionId, Time};
 
 use crate::fixture::*;
 
@@ -54,9 +54,10 @@ pub fn create_config() -> AgentConfig {
 pub fn create_witness() -> (LeaseTable, Witness) {
     let member = Member { id: parse_id("witness"), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
     let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 0, 1, Time::ZERO));
-    table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
-    table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
-    table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![member] });
+    table.apply(Revision(1), &LeaseCommand::InstallSecret([1; 32]));
+    table.apply(Revision(2), &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
+    table
+        .apply(Revision(3), &LeaseCommand::InstallSet { id: Revision(2), kind: SetKind::Store, members: vec![member] });
     let status = WitnessToStore::Status(witness.get_status(Time::ZERO));
     witness.handle_message(&WitnessFeed::default().handle_message(&table, &status).unwrap(), Time::ZERO);
     (table, witness)
@@ -100,7 +101,7 @@ impl AgentFixture {
             witness,
             now: START_TIME,
             nonce: [0; 32],
-            revision: 9,
+            revision: Revision(9),
             versions: BTreeMap::new(),
             links: BTreeSet::new(),
             silent_links: BTreeSet::new(),
@@ -129,7 +130,7 @@ impl AgentFixture {
     pub fn start_build() -> Self {
         let mut fixture = Self::open_session();
         fixture.place_vm("vm", &[POLICY]);
-        fixture.answer_fetch(10, &[1]);
+        fixture.answer_fetch(Revision(10), &[1]);
         fixture
     }
 
@@ -137,13 +138,13 @@ impl AgentFixture {
     pub fn open_gate() -> Self {
         let mut fixture = Self::start_build();
         fixture.finish_build(&[1]);
-        assert_eq!(fixture.get_gate("vm"), Some((10, vec![1])));
+        assert_eq!(fixture.get_gate("vm"), Some((Revision(10), vec![1])));
         fixture
     }
 
     /// Makes the witness refuse renewals below the current revision.
     pub fn raise_floor(&mut self) {
-        let floor = Floor { session: 4, revision: self.revision };
+        let floor = Floor { session: SessionId(4), revision: self.revision };
         self.table.apply(self.revision + 1, &LeaseCommand::RaiseFloors(vec![(0, floor)]));
         let status = WitnessToStore::Status(self.witness.get_status(self.now));
         self.witness.handle_message(&WitnessFeed::default().handle_message(&self.table, &status).unwrap(), self.now);
@@ -160,10 +161,14 @@ impl AgentFixture {
 
     /// Returns the host's whole state at the current revision.
     pub fn create_state(&self, rules: RuleChanges) -> ChainedEffect {
-        let (terms, witnesses) = (self.table.get_session_terms(0, 4).unwrap(), self.table.get_witness_view());
+        let (terms, witnesses) =
+            (self.table.get_session_terms(0, SessionId(4)).unwrap(), self.table.get_witness_view());
         let session = Some(SessionOffer { nonce: self.nonce, terms, witnesses });
         let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));
-        ChainedEffect { previous: 0, effect: Arc::new(Effect { history: 1, era: 0, revision: self.revision, kind }) }
+        ChainedEffect {
+            previous: Revision::ZERO,
+            effect: Arc::new(Effect { history: 1, era: 0, revision: self.revision, kind }),
+        }
     }
 
     pub fn send_state(&mut self, rules: RuleChanges) {
@@ -198,7 +203,7 @@ impl AgentFixture {
             }
         };
         let announcements = policies.iter().map(announce_policy).collect();
-        let grants = vec![GrantView { epoch: 8, state: GrantState::Active, peer: None }];
+        let grants = vec![GrantView { epoch: Epoch(8), state: GrantState::Active, peer: None }];
         let (policies, identity) = (policies.iter().copied().map(parse_id).collect(), Default::default());
         let view = VmView {
             arrival: Default::default(),

@@ -12,11 +12,11 @@ fn start_late_handoff() -> (LeaderFixture, Epoch) {
     let mut fixture = LeaderFixture::new();
     let epoch = fixture.commit(prepare_migration("vm", 1));
     fixture.confirm(PRIMARY, &[0, 1], epoch);
-    let revision = fixture.commit(finish_migration("vm", epoch, Decision::Cutover));
+    let revision = fixture.commit(finish_migration("vm", Epoch::from_revision(epoch), Decision::Cutover));
     fixture.confirm(PRIMARY, &[1], revision);
     fixture.run_for(5_050);
     report_handoff(&mut fixture, None);
-    (fixture, epoch)
+    (fixture, Epoch::from_revision(epoch))
 }
 
 fn report_handoff(fixture: &mut LeaderFixture, handoff: Option<HandoffResult>) {

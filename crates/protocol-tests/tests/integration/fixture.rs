@@ -12,7 +12,7 @@ use epochwall_protocol::{Epoch, HostIndex, Term, compute_digest};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{Decision, State, Tables};
 
-pub const TERM: Term = 1;
+pub const TERM: Term = Term(1);
 pub const HOSTS: [&str; 3] = ["host-0", "host-1", "host-2"];
 
 pub fn parse_id(text: &str) -> Id {
@@ -160,14 +160,14 @@ impl Fixture {
             // The first entry then makes no stride, and has revision 1.
             tables.lineage.record_last_term(TERM);
         }
-        let mut fixture = Self { state: tables.into(), first_epoch: 0 };
+        let mut fixture = Self { state: tables.into(), first_epoch: Epoch::ZERO };
         for host in 0..HOSTS.len() {
             fixture.accept(open_session(host, 0, &[]));
         }
         fixture.accept(put_policy("acme.web", [1]));
         fixture.accept(put_policy("acme.db", [2]));
         fixture.accept(put_vm("vm", &["acme.web"]));
-        fixture.first_epoch = fixture.accept(place_vm("vm", 0, 0)).epoch.unwrap();
+        fixture.first_epoch = fixture.accept(place_vm("vm", 0, Epoch::ZERO)).epoch.unwrap();
         fixture.accept(Command::Acknowledge { through: fixture.state.revision, except: Vec::new() });
         fixture
     }

@@ -3,6 +3,7 @@
 use epochwall_policy::{Action, Direction, NicIdentity, PortRange, Rule, RulePatch, RuleSet};
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_2, LEVEL_3};
 use epochwall_protocol::messages::{HandoffResult, Member, VmSpec};
+use epochwall_protocol::{Epoch, Revision, SessionId};
 use epochwall_state::command::{Author, BulkVm, Command, DecodeError, Idempotency, Request};
 use epochwall_state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole};
 
@@ -46,23 +47,27 @@ fn list_requests() -> Vec<Request> {
     let witness = Member { id: parse_id("relay"), address: "relay:7300".into(), failure_domain: "rack-2".into() };
     let commands = [
         prepare_migration("vm", 1),
-        finish_migration("vm", 9, Decision::Cutover),
-        Command::RetireGrant { vm: vm.clone(), epoch: 7, handoff: Some(HandoffResult { epoch: 9, gap_us: Some(250) }) },
+        finish_migration("vm", Epoch(9), Decision::Cutover),
+        Command::RetireGrant {
+            vm: vm.clone(),
+            epoch: Epoch(7),
+            handoff: Some(HandoffResult { epoch: Epoch(9), gap_us: Some(250) }),
+        },
         Command::PutPolicy { id: parse_id("mixed"), rules: build_mixed_rules() },
         Command::PatchPolicy { id: web.clone(), patch: RulePatch { add: build_rules([5]), remove: Vec::new() } },
-        Command::RollbackPolicy { id: web, version: 4 },
+        Command::RollbackPolicy { id: web, version: Revision(4) },
         Command::DeletePolicy { id: parse_id("acme.db") },
         put_vm("deleted", &["acme.web"]),
-        place_vm("deleted", 0, 0),
+        place_vm("deleted", 0, Epoch::ZERO),
         delete_vm("deleted"),
         Command::SetVmPolicies { id: vm, tenant: parse_id("acme"), policies: Vec::new() },
         Command::BulkLoad { policies: Vec::new(), vms: vec![BulkVm { id: parse_id("bulk"), spec, host: None }] },
         open_session(2, 1, &[0]),
-        Command::EndSession { host: 2, session: 21 },
-        Command::ExpireSessions { term: TERM, sessions: vec![(1, 2)] },
-        Command::Acknowledge { through: 14, except: vec![10] },
+        Command::EndSession { host: 2, session: SessionId(21) },
+        Command::ExpireSessions { term: TERM, sessions: vec![(1, SessionId(2))] },
+        Command::Acknowledge { through: Revision(14), except: vec![Revision(10)] },
         Command::InstallReleasedWitnesses { members: vec![witness] },
-        Command::RetireReleasedWitnesses { generation: 0 },
+        Command::RetireReleasedWitnesses { generation: Revision::ZERO },
         create_token("operator", 1, TokenRole::Operator),
         create_token("tenant", 2, TokenRole::Tenant(parse_id("acme"))),
         create_token("orchestrator", 3, TokenRole::Orchestrator),
@@ -116,7 +121,8 @@ fn replaying_released_entries_gives_the_released_snapshot() {
     let mut restored = State::from(Tables::read_snapshot(&mut &RELEASED_SNAPSHOT[..]).unwrap());
     assert_eq!(format!("{:?}", restored.leases), format!("{:?}", fixture.state.leases));
     // Only a released state starts with the empty witness set of generation 0, so both retire it.
-    let retirement = Request { feature_level: 1, ..Command::RetireReleasedWitnesses { generation: 1 }.into() };
+    let retirement =
+        Request { feature_level: 1, ..Command::RetireReleasedWitnesses { generation: Revision(1) }.into() };
     restored.apply(TERM, Some(retirement.clone())).0.unwrap();
     fixture.accept(retirement);
     assert_eq!(format!("{:?}", *restored), format!("{:?}", *fixture.state));

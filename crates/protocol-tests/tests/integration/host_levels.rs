@@ -1,6 +1,7 @@
 //! No agent is given a feature above the level that it has stated.
 
 use epochwall_encoding::Extension;
+use epochwall_protocol::Revision;
 use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::{HostEvent, Report};
 use epochwall_state::command::{Command, Refusal, Request};
@@ -39,7 +40,7 @@ fn feature_is_refused_while_a_host_lacks_its_level() {
     let mut state = create_upgraded_state();
     apply_request(&mut state, reopen_session(1, 2, None).into()).unwrap();
     assert_eq!(apply_request(&mut state, require_level_4(put_policy("acme.new", [1]))), build_refusal("host-1"));
-    assert_eq!(state.get_policy_version(&parse_id("acme.new")), 0);
+    assert_eq!(state.get_policy_version(&parse_id("acme.new")), Revision::ZERO);
     apply_request(&mut state, reopen_session(1, 3, Some(LEVEL_4)).into()).unwrap();
     apply_request(&mut state, require_level_4(put_policy("acme.new", [1]))).unwrap();
 }

@@ -1,9 +1,9 @@
 //! How the leader routes and repeats effects, when it acknowledges a change or a preparation, and which relays it lists.
 
 use az::Az;
-use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::*;
+use epochwall_protocol::{Revision, SessionId};
 use epochwall_state::Dependent;
 use epochwall_state::command::Command;
 use epochwall_store_core::leader::{Condition, LastHop};
@@ -14,7 +14,7 @@ use crate::leader_fixture::*;
 /// Changes `acme.db`, which only host 2 has. Returns the revisions of that host's previous effect and of the change.
 fn change_narrow_policy(fixture: &mut LeaderFixture) -> (Revision, Revision) {
     let previous = fixture.get_leader().1.effects.get_last_revision(2);
-    (previous, fixture.commit(put_policy("acme.db", [fixture.get_state().revision.az::<u32>()])))
+    (previous, fixture.commit(put_policy("acme.db", [fixture.get_state().revision.0.az::<u32>()])))
 }
 
 fn list_links(sent: &[Sent]) -> Vec<u64> {
@@ -142,7 +142,7 @@ fn host_whose_effects_have_left_the_log_gets_its_whole_state_on_every_route() {
     let [_, revision] = [(); 2].map(|()| change_narrow_policy(&mut fixture).1);
     fixture.take_sent();
     fixture.run_for(40);
-    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, 0, revision), (SECONDARY, 2, 0, revision)]);
+    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, Revision::ZERO, revision), (SECONDARY, 2, Revision::ZERO, revision)]);
 }
 
 #[test]
@@ -152,7 +152,9 @@ fn whole_state_that_was_sent_to_a_current_host_does_not_delay_its_next_hedge() {
     fixture.report(PRIMARY, 2, fixture.get_state().revision);
     fixture.send_event(PRIMARY, 2, HostEvent::Open(request));
     fixture.run_for(1);
-    let [(_, 2, 0, revision), _] = fixture.take_sent()[..] else { panic!("a repeated request gets the state") };
+    let [(_, 2, Revision::ZERO, revision), _] = fixture.take_sent()[..] else {
+        panic!("a repeated request gets the state")
+    };
     fixture.confirm(PRIMARY, &[2], revision);
     change_narrow_policy(&mut fixture);
     fixture.run_for(40);
@@ -166,7 +168,7 @@ fn repeated_session_request_gets_the_state_although_the_timer_never_runs() {
     fixture.take_sent();
     fixture.send_event(PRIMARY, 2, HostEvent::Open(request));
     let revision = fixture.get_state().revision;
-    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, 0, revision), (SECONDARY, 2, 0, revision)]);
+    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, Revision::ZERO, revision), (SECONDARY, 2, Revision::ZERO, revision)]);
 }
 
 #[test]
@@ -203,7 +205,7 @@ fn report_of_another_session_or_of_a_revision_beyond_the_log_acknowledges_nothin
     let mut fixture = LeaderFixture::new();
     let (_, revision) = change_narrow_policy(&mut fixture);
     let report = fixture.create_report(2, revision);
-    let other_session = SessionKey { id: report.session.id - 1, ..report.session };
+    let other_session = SessionKey { id: SessionId(report.session.id.0 - 1), ..report.session };
     fixture.send_event(PRIMARY, 2, HostEvent::Report(Report { session: other_session, ..report }));
     fixture.report(PRIMARY, 2, revision + 1_000);
     fixture.confirm(PRIMARY, &[2], revision + 1_000);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwall_lease::FencerConfig;
 use epochwall_protocol::messages::*;
-use epochwall_protocol::{HostIndex, LinkId, Location, Revision, Term, Time};
+use epochwall_protocol::{Epoch, HostIndex, LinkId, Location, Revision, Term, Time};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 use epochwall_store_core::leader::{Condition, Leader, LeaderConfig, Resolution, WatchId};
@@ -48,7 +48,7 @@ impl LeaderFixture {
         let mut fixture = Fixture::new();
         for (vm, host, policies) in [("vm-1", 1, &["acme.web"][..]), ("vm-2", 2, &["acme.web", "acme.db"])] {
             fixture.accept(put_vm(vm, policies));
-            fixture.accept(place_vm(vm, host, 0));
+            fixture.accept(place_vm(vm, host, Epoch::ZERO));
         }
         let mut node = StoreNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32] }, limit_bytes);
         node.restore_state(fixture.state);

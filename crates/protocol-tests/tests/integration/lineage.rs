@@ -14,7 +14,7 @@ use epochwall_lease::*;
 use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA, encode_era_field};
 use epochwall_protocol::messages::{SessionRequest, *};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
-use epochwall_protocol::{HostIndex, LinkId, Location, Term, Time};
+use epochwall_protocol::{HostIndex, LinkId, Location, Revision, SessionId, Term, Time};
 use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables};
@@ -24,7 +24,7 @@ use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, EffectLog, StoreAction, Store
 use crate::fixture::*;
 
 const LEASE: Duration = Duration::from_secs(5);
-const RECOVERY_TERM: Term = 7 * TERMS_PER_ERA + 1;
+const RECOVERY_TERM: Term = Term(7 * TERMS_PER_ERA + 1);
 /// The links below it belong to the witnesses.
 const RELAY_LINK: LinkId = 3;
 
@@ -162,7 +162,7 @@ impl World {
     fn renew(&mut self, host: HostIndex, session: u64, position: Position) -> bool {
         self.now += Duration::from_millis(1);
         let leases = &self.get_state().leases;
-        let terms = leases.get_session_terms(host, session).unwrap();
+        let terms = leases.get_session_terms(host, SessionId(session)).unwrap();
         let mut renewer = Renewer::new(terms, leases.get_witness_view(), Time::ZERO);
         renewer.set_era(position.era);
         renewer.set_term(position.term);
@@ -259,15 +259,15 @@ fn a_lost_position_stays_outside_the_log_however_far_it_grows() {
     assert_eq!(fixture.state.apply(RECOVERY_TERM, stop(current)).0, Err(Refusal::Void));
     let ahead = advance_position(fixture.state.get_position());
     fixture.state.apply(RECOVERY_TERM, stop(ahead)).0.unwrap();
-    let _ = fixture.state.apply(2 * RECOVERY_TERM, None);
+    let _ = fixture.state.apply(Term(2 * RECOVERY_TERM.0), None);
     let verification = Command::VerifyHistory { era: fixture.state.lineage.get_era() };
-    assert_eq!(fixture.state.apply(2 * RECOVERY_TERM, Some(verification.into())).0, Err(Refusal::Void));
+    assert_eq!(fixture.state.apply(Term(2 * RECOVERY_TERM.0), Some(verification.into())).0, Err(Refusal::Void));
 }
 
 #[test]
 fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_has_reported() {
     let mut world = World::start();
-    assert!(world.renew(2, world.get_state().get_session_id(2).unwrap(), world.get_state().get_position()));
+    assert!(world.renew(2, world.get_state().get_session_id(2).unwrap().0, world.get_state().get_position()));
     let survived = world.recover();
     world.connected_count = 1;
     let current = world.get_state().get_position();
@@ -279,7 +279,7 @@ fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_h
     assert_eq!(world.get_suspension(), Some(&Suspension::Witnesses { witnesses: missing, set }));
     let expected_command = format!("`epochwall cluster fence-witnesses {set} --confirm-stopped`");
     assert!(world.get_suspension().unwrap().to_string().ends_with(&expected_command));
-    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), survived));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap().0, survived));
     world.connected_count = 2;
     world.run_for(LEASE / 50);
     assert_eq!(world.get_suspension(), Some(&Suspension::Hosts(vec![parse_id("host-2")])));
@@ -318,7 +318,7 @@ fn a_host_with_a_lost_position_stops_the_history_for_every_later_leader_and_keep
     world.run_for(3 * LEASE);
     assert!(!world.is_watch_resolved);
     assert!(world.get_suspension().unwrap().to_string().contains("store init --from-data-directory"));
-    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), lost));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap().0, lost));
 }
 
 #[test]
@@ -358,10 +358,10 @@ fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_ve
         world.report_every_session();
         world.run_for(2 * LEASE);
         assert!(world.is_watch_resolved);
-        assert!(!world.renew(host, lost.revision, lost));
+        assert!(!world.renew(host, lost.revision.0, lost));
         world.run_for(LEASE / 10);
         assert_eq!(world.is_stopped(), is_stop_expected, "host {host}");
-        assert!(!world.renew(host, lost.revision, lost), "it lacks the changes that were acknowledged meanwhile");
+        assert!(!world.renew(host, lost.revision.0, lost), "it lacks the changes that were acknowledged meanwhile");
     }
 }
 
@@ -383,7 +383,12 @@ fn a_store_that_never_recovered_believes_only_a_host_that_it_never_listed_and_on
         world.connected_count = 0;
         world.elect(state, TERM + 1);
         world.run_for(Duration::from_secs(delay_seconds));
-        let position = Position { history: world.get_state().history + history_offset, era: 5, revision: 9, term: 0 };
+        let position = Position {
+            history: world.get_state().history + history_offset,
+            era: 5,
+            revision: Revision(9),
+            term: Term::ZERO,
+        };
         world.send_event(9, HostEvent::Attached { host: parse_id(host), is_primary: true });
         world.send_event(9, build_abandoned_event(position, LEASE));
         world.run_for(LEASE / 10);
@@ -408,7 +413,7 @@ fn a_later_leader_believes_an_unlisted_host_at_first_unless_a_vm_is_placed() {
         world.connected_count = 0;
         world.elect(state, TERM + 1);
         world.run_for(Duration::from_secs(delay_seconds));
-        let position = Position { history: world.get_state().history, era: 5, revision: 9, term: 0 };
+        let position = Position { history: world.get_state().history, era: 5, revision: Revision(9), term: Term::ZERO };
         world.send_event(9, HostEvent::Attached { host: parse_id("new"), is_primary: true });
         world.send_event(9, build_abandoned_event(position, LEASE));
         world.run_for(LEASE / 10);
@@ -431,7 +436,7 @@ fn a_later_leader_that_saw_the_history_begin_believes_an_unlisted_host_although_
         world.now += Duration::from_secs(delay_seconds);
         world.start_term(TERM + 1);
         world.run_for(LEASE / 10);
-        let position = Position { history: world.get_state().history, era: 5, revision: 9, term: 0 };
+        let position = Position { history: world.get_state().history, era: 5, revision: Revision(9), term: Term::ZERO };
         world.send_event(9, HostEvent::Attached { host: parse_id("new"), is_primary: true });
         world.send_event(9, build_abandoned_event(position, LEASE));
         world.run_for(LEASE / 10);
@@ -453,7 +458,7 @@ fn the_disk_of_a_host_from_another_cluster_does_not_stop_a_recovery() {
 fn a_reused_revision_has_another_body_key_than_the_lost_one() {
     let survived = World::start().get_state().clone();
     // An era's first term makes no stride.
-    let [lost_key, reused_key, other_key] = [TERM, 7 * TERMS_PER_ERA, 14 * TERMS_PER_ERA].map(|term| {
+    let [lost_key, reused_key, other_key] = [TERM, Term(7 * TERMS_PER_ERA), Term(14 * TERMS_PER_ERA)].map(|term| {
         let mut state = survived.clone();
         let _ = state.apply(term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
@@ -473,10 +478,10 @@ fn a_reused_revision_has_another_body_key_than_the_lost_one() {
 fn a_replaced_history_stops_and_grants_no_lease() {
     let mut world = World::start();
     let (position, session) = (world.get_state().get_position(), world.get_state().get_session_id(0).unwrap());
-    assert!(world.renew(0, session, position));
-    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: 0, term: 0 }));
+    assert!(world.renew(0, session.0, position));
+    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: Revision::ZERO, term: Term::ZERO }));
     world.run_for(LEASE / 10);
-    assert!(world.is_stopped() && !world.renew(0, session, position));
+    assert!(world.is_stopped() && !world.renew(0, session.0, position));
 }
 
 fn build_abandoned_event(position: Position, max_lease: Duration) -> HostEvent {
@@ -485,9 +490,12 @@ fn build_abandoned_event(position: Position, max_lease: Duration) -> HostEvent {
 
 fn build_store_set(address: &str) -> WitnessSet {
     let member = Member { id: parse_id("store-0"), address: address.into(), failure_domain: String::new() };
-    WitnessSet { id: 0, kind: SetKind::Store, members: vec![member], status: SetStatus::Current }
+    WitnessSet { id: Revision::ZERO, kind: SetKind::Store, members: vec![member], status: SetStatus::Current }
 }
 
 fn build_abandoned_session(position: Position, revision: u64, set: WitnessSet) -> AbandonedSession {
-    AbandonedSession { position, witnesses: WitnessView { revision, sets: vec![set].into(), ..WitnessView::default() } }
+    AbandonedSession {
+        position,
+        witnesses: WitnessView { revision: Revision(revision), sets: vec![set].into(), ..WitnessView::default() },
+    }
 }

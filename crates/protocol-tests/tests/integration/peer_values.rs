@@ -8,12 +8,12 @@ use az::Az;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_policy::{Id, Reference, RuleDelta};
-use epochwall_protocol::Time;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{
     AgentToRelay, Announcement, Body, BodyKey, ChainedEffect, ContentSource, Effect, EffectKind, FleetPolicies,
     GrantState, GrantView, Handoff, HostState, Peer, RelayToAgent, RuleChanges, SessionOffer, VmView,
 };
+use epochwall_protocol::{Epoch, Revision, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -37,8 +37,8 @@ impl RuleIndex for EmptyIndex {
 }
 
 fn send_effect(agent: &mut Agent<EmptyIndex>, revision: u64, kind: EffectKind) {
-    let effect = Arc::new(Effect { history: 1, era: 0, revision, kind });
-    agent.handle_relay_message(0, RelayToAgent::Update(vec![ChainedEffect { previous: 0, effect }]), NOW);
+    let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(revision), kind });
+    agent.handle_relay_message(0, RelayToAgent::Update(vec![ChainedEffect { previous: Revision::ZERO, effect }]), NOW);
 }
 
 /// Returns an agent with a lease from one witness. The session's terms state the duration `offered_lease`.
@@ -53,7 +53,7 @@ fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
     while let Some(action) = agent.poll_action() {
         match action {
             AgentAction::Send(_, AgentToRelay::Open(request)) => {
-                let mut terms = table.get_session_terms(0, 1).unwrap();
+                let mut terms = table.get_session_terms(0, SessionId(1)).unwrap();
                 terms.lease = offered_lease;
                 let session = Some(SessionOffer { nonce: request.nonce, terms, witnesses: table.get_witness_view() });
                 send_effect(
@@ -100,14 +100,14 @@ impl Generator {
     fn generate_grant(&mut self) -> GrantView {
         let states = [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];
         let peer = self.0.random_bool(0.4).then(|| Peer { host: self.pick_id(), handoff_address: String::new() });
-        GrantView { epoch: self.pick_number(), state: *states.choose(&mut self.0).unwrap(), peer }
+        GrantView { epoch: Epoch(self.pick_number()), state: *states.choose(&mut self.0).unwrap(), peer }
     }
 
     fn generate_view(&mut self) -> (Id, VmView) {
         let view = VmView {
             arrival: Default::default(),
-            modified: self.pick_number(),
-            spec_version: self.pick_number(),
+            modified: Revision(self.pick_number()),
+            spec_version: Revision(self.pick_number()),
             tenant: self.pick_id(),
             policies: self.generate_list(Self::pick_id),
             operator_policy_count: self.pick_number().az::<usize>(),
@@ -121,8 +121,8 @@ impl Generator {
     fn generate_edit(&mut self) -> Arc<Edit<Delta>> {
         let [removed, added] = [(); 2].map(|()| build_rules(0..self.0.random_range(0..2)));
         Arc::new(Edit {
-            base: self.pick_number(),
-            version: self.pick_number(),
+            base: Revision(self.pick_number()),
+            version: Revision(self.pick_number()),
             delta: if self.0.random_bool(0.8) {
                 Delta::Rules(RuleDelta { removed, added })
             } else {
@@ -141,7 +141,7 @@ impl Generator {
 
     fn generate_fleet(&mut self) -> FleetPolicies {
         FleetPolicies {
-            version: self.pick_number(),
+            version: Revision(self.pick_number()),
             policies: self.generate_list(Self::pick_id),
             revocations: Default::default(),
         }
@@ -152,14 +152,14 @@ impl Generator {
             true => DependencyId::Policy(self.pick_id()),
             false => DependencyId::resolve(&self.generate_reference(), &self.pick_id()),
         };
-        BodyKey { id, revision: self.pick_number(), token: [0; 16] }
+        BodyKey { id, revision: Revision(self.pick_number()), token: [0; 16] }
     }
 
     fn generate_policy(&mut self) -> Announcement {
         let source = match self.0.random_range(0..3) {
             0 => ContentSource::Body,
             1 => ContentSource::Edit(self.generate_edit()),
-            _ => ContentSource::Prepared(self.pick_number()),
+            _ => ContentSource::Prepared(Revision(self.pick_number())),
         };
         Announcement { body: self.generate_key(), source, revocations: Default::default() }
     }
@@ -223,12 +223,18 @@ fn inconsistent_and_extreme_messages_cause_no_panic() {
             agent.handle_handoff(
                 0,
                 &generator.pick_id(),
-                &Handoff { history: 1, vm: vm.clone(), epoch, version, caveats: Default::default() },
+                &Handoff {
+                    history: 1,
+                    vm: vm.clone(),
+                    epoch: Epoch(epoch),
+                    version: Revision(version),
+                    caveats: Default::default(),
+                },
                 NOW,
             );
             let epoch = generator.pick_number();
-            agent.handle_peer_version(&vm, epoch, Some(generator.pick_number()));
-            _ = agent.release_for_cutover(&vm, epoch, NOW);
+            agent.handle_peer_version(&vm, Epoch(epoch), Some(Revision(generator.pick_number())));
+            _ = agent.release_for_cutover(&vm, Epoch(epoch), NOW);
             open_count += perform_actions(&mut agent, &mut tables);
         }
     }

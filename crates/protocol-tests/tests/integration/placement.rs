@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use epochwall_lease::LeaseCommand;
 use epochwall_protocol::messages::GrantState::{Active, Pending, Revoked, Staged};
+use epochwall_protocol::{Epoch, Revision, SessionId};
 use epochwall_state::Decision::{Abort, Cutover};
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables};
@@ -55,7 +56,7 @@ fn invalid_placements_are_refused() {
     fixture.accept(put_vm("unplaced", &[]));
     let unknown_host = Command::PrepareMigration { id: parse_id("vm"), target: parse_id("host-9") };
     assert!(matches!(fixture.refuse(unknown_host), Refusal::UnknownHost(_)));
-    assert!(matches!(fixture.refuse(place_vm("missing", 1, 0)), Refusal::VmNotFound(_)));
+    assert!(matches!(fixture.refuse(place_vm("missing", 1, Epoch::ZERO)), Refusal::VmNotFound(_)));
     assert!(matches!(fixture.refuse(prepare_migration("unplaced", 1)), Refusal::NotPlaced(_)));
     assert!(matches!(fixture.refuse(prepare_migration("vm", 0)), Refusal::AlreadyPlaced { .. }));
     let epoch = fixture.stage(1);
@@ -87,7 +88,7 @@ fn deleted_vm_blocks_its_id_until_fenced_and_epochs_are_not_reused() {
     assert!(matches!(fixture.refuse(delete_vm("vm")), Refusal::VmNotFound(_)));
     fixture.accept(retire_grant("vm", fixture.first_epoch));
     fixture.accept(put_vm("vm", &[]));
-    assert!(fixture.accept(place_vm("vm", 0, 0)).epoch.unwrap() > fixture.first_epoch);
+    assert!(fixture.accept(place_vm("vm", 0, Epoch::ZERO)).epoch.unwrap() > fixture.first_epoch);
 }
 
 #[test]
@@ -99,7 +100,7 @@ fn live_session_is_replaced_only_with_its_secret() {
     let new = fixture.accept(open_session(0, 1, &[7, 0])).revision;
     fixture.accept(Command::EndSession { host: 0, session: old });
     fixture.accept(Command::ExpireSessions { term: TERM, sessions: vec![(0, old)] });
-    assert_eq!(fixture.state.get_session_id(0), Some(new));
+    assert_eq!(fixture.state.get_session_id(0), Some(SessionId::from_revision(new)));
 }
 
 #[test]
@@ -114,33 +115,38 @@ fn new_history_ends_sessions_and_outranks_every_old_epoch_and_version() {
     const HISTORY: u64 = 1 << 40;
     let mut fixture = Fixture::new();
     fixture.accept(put_vm("idle", &["acme.db"]));
-    fixture.accept(place_vm("idle", 2, 0));
+    fixture.accept(place_vm("idle", 2, Epoch::ZERO));
     let old_epoch = fixture.stage(1);
     fixture.state = State::from(fixture.state.start_history(HISTORY));
     let state = &fixture.state;
-    assert_eq!((state.history, state.revision, state.unacknowledged.len()), (HISTORY, HISTORY, 0));
+    assert_eq!((state.history, state.revision, state.unacknowledged.len()), (HISTORY, Revision(HISTORY), 0));
     assert!((0..3).all(|host| state.get_session_id(host).is_none()));
-    assert!(state.vms.values().all(|vm| state.get_vm_version(vm) == HISTORY && vm.latest_epoch == HISTORY));
-    assert_eq!(state.vms["idle"].get_placement().map(|grant| (grant.host, grant.epoch)), Some((2, HISTORY)));
-    assert_eq!(fixture.list_grants(), [(1, HISTORY, Staged)]);
+    assert!(
+        state.vms.values().all(|vm| state.get_vm_version(vm) == Revision(HISTORY) && vm.latest_epoch == Epoch(HISTORY))
+    );
+    assert_eq!(state.vms["idle"].get_placement().map(|grant| (grant.host, grant.epoch)), Some((2, Epoch(HISTORY))));
+    assert_eq!(fixture.list_grants(), [(1, Epoch(HISTORY), Staged)]);
     assert!(matches!(fixture.refuse(finish_migration("vm", old_epoch, Cutover)), Refusal::NotStaged { .. }));
-    fixture.accept(finish_migration("vm", HISTORY, Cutover));
-    assert_eq!(fixture.list_grants(), [(1, HISTORY, Active)]);
+    fixture.accept(finish_migration("vm", Epoch(HISTORY), Cutover));
+    assert_eq!(fixture.list_grants(), [(1, Epoch(HISTORY), Active)]);
 }
 
 fn remove_host(host: usize, silent_session: Option<u64>) -> Command {
-    Command::RemoveHost { id: parse_id(HOSTS[host]), silent_session }
+    Command::RemoveHost { id: parse_id(HOSTS[host]), silent_session: silent_session.map(SessionId) }
 }
 
 #[test]
 fn host_is_not_removed_while_it_could_hold_a_vm() {
     let mut fixture = Fixture::new();
     let sessions = [0, 1].map(|host| fixture.state.get_session_id(host));
-    assert!(matches!(fixture.refuse(remove_host(0, sessions[0])), Refusal::HostHasVms { vm_count: 1, .. }));
+    assert!(matches!(
+        fixture.refuse(remove_host(0, sessions[0].map(u64::from))),
+        Refusal::HostHasVms { vm_count: 1, .. }
+    ));
     assert!(matches!(fixture.refuse(remove_host(1, None)), Refusal::HostHasSession(_)));
-    assert!(matches!(fixture.refuse(remove_host(1, sessions[0])), Refusal::HostHasSession(_)));
+    assert!(matches!(fixture.refuse(remove_host(1, sessions[0].map(u64::from))), Refusal::HostHasSession(_)));
     let epoch = fixture.stage(1);
-    assert!(matches!(fixture.refuse(remove_host(1, sessions[1])), Refusal::HostHasVms { .. }));
+    assert!(matches!(fixture.refuse(remove_host(1, sessions[1].map(u64::from))), Refusal::HostHasVms { .. }));
     // The source has no grant now, but an abort would give it one.
     fixture.expire_session(0);
     assert!(matches!(fixture.refuse(remove_host(0, None)), Refusal::HostInMigration { .. }));
@@ -155,7 +161,7 @@ fn removed_host_leaves_probation_and_gets_its_index_back_after_a_snapshot() {
     let mut fixture = Fixture::new();
     let probation = Command::Lease(LeaseCommand::SetProbation { host: 1, lease: Some(Duration::from_secs(1)) });
     fixture.accept(probation.clone());
-    fixture.accept(remove_host(1, fixture.state.get_session_id(1)));
+    fixture.accept(remove_host(1, fixture.state.get_session_id(1).map(u64::from)));
     assert_eq!(fixture.refuse(probation), Refusal::Void);
 
     fixture.state = Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap().into();

@@ -6,6 +6,7 @@ use az::Az;
 use epochwall_policy::Reference;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::GrantState;
+use epochwall_protocol::{Epoch, SessionId};
 use epochwall_state::command::{BulkVm, Command, Idempotency, Request};
 use epochwall_state::{Decision, Detachment, State, Tables, Vm};
 use rand::rngs::StdRng;
@@ -23,7 +24,7 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
     let policy_count = random.random_range(0..3);
     let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
     let grants = state.vms.get(vm).into_iter().flat_map(|vm| &vm.grants);
-    let epoch = grants.choose(random).map_or(0, |grant| grant.epoch);
+    let epoch = grants.choose(random).map_or(Epoch::ZERO, |grant| grant.epoch);
     let recent_revision = state.revision.saturating_sub(random.random_range(0..20));
     let command = match random.random_range(0..29) {
         0..3 => put_policy(policy, 0..random.random_range(0..4)),
@@ -36,9 +37,10 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
         12 => finish_migration(vm, epoch, *[Decision::Cutover, Decision::Abort].choose(random).unwrap()),
         13 | 14 => retire_grant(vm, epoch),
         15 | 16 => open_session(host, random.random_range(0..3), &[random.random_range(0..3)]),
-        17 => {
-            Command::EndSession { host: host.az::<u32>(), session: state.get_session_id(host.az::<u32>()).unwrap_or(0) }
-        }
+        17 => Command::EndSession {
+            host: host.az::<u32>(),
+            session: state.get_session_id(host.az::<u32>()).unwrap_or(SessionId::ZERO),
+        },
         18 => Command::Acknowledge { through: state.revision, except: vec![recent_revision] },
         19 | 20 => put_set(policy, (0..4).choose_multiple(random, policy_count)),
         21 => Command::DeleteAddressSet { id: parse_id(policy) },
@@ -163,7 +165,7 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
     separate.accept(put_policy("other.web", [3]));
     for (id, host) in placements {
         separate.accept(put_vm(id, &policies));
-        host.filter(|_| id != "vm").map(|host| separate.accept(place_vm(id, host, 0)));
+        host.filter(|_| id != "vm").map(|host| separate.accept(place_vm(id, host, Epoch::ZERO)));
     }
 
     assert_eq!(describe_indexes(&bulk), describe_indexes(&separate.state));
@@ -171,10 +173,10 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
     for (id, vm) in &separate.state.vms {
         // The load does at one revision what the separate commands do at several.
         let mut expected = Vm::clone(vm);
-        let grant_revisions = expected.grants.iter_mut().flat_map(|grant| [&mut grant.epoch, &mut grant.since]);
-        let revisions = [&mut expected.spec_version, &mut expected.modified, &mut expected.latest_epoch];
-        grant_revisions.chain(revisions).for_each(|revision| *revision = (*revision).min(base_revision + 1));
-        let is_changed = |vm: &Vm| vm.revocations.as_ref().map(|record| record.has_changed_since(base_revision));
+        let grant_revisions = expected.grants.iter_mut().flat_map(|grant| [&mut grant.epoch.0, &mut grant.since.0]);
+        let revisions = [&mut expected.spec_version.0, &mut expected.modified.0, &mut expected.latest_epoch.0];
+        grant_revisions.chain(revisions).for_each(|revision| *revision = (*revision).min((base_revision + 1).0));
+        let is_changed = |vm: &Vm| vm.revocations.as_ref().map(|record| record.has_changed_since(base_revision.0));
         let get_size = |vm: &Vm| vm.revocations.as_ref().map(|record| record.get_size_bytes());
         assert_eq!((is_changed(&bulk.vms[id]), get_size(&bulk.vms[id])), (is_changed(vm), get_size(vm)), "{id}");
         expected.revocations = bulk.vms[id].revocations.clone();

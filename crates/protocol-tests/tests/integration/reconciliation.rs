@@ -13,8 +13,8 @@ use epochwall_state::{Decision, VmEdit};
 use crate::fixture::*;
 
 /// The fixture's revision. Its VM is on host 0, at the epoch before this.
-const BACKUP: Revision = 8;
-const HISTORY: Revision = 1_000_000;
+const BACKUP: Revision = Revision(8);
+const HISTORY: Revision = Revision(1_000_000);
 
 /// A VM's id, its epoch, and whether it runs on the host.
 type Claim<'a> = (&'a str, Epoch, bool);
@@ -22,12 +22,12 @@ type Claim<'a> = (&'a str, Epoch, bool);
 /// Each host has its last revision and its claims.
 fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIndex>, Option<Obstacle>)> {
     let state = Fixture::new().state;
-    let (position, tables) = (state.get_position(), state.start_history(HISTORY));
+    let (position, tables) = (state.get_position(), state.start_history(HISTORY.0));
     let build_vm = |&(id, epoch, is_running): &Claim| InventoryVm {
         id: parse_id(id),
         epoch,
         is_running,
-        spec_version: 6,
+        spec_version: Revision(6),
         spec: Some(Box::new(build_spec(&["acme.web"]))),
     };
     let build_inventory = |&(revision, claims): &(Revision, &[Claim])| {
@@ -43,29 +43,35 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
 
 #[test]
 fn host_that_was_cut_off_before_the_backup_causes_no_difference() {
-    assert_eq!(compare(&[(BACKUP, &[("vm", 7, true)]), (5, &[("vm", 4, true), ("deleted", 3, true)])]), []);
-    assert_eq!(compare(&[(5, &[])]), []);
+    assert_eq!(
+        compare(&[
+            (BACKUP, &[("vm", Epoch(7), true)]),
+            (Revision(5), &[("vm", Epoch(4), true), ("deleted", Epoch(3), true)])
+        ]),
+        []
+    );
+    assert_eq!(compare(&[(Revision(5), &[])]), []);
     assert_eq!(compare(&[(BACKUP + 1, &[])]), [(DifferenceKind::Deleted, None, Some(Obstacle::Unclaimed))]);
 }
 
 #[test]
 fn higher_epoch_does_not_take_a_vm_from_a_host_that_claims_it_too() {
-    let differences = compare(&[(BACKUP, &[("vm", 7, true)]), (99, &[("vm", 99, true)])]);
+    let differences = compare(&[(BACKUP, &[("vm", Epoch(7), true)]), (Revision(99), &[("vm", Epoch(99), true)])]);
     assert_eq!(differences, [(DifferenceKind::Moved, Some(1), Some(Obstacle::RivalHost(parse_id("host-0"))))]);
 }
 
 #[test]
 fn vm_between_hosts_is_neither_moved_nor_deleted_without_its_operator() {
-    let target: (Revision, &[Claim]) = (20, &[("vm", 20, false)]);
-    assert_eq!(compare(&[(20, &[("vm", 7, true)]), target]), []);
+    let target: (Revision, &[Claim]) = (Revision(20), &[("vm", Epoch(20), false)]);
+    assert_eq!(compare(&[(Revision(20), &[("vm", Epoch(7), true)]), target]), []);
     let blocked = [(DifferenceKind::Moved, Some(1), Some(Obstacle::UnfinishedMigration))];
-    assert_eq!(compare(&[(21, &[]), target]), blocked);
+    assert_eq!(compare(&[(Revision(21), &[]), target]), blocked);
     // The source's hypervisor has released the VM, and the handoff has not arrived.
-    assert_eq!(compare(&[(20, &[("vm", 7, false)]), target]), blocked);
+    assert_eq!(compare(&[(Revision(20), &[("vm", Epoch(7), false)]), target]), blocked);
 }
 
 fn restore_fixture(fixture: Fixture) -> Fixture {
-    Fixture { state: fixture.state.start_history(HISTORY).into(), first_epoch: HISTORY }
+    Fixture { state: fixture.state.start_history(HISTORY.0).into(), first_epoch: Epoch::from_revision(HISTORY) }
 }
 
 fn reconcile_vm(id: &str, write: LostWrite) -> Command {
@@ -108,7 +114,7 @@ fn lost_write_applies_only_after_a_restore() {
 
 #[test]
 fn lost_write_does_not_override_a_placement_that_precedes_it_in_the_log() {
-    for placement in [place_vm("vm", 1, HISTORY), prepare_migration("vm", 1)] {
+    for placement in [place_vm("vm", 1, Epoch::from_revision(HISTORY)), prepare_migration("vm", 1)] {
         let mut fixture = restore_fixture(Fixture::new());
         fixture.accept(placement);
         assert_refused(&mut fixture, "vm", LostWrite::Delete, "placed");
@@ -122,7 +128,10 @@ fn lost_write_does_not_override_a_cutover_that_keeps_the_restored_epoch() {
     let mut fixture = Fixture::new();
     fixture.stage(1);
     let mut fixture = restore_fixture(fixture);
-    assert_eq!(fixture.accept(finish_migration("vm", HISTORY, Decision::Cutover)).epoch, Some(HISTORY));
+    assert_eq!(
+        fixture.accept(finish_migration("vm", Epoch::from_revision(HISTORY), Decision::Cutover)).epoch,
+        Some(Epoch::from_revision(HISTORY))
+    );
     assert_refused(&mut fixture, "vm", LostWrite::Delete, "placed");
     assert_refused(&mut fixture, "vm", build_placement(2), "placed");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::messages::*;
-use epochwall_protocol::{LinkId, Location, Revision, Time};
+use epochwall_protocol::{LinkId, Location, Revision, SessionId, Time};
 use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 
 use crate::agent_fixture::{POLICY, create_key};
@@ -51,7 +51,7 @@ impl RelayFixture {
 
     fn subscribe(&mut self, link: LinkId, host_number: u64) {
         self.relay.handle_agent_link_opened(link, parse_id(&format!("host-{host_number}")), self.now);
-        self.progress.insert(link, (0, 1));
+        self.progress.insert(link, (0, Revision(1)));
         self.receive_from_agent(link, AgentToRelay::Subscribe { is_primary: true });
     }
 
@@ -84,7 +84,7 @@ impl RelayFixture {
 
     /// Answers every update that the link has been sent.
     fn send_report(&mut self, link: LinkId, edit_report: impl FnOnce(&mut Report)) {
-        let ((update_count, received), session) = (self.progress[&link], SessionKey { history: 1, id: 1 });
+        let ((update_count, received), session) = (self.progress[&link], SessionKey { history: 1, id: SessionId(1) });
         let (lagging, preparing, statuses, dropped_vm_ms) = Default::default();
         let mut report = Report {
             session,
@@ -159,47 +159,47 @@ impl RelayFixture {
 #[test]
 fn reports_of_one_change_leave_in_one_confirmation_with_the_last_report() {
     let mut fixture = RelayFixture::new(3);
-    fixture.deliver(1, 2, 0..3);
+    fixture.deliver(Revision(1), Revision(2), 0..3);
     fixture.take_updates();
     assert!(fixture.report(2).is_empty() && fixture.report(0).is_empty());
-    assert_eq!(fixture.report(1), [(2, vec![2, 0, 1])]);
+    assert_eq!(fixture.report(1), [(Revision(2), vec![2, 0, 1])]);
 }
 
 #[test]
 fn silent_host_holds_the_other_reports_briefly_and_no_later_change() {
     let mut fixture = RelayFixture::new(3);
-    fixture.deliver(1, 2, 0..3);
+    fixture.deliver(Revision(1), Revision(2), 0..3);
     fixture.take_updates();
     assert!(fixture.report(1).is_empty() && fixture.report(2).is_empty());
     fixture.run_for(3);
-    assert_eq!(fixture.take_confirmations(), [(2, vec![1, 2])]);
-    fixture.deliver(2, 3, [2]);
+    assert_eq!(fixture.take_confirmations(), [(Revision(2), vec![1, 2])]);
+    fixture.deliver(Revision(2), Revision(3), [2]);
     fixture.take_updates();
-    assert_eq!(fixture.report(2), [(3, vec![2])]);
-    assert_eq!(fixture.report(0), [(2, vec![0])]);
+    assert_eq!(fixture.report(2), [(Revision(3), vec![2])]);
+    assert_eq!(fixture.report(0), [(Revision(2), vec![0])]);
 }
 
 #[test]
 fn report_that_completes_a_narrow_change_is_not_held_for_a_wide_one() {
     let mut fixture = RelayFixture::new(3);
-    fixture.deliver(1, 2, [2]);
-    fixture.deliver(2, 3, 0..3);
-    assert_eq!(fixture.take_updates()[0], (2, vec![2, 3]));
-    assert_eq!(fixture.report(2), [(3, vec![2])]);
+    fixture.deliver(Revision(1), Revision(2), [2]);
+    fixture.deliver(Revision(2), Revision(3), 0..3);
+    assert_eq!(fixture.take_updates()[0], (2, vec![Revision(2), Revision(3)]));
+    assert_eq!(fixture.report(2), [(Revision(3), vec![2])]);
     assert!(fixture.report(0).is_empty());
-    assert_eq!(fixture.report(1), [(3, vec![0, 1])]);
+    assert_eq!(fixture.report(1), [(Revision(3), vec![0, 1])]);
 }
 
 #[test]
 fn host_that_disconnects_is_detached_and_holds_no_report() {
     let mut fixture = RelayFixture::new(3);
-    fixture.deliver(1, 2, 0..3);
+    fixture.deliver(Revision(1), Revision(2), 0..3);
     fixture.take_updates();
     fixture.relay.handle_agent_link_closed(0, fixture.now);
     fixture.poll();
     assert!(matches!(fixture.take_events()[..], [(0, HostEvent::Detached)]));
     assert!(fixture.report(1).is_empty());
-    assert_eq!(fixture.report(2), [(2, vec![1, 2])]);
+    assert_eq!(fixture.report(2), [(Revision(2), vec![1, 2])]);
 }
 
 /// A confirmation says that every change through its revision is enforced, and names no session or era.
@@ -207,17 +207,17 @@ fn host_that_disconnects_is_detached_and_holds_no_report() {
 fn report_with_an_exception_or_with_news_is_never_reduced_to_a_confirmation() {
     type EditReport = fn(&mut Report);
     let edits: [(EditReport, usize); 6] = [
-        (|report| report.lagging.push(2..=2), 2),
-        (|report| report.preparing.push(2), 2),
+        (|report| report.lagging.push(Revision(2)..=Revision(2)), 2),
+        (|report| report.preparing.push(Revision(2)), 2),
         (|report| report.era = 1, 2),
         (|report| report.session.history = 0, 2),
-        (|report| report.session.id = 2, 1),
+        (|report| report.session.id = SessionId(2), 1),
         (|report| report.sequence = 2, 1),
     ];
     for (index, (edit_report, expected_event_count)) in edits.into_iter().enumerate() {
         let mut fixture = RelayFixture::new(1);
         for revision in [2, 3] {
-            fixture.deliver(revision - 1, revision, [0]);
+            fixture.deliver(Revision(revision - 1), Revision(revision), [0]);
             fixture.take_updates();
             fixture.send_report(0, edit_report);
         }
@@ -230,30 +230,30 @@ fn slow_host_gets_two_updates_and_then_a_bounded_number_of_effects_in_one() {
     let mut fixture = RelayFixture::new(1);
     let mut updates = Vec::new();
     for revision in 2..1_000 {
-        fixture.deliver(revision - 1, revision, [0]);
+        fixture.deliver(Revision(revision - 1), Revision(revision), [0]);
         updates.extend(fixture.take_updates());
     }
-    assert_eq!(updates, [(0, vec![2]), (0, vec![3])]);
+    assert_eq!(updates, [(0, vec![Revision(2)]), (0, vec![Revision(3)])]);
     fixture.report(0);
-    assert_eq!(fixture.take_updates(), [(0, Vec::from_iter(4..260))]);
+    assert_eq!(fixture.take_updates(), [(0, Vec::from_iter((4..260).map(Revision)))]);
 }
 
 #[test]
 fn retransmission_replaces_the_queued_effects_that_it_covers() {
     let mut fixture = RelayFixture::new(1);
-    [2, 3, 4, 3, 4].into_iter().for_each(|revision| fixture.deliver(revision - 1, revision, [0]));
-    assert_eq!(fixture.take_updates(), [(0, vec![2, 3, 4])]);
-    assert_eq!(fixture.report(0), [(4, vec![0])]);
+    [2, 3, 4, 3, 4].into_iter().for_each(|revision| fixture.deliver(Revision(revision - 1), Revision(revision), [0]));
+    assert_eq!(fixture.take_updates(), [(0, vec![Revision(2), Revision(3), Revision(4)])]);
+    assert_eq!(fixture.report(0), [(Revision(4), vec![0])]);
 }
 
 #[test]
 fn narrow_change_overtakes_a_wide_one_whose_window_silent_hosts_fill_only_briefly() {
     let mut fixture = RelayFixture::new(100);
-    fixture.deliver(1, 2, 0..100);
+    fixture.deliver(Revision(1), Revision(2), 0..100);
     let window = fixture.take_updates().len();
     assert!((1..50).contains(&window), "{window}");
-    fixture.deliver(2, 3, [99]);
-    assert_eq!(fixture.take_updates(), [(99, vec![2, 3])]);
+    fixture.deliver(Revision(2), Revision(3), [99]);
+    assert_eq!(fixture.take_updates(), [(99, vec![Revision(2), Revision(3)])]);
     fixture.relay.handle_agent_link_closed(0, fixture.now);
     fixture.report(1);
     assert_eq!(fixture.take_updates().len(), 2, "a closed link and an answer each free one slot");
@@ -264,15 +264,15 @@ fn narrow_change_overtakes_a_wide_one_whose_window_silent_hosts_fill_only_briefl
 #[test]
 fn paced_update_is_sent_although_narrower_ones_are_always_due() {
     let mut fixture = RelayFixture::new(100);
-    fixture.deliver(1, 2, 0..70);
-    (70..100).for_each(|slot| fixture.deliver(1, 3, [slot]));
+    fixture.deliver(Revision(1), Revision(2), 0..70);
+    (70..100).for_each(|slot| fixture.deliver(Revision(1), Revision(3), [slot]));
     assert_eq!(fixture.take_updates()[..16].iter().filter(|(link, _)| *link < 70).count(), 4);
 }
 
 #[test]
 fn new_leader_gets_every_host_with_its_last_report_and_a_deposed_one_nothing() {
     let mut fixture = RelayFixture::new(1);
-    fixture.deliver(1, 2, [0]);
+    fixture.deliver(Revision(1), Revision(2), [0]);
     fixture.take_updates();
     fixture.relay.handle_store_link_closed(LEADER, fixture.now);
     assert!(fixture.report(0).is_empty() && !fixture.relay.has_leader());
@@ -282,7 +282,7 @@ fn new_leader_gets_every_host_with_its_last_report_and_a_deposed_one_nothing() {
     let events = fixture.take_events();
     assert!(matches!(
         events[..],
-        [(0, HostEvent::Attached { .. }), (0, HostEvent::Report(Report { received: 2, .. }))]
+        [(0, HostEvent::Attached { .. }), (0, HostEvent::Report(Report { received: Revision(2), .. }))]
     ));
 }
 
@@ -293,17 +293,17 @@ fn full_relay_refuses_a_new_host_but_not_another_link_of_its_own() {
     fixture.subscribe(201, 0);
     fixture.other_actions.retain(|action| matches!(action, RelayAction::CloseAgentLink(_)));
     assert!(matches!(fixture.other_actions[..], [RelayAction::CloseAgentLink(200)]));
-    fixture.deliver(1, 2, [0, 100, 9_999]);
-    assert_eq!(fixture.take_updates(), [(0, vec![2]), (201, vec![2])]);
+    fixture.deliver(Revision(1), Revision(2), [0, 100, 9_999]);
+    assert_eq!(fixture.take_updates(), [(0, vec![Revision(2)]), (201, vec![Revision(2)])]);
 }
 
 #[test]
 fn body_is_fetched_once_from_a_follower_and_then_served_from_the_cache() {
     let mut fixture = RelayFixture::new(3);
-    [0, 1, 0].into_iter().for_each(|link| fixture.fetch(link, 5));
-    fixture.answer_fetch(FOLLOWER, 5, 100);
-    fixture.fetch(2, 5);
-    assert_eq!((fixture.fetches, fixture.bodies), (vec![(FOLLOWER, 5)], vec![(0, 100), (1, 100), (2, 100)]));
+    [0, 1, 0].into_iter().for_each(|link| fixture.fetch(link, Revision(5)));
+    fixture.answer_fetch(FOLLOWER, Revision(5), 100);
+    fixture.fetch(2, Revision(5));
+    assert_eq!((fixture.fetches, fixture.bodies), (vec![(FOLLOWER, Revision(5))], vec![(0, 100), (1, 100), (2, 100)]));
 }
 
 #[test]
@@ -311,25 +311,28 @@ fn fetch_avoids_a_follower_that_has_just_started() {
     let (mut fixture, new_follower) = (RelayFixture::new(1), LEADER.max(FOLLOWER) + 1);
     fixture.run_for(10_000);
     fixture.relay.handle_store_link_opened(new_follower, parse_id("a-first-in-order"), fixture.now);
-    fixture.fetch(0, 5);
-    assert_eq!(fixture.fetches, [(FOLLOWER, 5)]);
+    fixture.fetch(0, Revision(5));
+    assert_eq!(fixture.fetches, [(FOLLOWER, Revision(5))]);
 }
 
 #[test]
 fn fetch_that_a_follower_fails_goes_to_the_leader_whose_refusal_is_final_and_not_cached() {
     let fail_fetch: [fn(&mut RelayFixture); 3] = [
-        |fixture| fixture.answer_fetch(FOLLOWER, 5, 0),
+        |fixture| fixture.answer_fetch(FOLLOWER, Revision(5), 0),
         |fixture| fixture.relay.handle_store_link_closed(FOLLOWER, fixture.now),
         |fixture| fixture.run_for(500),
     ];
     for fail_fetch in fail_fetch {
         let mut fixture = RelayFixture::new(1);
-        fixture.fetch(0, 5);
+        fixture.fetch(0, Revision(5));
         fail_fetch(&mut fixture);
         fixture.poll();
-        assert_eq!((&fixture.fetches[..], fixture.bodies.len()), (&[(FOLLOWER, 5), (LEADER, 5)][..], 0));
-        fixture.answer_fetch(LEADER, 5, 0);
-        fixture.fetch(0, 5);
+        assert_eq!(
+            (&fixture.fetches[..], fixture.bodies.len()),
+            (&[(FOLLOWER, Revision(5)), (LEADER, Revision(5))][..], 0)
+        );
+        fixture.answer_fetch(LEADER, Revision(5), 0);
+        fixture.fetch(0, Revision(5));
         assert_eq!((fixture.fetches.len(), fixture.bodies), (3, vec![(0, 0)]));
     }
 }
@@ -337,13 +340,13 @@ fn fetch_that_a_follower_fails_goes_to_the_leader_whose_refusal_is_final_and_not
 #[test]
 fn fetch_that_no_store_node_answers_is_refused() {
     let mut fixture = RelayFixture::new(1);
-    fixture.fetch(0, 5);
+    fixture.fetch(0, Revision(5));
     fixture.run_for(1_400);
     assert_eq!(fixture.bodies, []);
     fixture.run_for(200);
     assert_eq!((fixture.fetches.len(), fixture.bodies.len()), (3, 1));
     [LEADER, FOLLOWER].into_iter().for_each(|link| fixture.relay.handle_store_link_closed(link, fixture.now));
-    fixture.fetch(0, 6);
+    fixture.fetch(0, Revision(6));
     assert_eq!((fixture.fetches.len(), fixture.bodies.len()), (3, 2));
 }
 
@@ -352,13 +355,13 @@ fn large_bodies_that_wait_for_many_hosts_block_no_smaller_fetch_and_are_all_serv
     const LARGE_BYTES: usize = 12 << 20;
     let mut fixture = RelayFixture::new(20);
     for revision in 1..=5 {
-        (0..19).for_each(|link| fixture.fetch(link, revision));
-        fixture.answer_fetch(FOLLOWER, revision, LARGE_BYTES);
+        (0..19).for_each(|link| fixture.fetch(link, Revision(revision)));
+        fixture.answer_fetch(FOLLOWER, Revision(revision), LARGE_BYTES);
     }
     for (revision, size_bytes) in [(6, 100), (7, 1_000_000)] {
-        fixture.fetch(19, revision);
-        assert_eq!(fixture.fetches.last(), Some(&(FOLLOWER, revision)));
-        fixture.answer_fetch(FOLLOWER, revision, size_bytes);
+        fixture.fetch(19, Revision(revision));
+        assert_eq!(fixture.fetches.last(), Some(&(FOLLOWER, Revision(revision))));
+        fixture.answer_fetch(FOLLOWER, Revision(revision), size_bytes);
         fixture.run_for(150);
         assert!(fixture.bodies.contains(&(19, size_bytes)));
     }
@@ -371,29 +374,32 @@ fn large_bodies_that_wait_for_many_hosts_block_no_smaller_fetch_and_are_all_serv
             fixture.answer_fetch(store, revision, LARGE_BYTES);
         }
     }
-    assert_eq!(fixture.fetches[7..], [(FOLLOWER, 4), (FOLLOWER, 5)]);
+    assert_eq!(fixture.fetches[7..], [(FOLLOWER, Revision(4)), (FOLLOWER, Revision(5))]);
     assert_eq!(fixture.bodies.iter().filter(|(_, size_bytes)| *size_bytes == LARGE_BYTES).count(), 5 * 19);
 }
 
 #[test]
 fn queue_of_a_link_is_bounded_by_bytes() {
     let mut fixture = RelayFixture::new(1);
-    let announcement =
-        Announcement { body: create_key(POLICY, 1), source: ContentSource::Body, revocations: Default::default() };
+    let announcement = Announcement {
+        body: create_key(POLICY, Revision(1)),
+        source: ContentSource::Body,
+        revocations: Default::default(),
+    };
     let kind = EffectKind::Rules(RuleChanges { dependencies: vec![announcement; 30_000], ..RuleChanges::default() });
     for revision in 2..10 {
-        let effect = Arc::new(Effect { history: 1, era: 0, revision, kind: kind.clone() });
+        let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(revision), kind: kind.clone() });
         fixture.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery { effect, targets: vec![(0, 1)] }]));
     }
-    assert_eq!(fixture.take_updates(), [(0, vec![2, 3])]);
+    assert_eq!(fixture.take_updates(), [(0, vec![Revision(2), Revision(3)])]);
 }
 
 #[test]
 fn cache_counts_the_keys_of_a_small_body() {
     let mut fixture = RelayFixture::new(1);
-    fixture.fetch(0, 1);
-    fixture.answer_fetch(FOLLOWER, 1, 10);
-    assert!(fixture.relay.get_cached_bytes() > 10 + 2 * size_of_val(&create_key(POLICY, 1)));
+    fixture.fetch(0, Revision(1));
+    fixture.answer_fetch(FOLLOWER, Revision(1), 10);
+    assert!(fixture.relay.get_cached_bytes() > 10 + 2 * size_of_val(&create_key(POLICY, Revision(1))));
 }
 
 #[test]
@@ -401,23 +407,23 @@ fn cache_evicts_the_least_recently_used_body() {
     let mut fixture = RelayFixture::new(1);
     for revision in [1, 2, 1, 3, 1, 2] {
         let fetch_count = fixture.fetches.len();
-        fixture.fetch(0, revision);
+        fixture.fetch(0, Revision(revision));
         if fixture.fetches.len() > fetch_count {
-            fixture.answer_fetch(FOLLOWER, revision, 400_000);
+            fixture.answer_fetch(FOLLOWER, Revision(revision), 400_000);
         }
         fixture.receive_from_agent(0, AgentToRelay::BodyReceived);
         assert!(fixture.relay.get_cached_bytes() <= 1_000_000);
     }
-    assert_eq!(Vec::from_iter(fixture.fetches.iter().map(|(_, revision)| *revision)), [1, 2, 3, 2]);
+    assert_eq!(Vec::from_iter(fixture.fetches.iter().map(|(_, revision)| *revision)), [1, 2, 3, 2].map(Revision));
 }
 
 #[test]
 fn large_body_for_many_hosts_is_paced_by_their_receipts_and_delays_no_small_one() {
     let mut fixture = RelayFixture::new(20);
-    (0..19).for_each(|link| fixture.fetch(link, 5));
-    fixture.answer_fetch(FOLLOWER, 5, 400_000);
-    fixture.fetch(19, 6);
-    fixture.answer_fetch(FOLLOWER, 6, 100);
+    (0..19).for_each(|link| fixture.fetch(link, Revision(5)));
+    fixture.answer_fetch(FOLLOWER, Revision(5), 400_000);
+    fixture.fetch(19, Revision(6));
+    fixture.answer_fetch(FOLLOWER, Revision(6), 100);
     assert_eq!(std::mem::take(&mut fixture.bodies), [(0, 400_000), (1, 400_000), (19, 100)]);
     fixture.receive_from_agent(0, AgentToRelay::BodyReceived);
     assert_eq!(std::mem::take(&mut fixture.bodies), [(2, 400_000)]);
@@ -439,9 +445,9 @@ fn confirm_bodies(fixture: &mut RelayFixture, delay_ms: u64, round_count: usize)
 #[test]
 fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_change() {
     let mut fixture = RelayFixture::new(100);
-    let fetch_on_every_link = |fixture: &mut RelayFixture| (0..100).for_each(|link| fixture.fetch(link, 5));
+    let fetch_on_every_link = |fixture: &mut RelayFixture| (0..100).for_each(|link| fixture.fetch(link, Revision(5)));
     fetch_on_every_link(&mut fixture);
-    fixture.answer_fetch(FOLLOWER, 5, 600_000);
+    fixture.answer_fetch(FOLLOWER, Revision(5), 600_000);
     assert_eq!(fixture.bodies.len(), 1);
     let grown_count = confirm_bodies(&mut fixture, 1, 5);
     assert!(grown_count >= 8, "{grown_count}");
@@ -449,7 +455,7 @@ fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_ch
 
     fetch_on_every_link(&mut fixture);
     assert_eq!(confirm_bodies(&mut fixture, 1, 5), grown_count);
-    fixture.deliver(1, 2, 0..100);
+    fixture.deliver(Revision(1), Revision(2), 0..100);
     assert_eq!(confirm_bodies(&mut fixture, 1, 3), 1, "the updates of the wide change are still queued");
 }
 
@@ -457,8 +463,8 @@ fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_ch
 fn body_window_does_not_grow_while_many_distinct_bodies_wait() {
     let mut fixture = RelayFixture::new(100);
     for revision in 10..18 {
-        (0..100).for_each(|link| fixture.fetch(link, revision));
-        fixture.answer_fetch(FOLLOWER, revision, 100_000);
+        (0..100).for_each(|link| fixture.fetch(link, Revision(revision)));
+        fixture.answer_fetch(FOLLOWER, Revision(revision), 100_000);
     }
     let initial_count = fixture.bodies.len();
     assert_eq!((initial_count, confirm_bodies(&mut fixture, 1, 10)), (6, 6));
@@ -467,17 +473,17 @@ fn body_window_does_not_grow_while_many_distinct_bodies_wait() {
 #[test]
 fn reports_of_a_wide_change_are_held_longer_while_it_is_being_sent() {
     let mut fixture = RelayFixture::new(100);
-    fixture.deliver(1, 2, 0..100);
+    fixture.deliver(Revision(1), Revision(2), 0..100);
     fixture.take_updates();
     assert!(fixture.report(0).is_empty());
     fixture.run_for(24);
     assert!(fixture.take_confirmations().is_empty());
     fixture.run_for(1);
-    assert_eq!(fixture.take_confirmations(), [(2, vec![0])]);
+    assert_eq!(fixture.take_confirmations(), [(Revision(2), vec![0])]);
     assert!(fixture.report(1).is_empty());
-    fixture.deliver(2, 3, [2]);
+    fixture.deliver(Revision(2), Revision(3), [2]);
     fixture.take_updates();
-    assert_eq!(fixture.report(2), [(2, vec![1]), (3, vec![2])], "a narrow change releases them");
+    assert_eq!(fixture.report(2), [(Revision(2), vec![1]), (Revision(3), vec![2])], "a narrow change releases them");
 }
 
 #[test]
@@ -485,7 +491,7 @@ fn updates_beyond_the_budget_wait_and_merge() {
     let mut fixture = RelayFixture::new(50);
     let mut update_count = 0;
     for revision in 2..22 {
-        fixture.deliver(revision - 1, revision, 0..50);
+        fixture.deliver(Revision(revision - 1), Revision(revision), 0..50);
         for (link, _) in fixture.take_updates() {
             fixture.send_report(link, |_| ());
             update_count += 1;
@@ -499,20 +505,20 @@ fn updates_beyond_the_budget_wait_and_merge() {
         updates.extend(fixture.take_updates());
     }
     assert_eq!(updates.len(), 50);
-    assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&21)));
+    assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&Revision(21))));
 }
 
 /// Returns a relay whose idle round trip is 3 ms, and whose 100 hosts wait for one body of `size_bytes`.
 fn create_distant_relay(size_bytes: usize) -> RelayFixture {
     let mut fixture = RelayFixture::new(100);
     for revision in 2..250 {
-        fixture.deliver(revision - 1, revision, [0]);
+        fixture.deliver(Revision(revision - 1), Revision(revision), [0]);
         fixture.take_updates();
         fixture.run_for(3);
         fixture.report(0);
     }
-    (0..100).for_each(|link| fixture.fetch(link, 5));
-    fixture.answer_fetch(FOLLOWER, 5, size_bytes);
+    (0..100).for_each(|link| fixture.fetch(link, Revision(5)));
+    fixture.answer_fetch(FOLLOWER, Revision(5), size_bytes);
     fixture
 }
 
@@ -532,6 +538,6 @@ fn bodies_exceed_the_window_at_one_gigabit_per_second_for_eight_round_trips() {
 #[test]
 fn large_bodies_stay_within_the_window_while_a_wide_change_is_queued() {
     let mut fixture = create_distant_relay(625_000);
-    fixture.deliver(249, 250, 0..100);
+    fixture.deliver(Revision(249), Revision(250), 0..100);
     assert_eq!(count_bodies_after(&mut fixture, 30), 1);
 }

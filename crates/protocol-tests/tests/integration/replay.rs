@@ -45,8 +45,9 @@ fn check_replay(snapshot_interval: usize) {
             let request = entry.request.as_ref().map(|bytes| Request::decode(bytes).unwrap());
             assert_eq!(request.as_ref().map(|request| request.encode().to_vec()), entry.request);
             let result = state.apply(entry.term, request.clone()).0;
-            let result =
-                result.map(|outcome| (outcome.revision, outcome.epoch)).map_err(|error| get_variant_name(&error));
+            let result = result
+                .map(|outcome| (outcome.revision.0, outcome.epoch.map(u64::from)))
+                .map_err(|error| get_variant_name(&error));
             assert_eq!(result, entry.result, "the result of entry {index}: {request:?}");
             let snapshot = encode_snapshot(&state);
             assert_eq!(

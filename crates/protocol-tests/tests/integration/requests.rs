@@ -9,6 +9,7 @@ mod uploads;
 use std::collections::BTreeSet;
 
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RulePatch};
+use epochwall_protocol::Revision;
 use epochwall_state::command::{Author, BulkVm, ClockReading, Command, Idempotency, Origin, Refusal, Request};
 use epochwall_state::{Quota, SnapshotError, State, Tables, Token, TokenRole};
 use rand::rngs::StdRng;
@@ -40,7 +41,7 @@ fn tenant_edits_only_its_own_vm_with_its_own_policies() {
         policies: vec![parse_id(policy)],
     };
     assert!(matches!(fixture.refuse(attach("other", "other.web")), Refusal::VmNotFound(_)));
-    let version_probe = Request { expected_version: Some(1), ..attach("other", "other.web").into() };
+    let version_probe = Request { expected_version: Some(Revision(1)), ..attach("other", "other.web").into() };
     assert!(matches!(fixture.refuse(version_probe), Refusal::VmNotFound(_)));
     assert!(matches!(fixture.refuse(attach("acme", "other.web")), Refusal::ForeignPolicy { .. }));
     fixture.accept(attach("acme", "acme.db"));
@@ -70,9 +71,12 @@ fn conditional_write_needs_the_current_version() {
     let mut fixture = Fixture::new();
     let actual = fixture.state.get_policy_version(&parse_id("acme.web"));
     let put = |id, expected| Request { expected_version: Some(expected), ..put_policy(id, [10]).into() };
-    assert_eq!(fixture.refuse(put("acme.web", 0)), Refusal::VersionMismatch { expected: 0, actual });
+    assert_eq!(
+        fixture.refuse(put("acme.web", Revision::ZERO)),
+        Refusal::VersionMismatch { expected: Revision::ZERO, actual }
+    );
     fixture.accept(put("acme.web", actual));
-    fixture.accept(put("acme.new", 0));
+    fixture.accept(put("acme.new", Revision::ZERO));
 }
 
 #[test]
@@ -117,7 +121,7 @@ fn a_flood_of_requests_does_not_evict_the_key_of_another_author() {
             author: Some(Author { name: name.clone(), is_tenant: true, unix_time_ms }),
             origin: Some(Origin { token_digest: [1; 32], time: ClockReading { clock_id: 1, time_ms } }),
             idempotency: Some(Idempotency { key, fingerprint: 0 }),
-            ..Command::Acknowledge { through: 0, except: Vec::new() }.into()
+            ..Command::Acknowledge { through: Revision::ZERO, except: Vec::new() }.into()
         })
     };
     let (quiet, flooding, minute_ms) = (parse_id("quiet"), parse_id("flooding"), 60_000);

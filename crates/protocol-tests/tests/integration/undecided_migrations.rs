@@ -99,7 +99,8 @@ fn placement_writes_are_found_by_their_revisions() {
     let (first_epoch, epoch) = (fixture.first_epoch, fixture.stage(1));
     let cutover = fixture.accept(finish_migration("vm", epoch, Cutover)).revision;
     let policy = fixture.accept(put_policy("acme.web", [3])).revision;
-    let actual = [first_epoch, epoch, cutover, policy].map(|revision| fixture.state.find_placement_write(revision));
+    let actual = [first_epoch, epoch, Epoch::from_revision(cutover), Epoch::from_revision(policy)]
+        .map(|revision| fixture.state.find_placement_write(revision.to_revision()));
     assert_eq!(
         actual,
         [describe_write(first_epoch, false), describe_write(epoch, true), describe_write(epoch, false), None]
@@ -115,7 +116,7 @@ fn current_migration_keeps_its_staged_epoch_after_a_recovery_and_a_cutover() {
     let mut fixture = Fixture::new();
     let epoch = recover_source(&mut fixture);
     let cutover = fixture.accept(finish_migration("vm", epoch, Cutover));
-    assert_eq!(cutover.epoch, Some(cutover.revision));
+    assert_eq!(cutover.epoch, Some(Epoch::from_revision(cutover.revision)));
     assert_eq!(fixture.state.vms["vm"].get_current_migration().map(|migration| migration.epoch), Some(epoch));
 }
 
@@ -125,7 +126,7 @@ fn superseded_placement_is_found_after_its_grant_is_removed() {
     let epoch = fixture.accept(place_vm("vm", 1, fixture.first_epoch)).epoch.unwrap();
     fixture.accept(place_vm("vm", 2, epoch));
     fixture.accept(retire_grant("vm", epoch));
-    assert!(fixture.state.find_placement_write(epoch).is_some(), "the placement is forgotten");
+    assert!(fixture.state.find_placement_write(epoch.to_revision()).is_some(), "the placement is forgotten");
 }
 
 #[test]

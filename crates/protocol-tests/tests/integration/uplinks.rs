@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::messages::{AgentToRelay, Directory, DirectoryEntry, RelayToAgent};
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{LinkId, Term, Time};
 
 use crate::agent_fixture::{AgentFixture, PriorityIndex, create_config};
 use crate::fixture::parse_id;
@@ -105,7 +105,7 @@ fn build_directory(relay_count: usize) -> Arc<Directory> {
         is_preferred: true,
     };
     Arc::new(Directory {
-        stamp: (1, 1, 1),
+        stamp: (1, Term(1), 1),
         relays: (0..relay_count).map(create_entry).collect(),
         ..Directory::default()
     })

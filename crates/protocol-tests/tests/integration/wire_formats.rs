@@ -13,10 +13,10 @@ use epochwall_lease::{
     WitnessToStore,
 };
 use epochwall_policy::{NicIdentity, Reference};
-use epochwall_protocol::Location;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::lineage::{Lineage, Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::{FleetPolicies, GrantState, HandoffResult, SessionRequest, *};
+use epochwall_protocol::{Epoch, Location, Revision, SessionId, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,8 +25,8 @@ use crate::fixture::*;
 use crate::formats::build_mixed_rules;
 
 // Fields of one type have distinct values, so that a reordering changes the bytes.
-const SESSION: SessionKey = SessionKey { history: 300, id: 2 };
-const POSITION: Position = Position { history: 301, era: 3, revision: 4, term: 0 };
+const SESSION: SessionKey = SessionKey { history: 300, id: SessionId(2) };
+const POSITION: Position = Position { history: 301, era: 3, revision: Revision(4), term: Term::ZERO };
 const LEASE: Duration = Duration::from_millis(5_500);
 const GRANT_STATES: [GrantState; 4] =
     [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];
@@ -49,20 +49,20 @@ fn build_abandoned_session() -> AbandonedSession {
 fn build_report() -> Report {
     let build_status = |flag_index| VmStatus {
         vm: parse_id("vm"),
-        epoch: 7,
+        epoch: Epoch(7),
         is_ready: flag_index == 0,
         is_open: flag_index == 1,
-        contacted_epoch: Some(8),
+        contacted_epoch: Some(Epoch(8)),
         is_handing_off: flag_index == 2,
-        handoff: Some(HandoffResult { epoch: 9, gap_us: Some(250) }),
+        handoff: Some(HandoffResult { epoch: Epoch(9), gap_us: Some(250) }),
     };
     let statuses = (0..3).map(build_status).collect();
-    let (lagging, preparing) = (vec![60..=61], vec![62]);
+    let (lagging, preparing) = (vec![Revision(60)..=Revision(61)], vec![Revision(62)]);
     Report {
         session: SESSION,
         sequence: 10,
         era: 11,
-        received: 12,
+        received: Revision(12),
         lagging,
         preparing,
         statuses,
@@ -74,13 +74,16 @@ fn build_report() -> Report {
 fn build_directory() -> Arc<Directory> {
     let (address, failure_domain, zone) = ("relay:7300".into(), "rack-2".into(), Some("west".into()));
     let relays = vec![DirectoryEntry { address, failure_domain, zone, is_preferred: true }];
-    Arc::new(Directory { stamp: (SESSION.history, 14, 15), relays, revoked_serials: vec!["0a1b".into()] })
+    Arc::new(Directory { stamp: (SESSION.history, Term(14), 15), relays, revoked_serials: vec!["0a1b".into()] })
 }
 
 fn list_policy_sources() -> [ContentSource; 3] {
-    let edit =
-        Edit { base: 17, version: 18, delta: Delta::Rules(build_rules([1]).compute_delta(&build_mixed_rules())) };
-    [ContentSource::Body, ContentSource::Edit(Arc::new(edit)), ContentSource::Prepared(19)]
+    let edit = Edit {
+        base: Revision(17),
+        version: Revision(18),
+        delta: Delta::Rules(build_rules([1]).compute_delta(&build_mixed_rules())),
+    };
+    [ContentSource::Body, ContentSource::Edit(Arc::new(edit)), ContentSource::Prepared(Revision(19))]
 }
 
 fn build_peer() -> Peer {
@@ -88,29 +91,29 @@ fn build_peer() -> Peer {
 }
 
 fn list_effect_kinds() -> [EffectKind; 4] {
-    let build_grant = |(epoch, state)| GrantView { epoch, state, peer: (epoch > 20).then(build_peer) };
+    let build_grant = |(epoch, state)| GrantView { epoch, state, peer: (epoch > Epoch(20)).then(build_peer) };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let view = VmView {
         arrival: Default::default(),
-        modified: 26,
-        spec_version: 16,
+        modified: Revision(26),
+        spec_version: Revision(16),
         tenant: parse_id("acme"),
         policies: vec![parse_id(POLICY)],
         operator_policy_count: 1,
         identity: NicIdentity { mac, addresses, ..NicIdentity::default() }.into(),
-        grants: (20..).zip(GRANT_STATES).map(build_grant).collect(),
+        grants: (20..).map(Epoch).zip(GRANT_STATES).map(build_grant).collect(),
         revocations: Default::default(),
     };
     let policies = list_policy_sources().map(|source| Announcement {
-        body: create_key(POLICY, 18),
+        body: create_key(POLICY, Revision(18)),
         source,
         revocations: Default::default(),
     });
     let references = vec![Reference::Set(parse_id("acme.office")), Reference::Group(parse_id(POLICY))];
     let delta = AddressDelta { removed: vec!["10.0.0.0/8".parse().unwrap()], added: vec!["fd00::/8".parse().unwrap()] };
-    let edit = Arc::new(Edit { base: 17, version: 18, delta: Delta::Addresses(delta) });
+    let edit = Arc::new(Edit { base: Revision(17), version: Revision(18), delta: Delta::Addresses(delta) });
     let sets = references.iter().map(|reference| Announcement {
-        body: BodyKey { id: DependencyId::resolve(reference, &view.tenant), ..create_key(POLICY, 18) },
+        body: BodyKey { id: DependencyId::resolve(reference, &view.tenant), ..create_key(POLICY, Revision(18)) },
         source: ContentSource::Edit(edit.clone()),
         revocations: Default::default(),
     });
@@ -118,28 +121,37 @@ fn list_effect_kinds() -> [EffectKind; 4] {
     let rules = RuleChanges {
         vms: vec![(parse_id("vm"), view)],
         removed_vms: vec![parse_id("removed")],
-        fleet: Some(FleetPolicies { version: 15, policies: vec![parse_id("fleet")], revocations: Default::default() }),
+        fleet: Some(FleetPolicies {
+            version: Revision(15),
+            policies: vec![parse_id("fleet")],
+            revocations: Default::default(),
+        }),
         references: vec![(parse_id(POLICY), references)],
         dependencies,
         acknowledged_ages: Default::default(),
     };
     let (table, mut lineage) = (create_witness().0, Lineage::default());
-    lineage.record_term(27 * TERMS_PER_ERA, 28);
+    lineage.record_term(Term(27 * TERMS_PER_ERA), Revision(28));
     let offer = SessionOffer {
         nonce: [5; 32],
-        terms: table.get_session_terms(29, 30).unwrap(),
+        terms: table.get_session_terms(29, SessionId(30)).unwrap(),
         witnesses: table.get_witness_view(),
     };
     [
         EffectKind::Rules(rules.clone()),
         EffectKind::Host(Box::new(HostState { session: Some(offer), rules, lineage })),
         EffectKind::Witnesses(table.get_witness_view()),
-        EffectKind::Prepare(vec![create_key(POLICY, 31)]),
+        EffectKind::Prepare(vec![create_key(POLICY, Revision(31))]),
     ]
 }
 
 fn build_effect() -> Arc<Effect> {
-    Arc::new(Effect { history: SESSION.history, era: 32, revision: 33, kind: EffectKind::Prepare(Vec::new()) })
+    Arc::new(Effect {
+        history: SESSION.history,
+        era: 32,
+        revision: Revision(33),
+        kind: EffectKind::Prepare(Vec::new()),
+    })
 }
 
 /// Also asserts that the bytes decode to the same message.
@@ -165,17 +177,17 @@ fn agent_service_matches_the_golden_file() {
         AgentToRelay::Open(build_session_request()),
         AgentToRelay::End(SESSION),
         AgentToRelay::Report { update_count: 34, report: Some(build_report()) },
-        AgentToRelay::Fetch(create_key(POLICY, 35)),
+        AgentToRelay::Fetch(create_key(POLICY, Revision(35))),
         AgentToRelay::BodyReceived,
         AgentToRelay::Ping,
         AgentToRelay::Abandoned(build_abandoned_session()),
     ];
     let replies = [
         RelayToAgent::Directory(build_directory()),
-        RelayToAgent::Update(vec![ChainedEffect { previous: 36, effect: build_effect() }]),
+        RelayToAgent::Update(vec![ChainedEffect { previous: Revision(36), effect: build_effect() }]),
         RelayToAgent::Body(Body {
-            key: create_key(POLICY, 37),
-            rules: Some((38, Content::Rules(build_mixed_rules()))),
+            key: create_key(POLICY, Revision(37)),
+            rules: Some((Revision(38), Content::Rules(build_mixed_rules()))),
             revocations: Default::default(),
         }),
         RelayToAgent::Pong,
@@ -207,23 +219,23 @@ fn store_service_matches_the_golden_file() {
     ];
     let requests = [
         RelayToStore::Pong { best_store: Some((parse_id("store-0"), 40)) },
-        RelayToStore::Hello(Hello { history, term, location, capacity: 41 }),
+        RelayToStore::Hello(Hello { history, term: Term(term), location, capacity: 41 }),
         RelayToStore::Hosts(HostBatch {
             events: vec![(42, HostEvent::Detached)],
-            confirmations: vec![Confirmation { revision: 43, slots: vec![44] }],
-            timings: vec![(63, RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 })],
+            confirmations: vec![Confirmation { revision: Revision(43), slots: vec![44] }],
+            timings: vec![(Revision(63), RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 })],
         }),
-        RelayToStore::Fetch(create_key(POLICY, 48)),
+        RelayToStore::Fetch(create_key(POLICY, Revision(48))),
         RelayToStore::Position(POSITION),
         RelayToStore::EarlierStore,
     ];
     let replies = [
         StoreToRelay::Ping { relay_count: 49 },
-        StoreToRelay::Leading { history, term },
+        StoreToRelay::Leading { history, term: Term(term) },
         StoreToRelay::Position(POSITION),
         StoreToRelay::Deliver(vec![Delivery { effect: build_effect(), targets: vec![(50, 51)] }]),
         StoreToRelay::Directory(build_directory()),
-        StoreToRelay::Body { key: create_key(POLICY, 52), is_found: true, message: Vec::from("body").into() },
+        StoreToRelay::Body { key: create_key(POLICY, Revision(52)), is_found: true, message: Vec::from("body").into() },
         StoreToRelay::RevokedSerials(vec!["0a1b".into()]),
         StoreToRelay::AvoidRelay { address: "relay:1".into(), slots: vec![1, 2] },
     ];
@@ -236,9 +248,12 @@ fn witness_feed_service_matches_the_golden_file() {
     let (table, mut witness) = create_witness();
     let mut status = witness.get_status(START_TIME);
     status.divergent_claim = Some((53, POSITION));
-    let (floor, claim) = (Floor { session: 54, revision: 55 }, Floor { session: 56, revision: 57 });
+    let (floor, claim) = (
+        Floor { session: SessionId(54), revision: Revision(55) },
+        Floor { session: SessionId(56), revision: Revision(57) },
+    );
     let hosts = vec![HostAnswer { host: 58, floor, claim, wait: LEASE, silence: 2 * LEASE }];
-    let statement = SerialStatement { session: 64, sent_at: LEASE, digest: SerialDigest::from_serial("65") };
+    let statement = SerialStatement { session: SessionId(64), sent_at: LEASE, digest: SerialDigest::from_serial("65") };
     let requests = [
         WitnessToStore::Status(status.clone()),
         WitnessToStore::Answer(FenceAnswer { history: SESSION.history, hosts }),
@@ -267,8 +282,9 @@ fn witness_feed_service_matches_the_golden_file() {
 #[test]
 fn lease_datagrams_match_the_golden_file() {
     let (table, mut witness) = create_witness();
-    let mut renewer = Renewer::new(table.get_session_terms(5, 6).unwrap(), table.get_witness_view(), Duration::ZERO);
-    renewer.handle_timeout(7, START_TIME);
+    let mut renewer =
+        Renewer::new(table.get_session_terms(5, SessionId(6)).unwrap(), table.get_witness_view(), Duration::ZERO);
+    renewer.handle_timeout(Revision(7), START_TIME);
     let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() else { panic!("expected a request") };
     let reply = witness.handle_datagram(&datagram, START_TIME).unwrap();
     assert_golden("lease-datagrams-v1.bin", &[&datagram[..], &reply[..]].concat());
@@ -279,12 +295,12 @@ fn save_agent() -> SavedAgent {
     let (mut fixture, vm) = (AgentFixture::open_gate(), parse_id("vm"));
     fixture.receive(0, RelayToAgent::Directory(build_directory()));
     let mut changes = fixture.describe_vm("vm", &[POLICY]);
-    changes.vms[0].1.grants.push(GrantView { epoch: 11, state: GrantState::Staged, peer: Some(build_peer()) });
+    changes.vms[0].1.grants.push(GrantView { epoch: Epoch(11), state: GrantState::Staged, peer: Some(build_peer()) });
     fixture.send_changes(changes);
-    fixture.agent.handle_peer_contacted(&vm, 11, fixture.now);
-    fixture.agent.handle_peer_version(&vm, 11, Some(11));
-    fixture.agent.release_for_cutover(&vm, 11, fixture.now + Duration::from_millis(1)).unwrap();
-    fixture.agent.handle_handoff_confirmed(&vm, 11, fixture.now + Duration::from_millis(2));
+    fixture.agent.handle_peer_contacted(&vm, Epoch(11), fixture.now);
+    fixture.agent.handle_peer_version(&vm, Epoch(11), Some(Revision(11)));
+    fixture.agent.release_for_cutover(&vm, Epoch(11), fixture.now + Duration::from_millis(1)).unwrap();
+    fixture.agent.handle_handoff_confirmed(&vm, Epoch(11), fixture.now + Duration::from_millis(2));
     fixture.agent.save()
 }
 

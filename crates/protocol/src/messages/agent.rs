@@ -132,7 +132,7 @@ impl Report {
     pub fn shows_open_gate(&self, vm: &Id, epoch: Epoch) -> bool {
         match self.find_status(vm) {
             Some(status) => status.epoch == epoch && status.is_open,
-            None => self.received >= epoch,
+            None => self.received >= epoch.to_revision(),
         }
     }
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_encoding::{Extension, tags};
-use epochwall_policy::RevocationRecord;
-use epochwall_policy::{Id, Reference, VmIdentity};
+use epochwall_policy::{Id, Reference, RevocationRecord, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Content, Delta, DependencyId, Edit};
@@ -34,12 +33,12 @@ impl Effect {
     /// session's era, so release 0.2 ignores it.
     pub fn from_term(history: HistoryId, term: Term) -> Self {
         let era = encode_era_field(get_era(term), term);
-        Self { history, era, revision: 0, kind: EffectKind::Prepare(Vec::new()) }
+        Self { history, era, revision: Revision::ZERO, kind: EffectKind::Prepare(Vec::new()) }
     }
 
     /// Returns the term of a notice from [`Self::from_term`].
     pub fn get_announced_term(&self) -> Option<Term> {
-        Some(decode_era_field(self.era).1).filter(|&term| term != 0)
+        Some(decode_era_field(self.era).1).filter(|&term| term != Term::ZERO)
     }
 }
 

@@ -1,9 +1,8 @@
 //! What the replicated state and the hosts both know of a VM.
 
 use epochwall_encoding::{Extension, tags};
-use epochwall_policy::RevocationRecord;
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, VmIdentity};
+use epochwall_policy::{Id, RevocationRecord, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Revision};
@@ -40,7 +39,7 @@ pub struct FleetPolicies {
 
 impl FleetPolicies {
     pub fn get_record(&self) -> RevocationRecord {
-        self.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(self.version))
+        self.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(self.version.0))
     }
 }
 

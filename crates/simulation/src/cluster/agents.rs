@@ -7,7 +7,7 @@ use epochwall_agent_core::{Agent, AgentAction, AgentConfig, ReleaseError, SavedA
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, SessionSecret};
-use epochwall_protocol::{Epoch, LinkId, Location, Time};
+use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
 
 use super::events::{Machine, STALL_POLL_INTERVAL};
@@ -228,7 +228,7 @@ impl Cluster {
             self.oracle.record_position(node, position);
             self.nodes[node].position = Some(position);
             let revision = self.get_process(node).agent.get_acknowledged_timeline().find_revision(u64::MAX);
-            self.oracle.record_acknowledged_revision(node, revision, self.now);
+            self.oracle.record_acknowledged_revision(node, Revision(revision), self.now);
         }
         while let Some(action) = self.get_process(node).agent.poll_action() {
             self.perform_action(node, action);

@@ -27,7 +27,7 @@ use epochwall_lease::{MachineId, SlotList, Witness};
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::WitnessView;
-use epochwall_protocol::{Location, Time};
+use epochwall_protocol::{Location, Term, Time};
 use epochwall_relay_core::Relay;
 use epochwall_state::{State, Tables};
 use rand::SeedableRng;
@@ -120,7 +120,7 @@ impl Cluster {
         let mut tables = Tables::new(1, config.lease);
         tables.feature_level = config.feature_level;
         // The first entry then has revision 1 at every level. Session ids seed the hosts' renewal times.
-        tables.lineage.record_last_term(1);
+        tables.lineage.record_last_term(Term(1));
         tables.leases.set_max_lease(config.max_lease.max(config.lease));
         if config.has_initial_slots {
             let count =
@@ -140,7 +140,7 @@ impl Cluster {
             faults: BTreeSet::new(),
             repairs: BTreeSet::new(),
             network: network::Network::default(),
-            raft: raft::Raft::new(&tables, 0, Time::ZERO),
+            raft: raft::Raft::new(&tables, Term::ZERO, Time::ZERO),
             api: api::Api::default(),
             stores: (0..store_count).map(|_| stores::Store::new(tables.clone())).collect(),
             agents: (nodes.len() - 2 * host_count..nodes.len()).map(|node| (node, Default::default())).collect(),

@@ -73,7 +73,7 @@ impl Cluster {
         self.restore_with_attestation(backup);
         let mut tables = Tables::clone(self.get_state());
         tables.hold_sessions();
-        self.replace_log(&tables, 0, Exit::Crash);
+        self.replace_log(&tables, Term::ZERO, Exit::Crash);
     }
 
     /// Restores with `--confirm-stopped`, although the witnesses keep running.
@@ -88,17 +88,17 @@ impl Cluster {
     }
 
     fn start_history(&mut self, Backup(tables, oracle, _): Backup, lease: Duration, is_attested: bool) {
-        let history = (self.get_highest_revision() / HISTORY_SPACING + 1) * HISTORY_SPACING;
+        let history = (self.get_highest_revision().0 / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let mut tables = State::from(tables).start_history(history);
         tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
-        tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+        tables.leases.apply(Revision(history), &LeaseCommand::SetLease(lease));
         if is_attested {
             tables.leases.attest_unlisted_set();
         }
         self.trace(0, format_args!("RESTORE {tables:?}"));
         self.count("restores");
         self.oracle.record_restore(oracle.ledger, &tables, self.now);
-        self.replace_log(&tables, 0, Exit::Crash);
+        self.replace_log(&tables, Term::ZERO, Exit::Crash);
     }
 
     /// Every store node loses power, and the best disk that returns has only the entries of `backup`, which must be from
@@ -109,7 +109,7 @@ impl Cluster {
         self.count(if tables.revision < self.get_state().revision { "disk losses" } else { "power losses" });
         self.oracle.record_disk_loss(oracle, Position { era, ..tables.get_position() });
         self.raft.record_losses(tables.revision);
-        self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
+        self.replace_log(&tables, Term((era + 1) * TERMS_PER_ERA), Exit::PowerLoss);
         tail.into_iter().for_each(|term| self.raft.commit_surviving_entry(term));
     }
 

@@ -47,7 +47,7 @@ impl Raft {
             state: tables.clone().into(),
             supervise_at: now,
             issued: IssuedRevisions::default(),
-            slot_change_revision: 0,
+            slot_change_revision: Revision::ZERO,
             committed: BTreeMap::new(),
             tail: VecDeque::new(),
             term,

@@ -48,14 +48,15 @@ impl Cluster {
     pub fn start_upload(&mut self, command: Command, author: Author) {
         let tables = Tables::clone(self.get_state());
         let mut plan = self.oracle.ledger.plan_upload(&tables, command);
-        let extend = |chunk: UploadChunk| Command::ExtendUpload { upload: 0, chunk };
+        let extend = |chunk: UploadChunk| Command::ExtendUpload { upload: Revision::ZERO, chunk };
         let last_chunk = plan.chunks.pop().map(extend);
-        let (prepare, commit) = (Some(Command::PrepareUpload { upload: 0 }), Some(plan.build_commit_command(0)));
+        let (prepare, commit) =
+            (Some(Command::PrepareUpload { upload: Revision::ZERO }), Some(plan.build_commit_command(Revision::ZERO)));
         let ending = match author {
             Author::Waits | Author::DoesNotWait => vec![last_chunk, prepare, commit],
             Author::SkipsPreparation => vec![last_chunk, commit],
             Author::Abandons => vec![last_chunk, prepare],
-            Author::Frees => vec![last_chunk, prepare, Some(Command::FreeUpload { upload: 0 }), commit],
+            Author::Frees => vec![last_chunk, prepare, Some(Command::FreeUpload { upload: Revision::ZERO }), commit],
             Author::LosesChunk => vec![prepare, commit],
             Author::ReordersChunk => vec![prepare, last_chunk, commit],
         };

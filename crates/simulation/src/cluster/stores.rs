@@ -15,7 +15,7 @@ use super::raft::Entry;
 use super::{Cluster, Fault, Input, NodeId};
 
 /// A follower that is further behind may be sent a snapshot.
-const SNAPSHOT_LAG: Revision = 5;
+const SNAPSHOT_LAG: Revision = Revision(5);
 
 #[derive(Debug)]
 pub(super) struct Store {
@@ -30,7 +30,7 @@ pub(super) struct Store {
 
 impl Store {
     pub fn new(snapshot: Tables) -> Self {
-        Self { snapshot, machine: None, commit_revision: 0, term: None }
+        Self { snapshot, machine: None, commit_revision: Revision::ZERO, term: None }
     }
 
     pub fn get_revision(&self) -> Option<Revision> {
@@ -93,7 +93,7 @@ impl Cluster {
         let is_follower = self.get_leader().is_some_and(|leader| leader != node);
         let commit_revision = self.stores[node].commit_revision;
         let lag = self.raft.list_entries(applied, commit_revision).count() as u64;
-        if is_follower && lag > SNAPSHOT_LAG && self.random.random_bool(0.3) {
+        if is_follower && lag > SNAPSHOT_LAG.0 && self.random.random_bool(0.3) {
             self.set_elected_term(node, None);
             self.stores[node].snapshot = Tables::clone(self.get_state());
             self.count("snapshot loads");

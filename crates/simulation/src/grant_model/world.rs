@@ -24,7 +24,7 @@ use super::{Bounds, Step};
 use crate::oracle::Oracle;
 use crate::workload::{Edit, LinearIndex, load_bulk, parse_id, put_policy, put_vm};
 
-pub(super) const TERM: Term = 1;
+pub(super) const TERM: Term = Term(1);
 /// The time of the leader, the relays and the oracle.
 pub(super) const NOW: Time = Time::from_secs(1);
 const LEASE: Duration = Duration::from_secs(5);
@@ -109,7 +109,7 @@ impl World {
             store: Arc::new(store),
             leases,
             effects: vec![VecDeque::new(); budget.host_count],
-            recovered_epoch: 0,
+            recovered_epoch: Epoch::ZERO,
             proposals: Vec::new(),
             upload_entries: UploadEntries::default(),
             unacknowledged: BTreeSet::new(),
@@ -214,7 +214,7 @@ impl World {
 
     pub(super) fn take_step(&mut self, step: Step) {
         let (id, serial) = (parse_id(VM), self.get_state().revision);
-        let epoch = self.oracle.ledger.vms.get(VM).map_or(0, |vm| vm.get_latest_epoch());
+        let epoch = self.oracle.ledger.vms.get(VM).map_or(Epoch::ZERO, |vm| vm.get_latest_epoch());
         let get_id = |host: usize| self.hosts[host].id.clone();
         match step {
             Step::Prepare { host } => self.change_placement(Command::PrepareMigration { id, target: get_id(host) }),
@@ -227,12 +227,12 @@ impl World {
             }
             Step::Delete => self.change_placement(Command::DeleteVm { id }),
             Step::Create { host } => self.change_placement(load_bulk([put_vm(VM, &[POLICY])], Some(&get_id(host)))),
-            Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial)),
-            Step::ChangeNeighborPolicy(edit) => self.change_rules(put_policy(NEIGHBOR, edit, serial)),
+            Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial.0)),
+            Step::ChangeNeighborPolicy(edit) => self.change_rules(put_policy(NEIGHBOR, edit, serial.0)),
             Step::BeginUpload => {
                 self.budget.upload_count -= 1;
                 let state = self.store.get_state().expect("the store has a state");
-                let plan = self.oracle.ledger.plan_upload(state, put_policy(POLICY, Edit::Build, serial));
+                let plan = self.oracle.ledger.plan_upload(state, put_policy(POLICY, Edit::Build, serial.0));
                 self.upload_entries
                     .add_upload(plan, serial + 1)
                     .into_iter()
@@ -351,7 +351,7 @@ impl World {
             }
             self.oracle.record_accepted(replica.revision, &request, outcome, NOW);
             self.unacknowledged.insert(replica.revision);
-            leader.watch(replica, replica.revision, Condition::Acknowledged(outcome.revision));
+            leader.watch(replica, replica.revision.0, Condition::Acknowledged(outcome.revision));
         }
         self.perform_store_actions();
     }
@@ -392,8 +392,8 @@ impl World {
                 }
                 StoreAction::Propose(command) => self.proposals.push(Arc::new(command.into())),
                 StoreAction::Resolve(watch, _) => {
-                    self.unacknowledged.remove(&watch);
-                    self.oracle.record_acknowledgement(watch, NOW);
+                    self.unacknowledged.remove(&Revision(watch));
+                    self.oracle.record_acknowledgement(Revision(watch), NOW);
                 }
                 action => panic!("a store without witnesses or other voters has no reason for {action:?}"),
             }

@@ -78,7 +78,7 @@ impl Ledger {
             let mut versions = dependency_versions.map(|(_, version)| *version).chain(fleet_version);
             if vm.spec_version == revision || versions.any(|version| version == revision) {
                 self.get_vm(&id).versions.insert(revision, contents);
-                self.record_obligation(revision, Subject::VmVersion(id), revision);
+                self.record_obligation(revision, Subject::VmVersion(id), revision.0);
             }
         }
         Ok(())
@@ -96,7 +96,7 @@ impl Ledger {
                 self.address_removals.extend(removed.map(|&address| ((key.clone(), address), revision)));
                 *version = revision;
                 *old_members = Arc::new(members);
-                self.record_obligation(revision, Subject::GroupVersion(key), revision);
+                self.record_obligation(revision, Subject::GroupVersion(key), revision.0);
             }
         }
     }
@@ -137,7 +137,7 @@ impl Ledger {
         let removals = self.address_removals.iter().filter(|((_, address), _)| is_reused(address));
         let floors = joined.chain(removals.map(|((key, _), version)| (key, *version)));
         for (key, floor) in floors.map(|(key, floor)| (key.clone(), floor)).collect::<Vec<_>>() {
-            self.record_obligation(revision, Subject::GroupVersion(key), floor);
+            self.record_obligation(revision, Subject::GroupVersion(key), floor.0);
         }
     }
 }

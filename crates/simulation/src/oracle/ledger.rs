@@ -36,7 +36,7 @@ pub struct VmRecord {
 
 impl VmRecord {
     pub fn get_latest_epoch(&self) -> Epoch {
-        self.staged.as_ref().or(self.placement.as_ref()).map_or(0, |(epoch, _)| *epoch)
+        self.staged.as_ref().or(self.placement.as_ref()).map_or(Epoch::ZERO, |(epoch, _)| *epoch)
     }
 
     /// Returns the epoch that was staged, and the target.
@@ -45,7 +45,7 @@ impl VmRecord {
     }
 
     pub fn get_version_at(&self, revision: Revision) -> Revision {
-        self.versions.range(..=revision).next_back().map_or(0, |(version, _)| *version)
+        self.versions.range(..=revision).next_back().map_or(Revision::ZERO, |(version, _)| *version)
     }
 }
 
@@ -144,7 +144,7 @@ impl Ledger {
                     DependencyId::Policy(id) => self.policies.get(id).map(|(version, _)| *version),
                     DependencyId::Group { .. } => None,
                 };
-                if version.unwrap_or(0) != *base {
+                if version.unwrap_or(Revision::ZERO) != *base {
                     return Err(format!("an upload of {id} with the stale base {base} was accepted"));
                 }
                 match (id, self.uploads[&(id.clone(), *base, *digest)].clone()) {
@@ -162,7 +162,7 @@ impl Ledger {
             }
             Command::DeleteAddressSet { id } => {
                 self.sets.remove(id);
-                self.record_obligation(revision, Subject::SetVersion(id.clone()), revision);
+                self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
             }
             Command::SetFleetPolicies { policies } if *policies == self.fleet.1 => {
                 self.repeat_obligations(revision, self.fleet.0);
@@ -170,7 +170,7 @@ impl Ledger {
             Command::SetFleetPolicies { policies } => self.fleet = (revision, policies.clone()),
             Command::DeletePolicy { id } => {
                 self.policies.remove(id);
-                self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
+                self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision.0);
             }
             Command::PutVm { id, spec } => self.put_vm(revision, id, spec),
             Command::EditNics { id, edit } => self.edit_nics(revision, id, edit)?,
@@ -179,7 +179,12 @@ impl Ledger {
                 for BulkVm { id, spec, host } in vms {
                     self.put_vm(revision, id, spec);
                     if let Some(host) = host.clone().filter(|_| self.vms[id].placement.is_none()) {
-                        self.place_vm(revision, id, host, Outcome { revision, epoch: Some(revision) })?;
+                        self.place_vm(
+                            revision,
+                            id,
+                            host,
+                            Outcome { revision, epoch: Some(Epoch::from_revision(revision)) },
+                        )?;
                     }
                 }
             }
@@ -250,7 +255,9 @@ impl Ledger {
                 }
                 return self.finish_migration(revision, id, *epoch, Decision::Cutover, outcome);
             }
-            Command::OpenSession { host, .. } => drop(self.sessions.insert(host.clone(), revision)),
+            Command::OpenSession { host, .. } => {
+                self.sessions.insert(host.clone(), SessionId::from_revision(revision));
+            }
             Command::EndSession { session, .. } => self.sessions.retain(|_, live| live != session),
             Command::ExpireSessions { sessions, .. } => {
                 self.sessions.retain(|_, live| sessions.iter().all(|(_, expired)| expired != live));
@@ -298,7 +305,7 @@ impl Ledger {
             return self.repeat_obligations(revision, *version);
         }
         self.policies.insert(id.clone(), (revision, rules.clone()));
-        self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
+        self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision.0);
         self.policy_versions.insert((id.clone(), revision), rules.clone());
     }
 
@@ -310,7 +317,7 @@ impl Ledger {
         if old.is_some_and(|(_, old)| old.len() > LARGE_SET_LENGTH) {
             self.large_removal_revision = revision;
         }
-        self.record_obligation(revision, Subject::SetVersion(id.clone()), revision);
+        self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
     }
 
     fn put_vm(&mut self, revision: Revision, id: &Id, spec: &VmSpec) {
@@ -379,7 +386,7 @@ impl Ledger {
         let vm = self.get_vm(id);
         vm.moves.insert(revision, Some(host.clone()));
         vm.placement = Some((epoch, host));
-        self.record_obligation(revision, Subject::VmEpoch(id.clone()), epoch);
+        self.record_obligation(revision, Subject::VmEpoch(id.clone()), epoch.0);
         Ok(())
     }
 

@@ -116,7 +116,8 @@ impl Oracle {
         self.truncations.record_restore(self.ledger.history);
         self.ledger = backup;
         self.ledger.start_history(tables);
-        (self.unrecorded_revision, self.reported_revision) = (self.unrecorded_revision.max(tables.history), 0);
+        (self.unrecorded_revision, self.reported_revision) =
+            (self.unrecorded_revision.max(Revision(tables.history)), Revision::ZERO);
         self.acknowledged.clear();
         self.check_gates(now);
     }
@@ -231,7 +232,7 @@ impl Oracle {
     /// The request claims that the host enforces every change through a revision.
     pub fn record_lease_request(&mut self, process: ProcessId, request: &Datagram) {
         let (fields, _) = request.as_chunks();
-        let result = self.check_enforcement(process, u64::from_le_bytes(fields[CLAIM_FIELD_INDEX]), &[]);
+        let result = self.check_enforcement(process, Revision(u64::from_le_bytes(fields[CLAIM_FIELD_INDEX])), &[]);
         self.record_result(result);
     }
 
@@ -296,7 +297,8 @@ impl Oracle {
         let Datapath { host, gates, .. } = &self.datapaths[&process];
         let published = gates.get(vm).filter(|published| published.has_forwarded && self.healthy_hosts.contains(host));
         let Some(epoch) = published.map(|published| published.gate.epoch) else { return Ok(()) };
-        let has_left = self.ledger.vms[vm].moves.range(epoch + 1..).any(|(_, next)| next.as_ref() != Some(host));
+        let has_left =
+            self.ledger.vms[vm].moves.range(epoch.to_revision() + 1..).any(|(_, next)| next.as_ref() != Some(host));
         let is_released = self.released_epochs.contains(&(vm.clone(), epoch));
         require!(has_left || is_released, "P6: the healthy {host} {cause} of {vm} at epoch {epoch}");
         Ok(())
@@ -306,7 +308,7 @@ impl Oracle {
         let Gate { epoch, version, .. } = gate;
         let Datapath { host, gates, tables, position, .. } = &self.datapaths[&process];
         require!(tables.contains_key(vm), "P5: {host} opened {vm} without a connection table");
-        let previous = gates.get(vm).map_or(0, |published| published.gate.version);
+        let previous = gates.get(vm).map_or(Revision::ZERO, |published| published.gate.version);
         require!(*version >= previous, "P4: {host} took {vm} from version {previous} back to {version}");
         if self.truncations.is_removed(*position) {
             // The ledger no longer has those entries.
@@ -413,16 +415,24 @@ impl Oracle {
         );
         let contents = record.versions.get(&version).into_iter().flatten();
         let actual = contents.flat_map(|contents| &contents.versions).cloned();
-        for (subject, actual) in
-            actual.chain([(Subject::VmVersion(vm.clone()), version), (Subject::VmEpoch(vm.clone()), epoch)])
+        for (subject, actual) in actual
+            .chain([(Subject::VmVersion(vm.clone()), version), (Subject::VmEpoch(vm.clone()), epoch.to_revision())])
         {
             let floor = self.acknowledged.get(&subject).copied().unwrap_or(0);
-            require!(actual >= floor, "P2: {prefix} after {subject:?} {floor} was acknowledged");
+            require!(actual >= Revision(floor), "P2: {prefix} after {subject:?} {floor} was acknowledged");
         }
 
         let table = tables.get_mut(vm).ok_or_else(|| format!("P5: {prefix} without a connection table"))?;
-        let created = record.creations.iter().rfind(|&&created| created <= epoch).copied().unwrap_or(0);
-        require!(table.iter().all(|&old| old >= created), "P5: {prefix} with a deleted VM's connections {table:?}");
+        let created = record
+            .creations
+            .iter()
+            .rfind(|&&created| created <= epoch.to_revision())
+            .copied()
+            .unwrap_or(Revision::ZERO);
+        require!(
+            table.iter().all(|&old| old >= Epoch::from_revision(created)),
+            "P5: {prefix} with a deleted VM's connections {table:?}"
+        );
         table.insert(epoch);
         Ok(())
     }

@@ -41,7 +41,7 @@ impl IssuedRevisions {
                 "the log serves from revision {revision}, and a lost log has issued revisions through {replaced}"
             ));
         }
-        let mut lost = self.lost.range((tables.history, 0)..=(tables.history, Revision::MAX));
+        let mut lost = self.lost.range((tables.history, Revision::ZERO)..=(tables.history, Revision::MAX));
         match lost.find(|&&(_, revision)| !tables.is_skipped(revision) && !tables.is_in_stride(revision)) {
             Some((_, revision)) => Err(format!("the log answers for revision {revision}, which a lost request had")),
             None => Ok(()),

@@ -41,7 +41,7 @@ pub(super) fn check_precision(gate: &Gate<LinearIndex>, limit: Revision, set_lim
     let (policy_records, set_records) = gate.records.split_at(gate.policies.len());
     let records = gate.list_records.iter().chain(policy_records).map(|record| (record, limit));
     let mut records = records.chain(set_records.iter().map(|record| (record, set_limit.max(limit))));
-    match records.find(|(record, limit)| record.get_pruned_revision() > *limit) {
+    match records.find(|(record, limit)| record.get_pruned_revision() > limit.0) {
         Some((record, _)) => Err(format!("the needlessly pruned {record:?}")),
         None => Ok(()),
     }
@@ -57,7 +57,7 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn check_records(&self) -> Result<(), String> {
-        let has_new_lists = self.gate.list_records.iter().any(|record| record.has_changed_since(self.first_revision));
+        let has_new_lists = self.gate.list_records.iter().any(|record| record.has_changed_since(self.first_revision.0));
         let has_same_ids =
             self.earlier.policies.iter().map(|(id, _)| id).eq(self.current.policies.iter().map(|(id, _)| id));
         if !has_new_lists && (!has_same_ids || self.earlier.tiers != self.current.tiers) {
@@ -72,7 +72,7 @@ impl Comparison<'_> {
             let is_recorded = |rule: &Rule| {
                 let header = create_header(rule);
                 let mut records = self.gate.list_records.iter().chain(record);
-                records.any(|record| record.may_match_removed_rule(rule.direction, &header, self.first_revision))
+                records.any(|record| record.may_match_removed_rule(rule.direction, &header, self.first_revision.0))
             };
             let mut removed =
                 delta.removed.iter().filter(|rule| rule.action == Action::Allow).take(COMPARED_ITEM_COUNT);
@@ -80,7 +80,7 @@ impl Comparison<'_> {
                 return Err(format!("the removal of rule {} of {id}", rule.id));
             }
             let is_changed =
-                has_new_lists || record.is_some_and(|record| record.has_changed_since(self.first_revision));
+                has_new_lists || record.is_some_and(|record| record.has_changed_since(self.first_revision.0));
             if !is_changed && (delta.removed.has_pass() || delta.added.has_pass()) {
                 return Err(format!("the change of a pass rule of {id}"));
             }
@@ -100,11 +100,11 @@ impl Comparison<'_> {
         let position = position.ok_or_else(|| format!("the end of the use of {reference}"))?;
         let record: &RevocationRecord = &self.gate.records[self.gate.policies.len() + position];
         let (earlier, current) = (&self.earlier.sets[reference], &self.current.sets[reference]);
-        if earlier != current && !record.has_changed_since(self.first_revision) {
+        if earlier != current && !record.has_changed_since(self.first_revision.0) {
             return Err(format!("a change of {reference}"));
         }
         let mut removed = earlier.difference(current).take(COMPARED_ITEM_COUNT);
-        match removed.find(|member| !record.may_match_removed_member(member.addr(), self.first_revision)) {
+        match removed.find(|member| !record.may_match_removed_member(member.addr(), self.first_revision.0)) {
             Some(member) => Err(format!("the removal of {member} from {reference}")),
             None => Ok(()),
         }

@@ -3,8 +3,8 @@
 //! A host may go on forwarding under removed entries, but only until the log serves again: until it is verified, opens
 //! a session or acknowledges a change.
 
-use epochwall_protocol::HistoryId;
 use epochwall_protocol::lineage::{Era, Position};
+use epochwall_protocol::{HistoryId, Revision, Term};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Truncations {
@@ -18,7 +18,12 @@ pub(super) struct Truncations {
 
 impl Truncations {
     pub fn record_restore(&mut self, replaced_history: HistoryId) {
-        self.ends.push(Position { history: replaced_history, era: Era::MAX, revision: 0, term: 0 });
+        self.ends.push(Position {
+            history: replaced_history,
+            era: Era::MAX,
+            revision: Revision::ZERO,
+            term: Term::ZERO,
+        });
     }
 
     pub fn record_disk_loss(&mut self, end: Position) {

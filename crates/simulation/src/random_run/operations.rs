@@ -1,6 +1,6 @@
 //! The tenants, the orchestrator and the hypervisors.
 
-use epochwall_protocol::Revision;
+use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::Decision;
 use epochwall_state::command::{Command, Idempotency, Request};
 use rand::Rng;
@@ -22,7 +22,7 @@ impl Run {
         for ((index, vm), host) in VMS.into_iter().enumerate().zip(self.cluster.list_hosts().cycle()) {
             commands.push(put_vm(vm, &POLICIES[index / 2..=index]));
             let host = self.cluster.get_identity(host).clone();
-            commands.push(Command::PlaceVm { id: parse_id(vm), host, expected_epoch: 0 });
+            commands.push(Command::PlaceVm { id: parse_id(vm), host, expected_epoch: Epoch::ZERO });
         }
         for host in self.cluster.list_hosts().skip(VMS.len()).map(|node| self.cluster.get_identity(node)) {
             commands.push(load_bulk([put_vm(&format!("vm-on-{host}"), &POLICIES[..1])], Some(host)));
@@ -132,7 +132,7 @@ impl Run {
             }
             (_, Some(&(epoch, _)), 4 | 5) => {
                 // The target may have confirmed its version as early as the staging.
-                let version = record.get_version_at(choose(&mut cluster.random, &[epoch, Revision::MAX]));
+                let version = record.get_version_at(choose(&mut cluster.random, &[epoch.to_revision(), Revision::MAX]));
                 Some(Command::CutOverAtVersion { id, epoch, version })
             }
             (_, Some(&(epoch, _)), 6) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),

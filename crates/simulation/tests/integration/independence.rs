@@ -1,5 +1,6 @@
 //! A change waits only for its own VMs, and a staged write delays only its author.
 
+use epochwall_protocol::Revision;
 use epochwall_simulation::cluster::{Author, Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id, put_policy, put_vm};
 use epochwall_state::command::Command;
@@ -8,7 +9,7 @@ use epochwall_store_core::leader::Condition;
 use crate::scenario::*;
 
 fn get_version(cluster: &Cluster, policy: &str) -> u64 {
-    cluster.get_state().get_policy_version(&parse_id(policy))
+    cluster.get_state().get_policy_version(&parse_id(policy)).0
 }
 
 #[test]
@@ -69,7 +70,7 @@ fn prepared_upload_is_enforced_without_a_build_after_its_commit() {
         scenario.wait_for_event(LEASE, "committed uploads");
         assert!(scenario.get_time() > start + millis(500));
         let revision = get_version(scenario, "web");
-        scenario.wait_for(millis(20), Condition::Acknowledged(revision));
+        scenario.wait_for(millis(20), Condition::Acknowledged(Revision(revision)));
     });
 }
 
@@ -149,6 +150,6 @@ fn preparation_does_not_wait_for_a_silent_host_which_builds_afterwards() {
         scenario.wait_for_event(millis(400), "committed uploads");
         scenario.repair_all();
         let revision = get_version(scenario, "shared");
-        scenario.wait_for(millis(500), Condition::Acknowledged(revision));
+        scenario.wait_for(millis(500), Condition::Acknowledged(Revision(revision)));
     });
 }

@@ -22,7 +22,7 @@ fn run_failing_migration(
     has_release: bool,
 ) {
     let (source, target, third, vm) = (scenario.source, scenario.target, scenario.third, parse_id("vm"));
-    let mut epoch = 0;
+    let mut epoch = Epoch::ZERO;
     scenario.require_availability(&[third]);
     for step in 0..STEP_COUNT {
         if step == failing_step {
@@ -143,7 +143,7 @@ fn release_is_refused_unless_the_view_shows_the_staged_epoch() {
     run_scenario(Config::default(), |scenario| {
         let (source, target, vm) = (scenario.source, scenario.target, parse_id("vm"));
         scenario.require_availability(&[source]);
-        assert!(matches!(scenario.release_vm(source, &vm, 99), Some(Err(ReleaseError::NotStaged { .. }))));
+        assert!(matches!(scenario.release_vm(source, &vm, Epoch(99)), Some(Err(ReleaseError::NotStaged { .. }))));
         let aborted = scenario.stage(target);
         assert!(matches!(scenario.release_vm(target, &vm, aborted), Some(Err(ReleaseError::NotActive(_)))));
         scenario.finish(aborted, Abort);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, put_vm};
 use epochwall_state::Decision;
@@ -135,7 +136,11 @@ fn restore_fences_a_host_that_still_holds_a_later_epoch() {
         let revision = scenario.enforce_change("web", TIMEOUT);
         scenario.restore_with_attestation(backup);
         scenario.wait_for_gate(TIMEOUT, source);
-        assert!(scenario.get_gate("vm").is_some_and(|(epoch, version)| epoch.min(version) > revision));
+        assert!(
+            scenario.get_gate("vm").is_some_and(
+                |(epoch, version)| epoch.min(Epoch::from_revision(version)) > Epoch::from_revision(revision)
+            )
+        );
     });
 }
 

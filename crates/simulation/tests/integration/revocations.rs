@@ -15,7 +15,7 @@ use crate::scenario::*;
 /// Returns the revision through which `host` takes every change for acknowledged `age` ago.
 fn find_acknowledged_revision(scenario: &Scenario, host: NodeId, age: Duration) -> Revision {
     let time_ms = scenario.read_clock(host).saturating_sub(age).as_millis().az();
-    scenario.find_agent(host).unwrap().get_acknowledged_timeline().find_revision(time_ms)
+    Revision(scenario.find_agent(host).unwrap().get_acknowledged_timeline().find_revision(time_ms))
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn change_that_a_host_lacks_does_not_age() {
         let revision = scenario.change_policy("db", Edit::Patch);
         scenario.prepare(target);
         scenario.wait(millis(100));
-        assert!((1..revision).contains(&find_acknowledged_revision(scenario, target, Duration::ZERO)));
+        assert!((Revision(1)..revision).contains(&find_acknowledged_revision(scenario, target, Duration::ZERO)));
     });
 }
 
@@ -56,14 +56,14 @@ fn removals_expire_after_the_retention_and_an_idle_log_stops_growing() {
         };
         let revision = scenario.enforce_change("web", LEASE);
         scenario.wait(REVOCATION_RETENTION - LEASE * 4);
-        assert_eq!(scenario.get_state().get_expired_revision(), Some(0));
+        assert_eq!(scenario.get_state().get_expired_revision(), Some(Revision::ZERO));
         scenario.wait(LEASE * 8);
         let last_revision = scenario.get_state().revision;
         scenario.wait(REVOCATION_RETENTION + LEASE * 4);
         assert_eq!(scenario.get_state().revision, last_revision);
         scenario.accept(add_rule("web", 1_000));
         scenario.wait(LEASE);
-        assert_eq!(get_pruned_revisions(scenario), [revision; 2]);
+        assert_eq!(get_pruned_revisions(scenario), [revision.0; 2]);
 
         // Store nodes that have just started know no age but that of the expiry.
         let (stores, source) = (0..scenario.list_dedicated_relays().start, scenario.source);

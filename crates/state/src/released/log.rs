@@ -1,7 +1,7 @@
 //! Log entries of format 1.
 
 use epochwall_policy::{Id, RulePatch, RuleSet};
-use epochwall_protocol::messages;
+use epochwall_protocol::{Epoch, Revision, SessionId, Term, messages};
 use serde::Deserialize;
 
 use super::{
@@ -32,29 +32,29 @@ struct Request {
     command: Command,
     author: Option<Author>,
     idempotency: Option<Idempotency>,
-    expected_version: Option<u64>,
+    expected_version: Option<Revision>,
 }
 
 #[derive(Deserialize)]
 enum Command {
     PutPolicy { id: Id, rules: RuleSet },
     PatchPolicy { id: Id, patch: RulePatch },
-    RollbackPolicy { id: Id, version: u64 },
+    RollbackPolicy { id: Id, version: Revision },
     DeletePolicy { id: Id },
     PutVm { id: Id, spec: VmSpec },
     SetVmPolicies { id: Id, tenant: Id, policies: Vec<Id> },
     DeleteVm { id: Id },
-    PlaceVm { id: Id, host: Id, expected_epoch: u64 },
+    PlaceVm { id: Id, host: Id, expected_epoch: Epoch },
     PrepareMigration { id: Id, target: Id },
-    FinishMigration { id: Id, epoch: u64, decision: Decision },
+    FinishMigration { id: Id, epoch: Epoch, decision: Decision },
     BulkLoad { policies: Vec<(Id, RuleSet)>, vms: Vec<BulkVm> },
     OpenSession { host: Id, request: SessionRequest },
-    EndSession { host: u32, session: u64 },
-    ExpireSessions { term: u64, sessions: Vec<(u32, u64)> },
-    RetireGrant { vm: Id, epoch: u64, handoff: Option<HandoffResult> },
-    Acknowledge { through: u64, except: Vec<u64> },
+    EndSession { host: u32, session: SessionId },
+    ExpireSessions { term: Term, sessions: Vec<(u32, SessionId)> },
+    RetireGrant { vm: Id, epoch: Epoch, handoff: Option<HandoffResult> },
+    Acknowledge { through: Revision, except: Vec<Revision> },
     InstallWitnesses { members: Vec<Witness> },
-    RetireWitnesses { generation: u64 },
+    RetireWitnesses { generation: Revision },
     CreateToken { digest: [u8; 32], token: Token },
     RevokeToken { id: Id },
     RevokeCertificate { serial: String },

@@ -10,7 +10,7 @@ pub(crate) mod snapshot;
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress};
-use epochwall_protocol::messages;
+use epochwall_protocol::{Epoch, messages};
 use serde::Deserialize;
 
 use crate::command;
@@ -72,7 +72,7 @@ impl From<Idempotency> for command::Idempotency {
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct HandoffResult {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub gap_us: Option<u32>,
 }
 

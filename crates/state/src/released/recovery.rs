@@ -35,7 +35,7 @@ impl State {
     ) -> Result<Outcome, Refusal> {
         let first_revision = if self.is_restored_history() { self.history } else { 0 };
         let committed_revision =
-            committed_revision.max(self.skipped_revisions.last().map_or(first_revision, |range| range.end));
+            committed_revision.max(self.skipped_revisions.last().map_or(Revision(first_revision), |range| range.end));
         // Where two logs first differ, the lost one has the first entry of a term, which is no write.
         let start = self.find_uncovered_revision().min(committed_revision.saturating_add(2));
         let count = self.skip_range(era, unix_time_us, start)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet};
+use epochwall_protocol::{Epoch, Revision, SessionId};
 use serde::Deserialize;
 
 use super::{
@@ -44,10 +45,10 @@ enum Never {}
 #[derive(Deserialize)]
 struct Tables {
     history: u64,
-    revision: u64,
+    revision: Revision,
     lease: Duration,
     hosts: Vec<Host>,
-    unacknowledged: BTreeMap<u64, Change>,
+    unacknowledged: BTreeMap<Revision, Change>,
     witness_sets: Vec<WitnessSet>,
     tokens: BTreeMap<[u8; 32], Token>,
     revoked_serials: Vec<String>,
@@ -56,7 +57,7 @@ struct Tables {
 
 impl From<Tables> for crate::Tables {
     fn from(released: Tables) -> Self {
-        let convert_change = |(revision, change): (u64, Change)| (revision, Arc::new(crate::Change::from(change)));
+        let convert_change = |(revision, change): (Revision, Change)| (revision, Arc::new(crate::Change::from(change)));
         let mut tables = Self::new(released.history, released.lease);
         tables.feature_level = FEATURE_LEVEL;
         tables.revision = released.revision;
@@ -94,7 +95,7 @@ impl From<Host> for crate::Host {
 
 #[derive(Deserialize)]
 struct Session {
-    id: u64,
+    id: SessionId,
     nonce: [u8; 32],
     _lease: Duration,
     _witness_generation: u64,
@@ -109,7 +110,7 @@ impl From<Session> for crate::Session {
 #[derive(Deserialize)]
 struct Change {
     holders: Vec<u32>,
-    prerequisites: Vec<u64>,
+    prerequisites: Vec<Revision>,
     detached_policies: Vec<Id>,
 }
 
@@ -125,11 +126,11 @@ impl From<Change> for crate::Change {
 
 #[derive(Deserialize)]
 struct WitnessSet {
-    generation: u64,
+    generation: Revision,
     members: Vec<Witness>,
 }
 
-impl From<WitnessSet> for (u64, Vec<epochwall_protocol::messages::Member>) {
+impl From<WitnessSet> for (Revision, Vec<epochwall_protocol::messages::Member>) {
     fn from(WitnessSet { generation, members }: WitnessSet) -> Self {
         (generation, convert_items(members))
     }
@@ -149,15 +150,15 @@ impl From<Policy> for crate::Policy {
 
 #[derive(Deserialize)]
 struct PolicyVersion {
-    version: u64,
+    version: Revision,
     author: Option<Author>,
     edit: Option<PolicyEdit>,
 }
 
 #[derive(Deserialize)]
 struct PolicyEdit {
-    base: u64,
-    version: u64,
+    base: Revision,
+    version: Revision,
     delta: RuleDelta,
 }
 
@@ -171,11 +172,11 @@ impl From<PolicyVersion> for crate::PolicyVersion {
 #[derive(Deserialize)]
 struct Vm {
     spec: VmSpec,
-    spec_version: u64,
-    modified: u64,
+    spec_version: Revision,
+    modified: Revision,
     is_deleted: bool,
     grants: Vec<Grant>,
-    latest_epoch: u64,
+    latest_epoch: Epoch,
     migration: Option<Migration>,
 }
 
@@ -199,9 +200,9 @@ impl From<Vm> for crate::Vm {
 #[derive(Deserialize)]
 struct Grant {
     host: u32,
-    epoch: u64,
+    epoch: Epoch,
     state: GrantState,
-    since: u64,
+    since: Revision,
 }
 
 impl From<Grant> for crate::Grant {
@@ -214,8 +215,8 @@ impl From<Grant> for crate::Grant {
 struct Migration {
     source: u32,
     target: u32,
-    epoch: u64,
-    result: Option<(Decision, u64)>,
+    epoch: Epoch,
+    result: Option<(Decision, Revision)>,
     handoff: Option<HandoffResult>,
 }
 
@@ -230,8 +231,8 @@ impl From<Migration> for crate::Migration {
 #[derive(Deserialize)]
 struct AcceptedRequest {
     idempotency: Idempotency,
-    revision: u64,
-    epoch: Option<u64>,
+    revision: Revision,
+    epoch: Option<Epoch>,
     owner: u64,
     unix_time_ms: u64,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use az::SaturatingAs;
-use epochwall_protocol::{HostIndex, Revision, Time};
+use epochwall_protocol::{HostIndex, Revision, SessionId, Time};
 use epochwall_state::command::Command;
 use epochwall_state::{Change, State};
 use smallvec::SmallVec;
@@ -53,7 +53,7 @@ impl Acknowledgements {
         let mut outstanding_count = 0;
         for &host in &change.holders {
             // A session that opened after the change replaced the holder, and started from a later state.
-            if state.get_session_id(host).is_some_and(|session| session < revision) {
+            if state.get_session_id(host).is_some_and(|session| session < SessionId::from_revision(revision)) {
                 self.awaited[host as usize].push(revision);
                 outstanding_count += 1;
             }

@@ -97,7 +97,7 @@ pub(super) struct Deliveries {
 
 impl Deliveries {
     pub fn grow_hosts(&mut self, host_count: usize) {
-        self.received.resize(host_count, 0);
+        self.received.resize(host_count, Revision::ZERO);
         self.retransmissions.resize_with(host_count, Retransmission::default);
     }
 
@@ -161,7 +161,7 @@ impl Deliveries {
         let Position { history, era, revision, .. } = state.get_position();
         self.add_target(
             route,
-            0,
+            Revision::ZERO,
             &Arc::new(Effect { history, era, revision, kind: EffectKind::Host(Box::new(host_state)) }),
         );
     }
@@ -385,7 +385,7 @@ impl Deliveries {
         if size_bytes > MAX_EFFECT_BYTES {
             self.withheld_states.push_back((host.clone(), size_bytes));
         } else {
-            routes.for_each(|route| self.add_target(route, 0, effect));
+            routes.for_each(|route| self.add_target(route, Revision::ZERO, effect));
         }
     }
 
@@ -440,6 +440,7 @@ fn pop_due<T: Ord>(timers: &mut Timers<T>, now: Time) -> Option<(Time, T)> {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::Epoch;
     use epochwall_protocol::messages::{GrantState, GrantView, Peer, VmView};
 
     use super::*;
@@ -459,18 +460,18 @@ mod tests {
         let peer = Peer { host: id.clone(), handoff_address: String::from_utf8(vec![0; MAX_EFFECT_BYTES]).unwrap() };
         let view = VmView {
             arrival: Default::default(),
-            modified: 1,
-            spec_version: 1,
+            modified: Revision(1),
+            spec_version: Revision(1),
             tenant: id.clone(),
             policies: Vec::new(),
             operator_policy_count: 0,
             identity: Default::default(),
-            grants: vec![GrantView { epoch: 1, state: GrantState::Staged, peer: Some(peer) }],
+            grants: vec![GrantView { epoch: Epoch(1), state: GrantState::Staged, peer: Some(peer) }],
             revocations: Default::default(),
         };
         let rules = RuleChanges { vms: vec![(id.clone(), view)], ..RuleChanges::default() };
         let kind = EffectKind::Host(Box::new(HostState { session: None, rules, lineage: Default::default() }));
-        let effect = Arc::new(Effect { history: 1, era: 0, revision: 1, kind });
+        let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(1), kind });
         let mut deliveries = Deliveries::default();
         deliveries.add_state(&id, [Route { relay: 0, slot: 0 }].into_iter(), &effect, effect.estimate_size_bytes());
         deliveries

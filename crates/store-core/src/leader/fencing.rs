@@ -64,7 +64,7 @@ impl Fencing {
         Self {
             fencer: Fencer::new(config, now),
             is_paused: false,
-            stored_revision: 0,
+            stored_revision: Revision::ZERO,
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
             release_times: BTreeMap::new(),

@@ -37,7 +37,7 @@ impl Placements {
     /// Does nothing unless a pending write has `revision`.
     pub fn watch_write(&mut self, state: &State, reports: &Reports, revision: Revision) {
         if let Some(record) = state.placement_outcomes.pending.get(&revision) {
-            self.watches.add_watch(state, reports, revision, record.write.clone().into());
+            self.watches.add_watch(state, reports, revision.0, record.write.clone().into());
             self.collect_outcomes();
         }
     }
@@ -56,10 +56,10 @@ impl Placements {
         while let Some((revision, resolution)) = self.watches.poll_resolution() {
             let outcome = match resolution.is_met {
                 true => PlacementOutcome::Ready,
-                false if revision <= self.inherited_through => PlacementOutcome::Unknown,
+                false if revision <= self.inherited_through.0 => PlacementOutcome::Unknown,
                 false => PlacementOutcome::Superseded,
             };
-            self.unlogged.insert(revision, (outcome, ProposalTimer::default()));
+            self.unlogged.insert(Revision(revision), (outcome, ProposalTimer::default()));
         }
     }
 

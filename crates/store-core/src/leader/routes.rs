@@ -161,7 +161,7 @@ impl Routes {
         if route.slot >= SLOT_LIMIT {
             return;
         }
-        let session = self.find_candidate(route).map_or(0, |candidate| candidate.session);
+        let session = self.find_candidate(route).map_or(SessionId::ZERO, |candidate| candidate.session);
         let selection = self.find_host(route).and_then(|host| self.selections[host as usize]);
         self.detach_host(route);
         let host = state.find_host(id.as_str());

@@ -118,8 +118,8 @@ impl Leader {
         let source = vm.find_grant(GrantState::Active)?;
         let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
         // A stopped target has no report. Like a crashed one, it has the rules of a staging that it has confirmed.
-        let is_confirmed = self.placements.find_outcome(state, epoch) == Some(PlacementOutcome::Ready);
-        if state.get_session_id(target).is_none() && is_confirmed && version <= epoch {
+        let is_confirmed = self.placements.find_outcome(state, epoch.to_revision()) == Some(PlacementOutcome::Ready);
+        if state.get_session_id(target).is_none() && is_confirmed && version <= epoch.to_revision() {
             return None;
         }
         let source_report = self.reports.find_live_report(state, source.host);
@@ -217,7 +217,7 @@ fn count_closed_gates(state: &State, host: HostIndex, report: Option<&Report>) -
         placement.is_some_and(|grant| grant.host == host && !report.shows_open_gate(id, grant.epoch))
     };
     let vms = state.get_host_vms(host);
-    if report.received >= state.get_epoch_bound(host) && report.statuses.len() < vms.len() {
+    if report.received >= state.get_epoch_bound(host).to_revision() && report.statuses.len() < vms.len() {
         report.statuses.iter().map(|status| &status.vm).filter(is_closed).count()
     } else {
         vms.iter().filter(is_closed).count()

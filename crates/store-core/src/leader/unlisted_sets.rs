@@ -13,7 +13,7 @@ use epochwall_lease::SlotState;
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, TERMS_PER_ERA};
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
-use epochwall_protocol::{HostIndex, Time, add_drift_margin};
+use epochwall_protocol::{HostIndex, Revision, Time, add_drift_margin};
 use epochwall_state::State;
 
 use super::verification::{NAMED_HOST_LIMIT, Suspension};
@@ -63,7 +63,7 @@ impl UnlistedSets {
         state.leases.find_unlisted_set().is_some_and(|unlisted| unlisted.id == set)
             || self.lease_ends.contains_key(&set)
             || self.reported_sets.iter().any(|reported| reported.id == set)
-            || set == state.history && is_restoring(state)
+            || set == Revision(state.history) && is_restoring(state)
             || find_open_slots_id(state) == Some(set)
     }
 
@@ -95,16 +95,16 @@ impl UnlistedSets {
             return Some(Suspension::ReportedWitnesses { witnesses, set: set.id });
         }
         let has_absent_hosts = !self.absent_hosts.is_empty();
-        if has_absent_hosts && !is_attested(state.history) && now >= self.started_at + RECONNECTION_TIMEOUT {
+        if has_absent_hosts && !is_attested(Revision(state.history)) && now >= self.started_at + RECONNECTION_TIMEOUT {
             let hosts = self.absent_hosts.iter().take(NAMED_HOST_LIMIT).map(|&host| state.get_host(host).id.clone());
-            return Some(Suspension::AbsentHosts { hosts: hosts.collect(), set: state.history });
+            return Some(Suspension::AbsentHosts { hosts: hosts.collect(), set: Revision(state.history) });
         }
         if unlisted_set.status != SetStatus::Stopped {
             return Some(Suspension::Unattested { set: unlisted_set.id });
         }
         let is_waiting = !is_fenced(unlisted_set.id)
             || !self.reported_sets.is_empty()
-            || has_absent_hosts && !is_fenced(state.history);
+            || has_absent_hosts && !is_fenced(Revision(state.history));
         is_waiting.then_some(Suspension::Leases)
     }
 }
@@ -114,7 +114,7 @@ impl UnlistedSets {
 fn find_open_slots_id(state: &State) -> Option<SetId> {
     let is_recovered = state.lineage.continuity == Continuity::Recovered;
     let are_slots_fixed = matches!(state.leases.get_slot_state(), SlotState::Fixed(_));
-    (is_recovered && !are_slots_fixed).then(|| state.lineage.get_era() * TERMS_PER_ERA)
+    ((is_recovered && !are_slots_fixed).then(|| state.lineage.get_era() * TERMS_PER_ERA)).map(Revision)
 }
 
 fn is_restoring(state: &State) -> bool {

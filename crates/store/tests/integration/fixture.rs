@@ -72,7 +72,7 @@ impl Fixture {
     }
 
     pub fn get_revision(&self) -> u64 {
-        self.store.read_state(|state| state.revision).unwrap()
+        self.store.read_state(|state| state.revision).unwrap().0
     }
 }
 

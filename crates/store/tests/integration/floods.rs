@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
-use epochwall_protocol::compute_digest;
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{
     AgentToRelay, BodyKey, EffectKind, RelayToAgent, Report, SessionKey, SessionRequest, VmStatus,
 };
+use epochwall_protocol::{Epoch, SessionId, compute_digest};
 use epochwall_state::command::{BulkVm, Command};
 use epochwall_transport::{Link, Role, encode, services};
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use crate::fixture::*;
 
-const ANY_SESSION: SessionKey = SessionKey { history: 0, id: 0 };
+const ANY_SESSION: SessionKey = SessionKey { history: 0, id: SessionId::ZERO };
 /// With [`PING_INTERVAL`], the flood lasts a second, in which an unthrottled relay would accept many times each limit.
 const PING_COUNT: u64 = 20;
 const PING_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,7 +48,7 @@ fn request_session(serial: u64) -> AgentToRelay {
 fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usize) -> AgentToRelay {
     let status = VmStatus {
         vm: parse_id("vm"),
-        epoch: 0,
+        epoch: Epoch::ZERO,
         is_ready: false,
         is_open: false,
         contacted_epoch: None,
@@ -59,7 +59,7 @@ fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usiz
         session,
         sequence,
         era,
-        received: session.id,
+        received: session.id.to_revision(),
         lagging: Vec::new(),
         preparing: Vec::new(),
         statuses: vec![status; status_count],
@@ -122,7 +122,7 @@ async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, H
         })
     };
     let (history, era, body) = call(&mut link, &request_session(0), select_body).await;
-    (link, Host { session: SessionKey { history, id: id.unwrap().revision }, era, body })
+    (link, Host { session: SessionKey { history, id: SessionId::from_revision(id.unwrap().revision) }, era, body })
 }
 
 /// Alternates fetches and receipts, so that only the throttle limits the bodies.

@@ -2,6 +2,7 @@
 
 use az::Az;
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
+use epochwall_protocol::Revision;
 use epochwall_state::command::{Command, Refusal, Request};
 use epochwall_state::{PolicyWrite, UploadChunk, UploadPlan};
 use epochwall_store::StoreError;
@@ -18,7 +19,7 @@ fn plan_creation(policy: &str, chunk_count: usize) -> UploadPlan {
 }
 
 async fn submit_plan(fixture: &Fixture, tenant: &str, plan: UploadPlan) -> Result<u64, StoreError> {
-    Ok(fixture.store.submit_upload(plan, Some(parse_id(tenant)), Request::from, || ()).await?.revision)
+    Ok(fixture.store.submit_upload(plan, Some(parse_id(tenant)), Request::from, || ()).await?.revision.0)
 }
 
 fn count_uploads(fixture: &Fixture) -> usize {
@@ -42,8 +43,8 @@ async fn another_tenants_writes_overtake_a_backlog_of_uploads() {
         assert_eq!(state.get_usage("acme").rule_count, 240_000);
         ["acme.a", "acme.b", "acme.c"].map(|id| state.get_policy_version(&parse_id(id))).into_iter().min()
     });
-    assert!(Some(Some(short_revision.unwrap())) < first_revision);
-    assert!(small_outcome.unwrap().revision < start_revision + 10);
+    assert!(Some(Some(Revision(short_revision.unwrap()))) < first_revision);
+    assert!(small_outcome.unwrap().revision < Revision(start_revision + 10));
     assert_eq!(count_uploads(&fixture), 0);
     fixture.store.get_consensus().shut_down().await;
 }

@@ -4,8 +4,7 @@ use epochwall_harness::cluster::RestartDisk;
 use epochwall_policy::{Direction, PacketHeader};
 
 use super::fixture::{Fixture, create_inbound_header};
-use crate::client::fixture::approve_tokens;
-use crate::client::fixture::wait_until;
+use crate::client::fixture::{approve_tokens, wait_until};
 
 /// The egress rule for port 53 allows this reply too.
 fn is_reply_forwarded(fixture: &Fixture, host: &str, vm_port: u16) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_protocol::lineage::Lineage;
+use epochwall_protocol::{Revision, SessionId};
 
 use super::*;
 use crate::agent_fixture::AgentFixture;
@@ -18,7 +19,7 @@ fn a_lost_session_does_not_end_the_session_that_has_reused_its_id() {
         session,
         sequence,
         era: 5,
-        received: 9,
+        received: Revision(9),
         lagging,
         preparing,
         statuses,
@@ -37,14 +38,14 @@ fn a_lost_session_does_not_end_the_session_that_has_reused_its_id() {
 fn an_unlisted_host_that_is_not_believed_is_told_that_it_has_no_session() {
     let mut world = World::start();
     world.run_for(Duration::from_secs(30));
-    let session = SessionKey { history: world.get_state().history, id: 4 };
+    let session = SessionKey { history: world.get_state().history, id: SessionId(4) };
     world.send_event(9, HostEvent::Attached { host: parse_id("old"), is_primary: true });
     let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
     let report = Report {
         session,
         sequence,
         era: 5,
-        received: 9,
+        received: Revision(9),
         lagging,
         preparing,
         statuses,
@@ -66,16 +67,17 @@ fn a_log_of_a_lower_era_that_lacks_the_host_ends_its_session_only_after_its_leas
     let mut fixture = AgentFixture::open_session();
     let mut later_state = Effect::clone(&fixture.create_state(RuleChanges::default()).effect);
     let EffectKind::Host(state) = &mut later_state.kind else { unreachable!() };
-    state.lineage.record_term(5 * TERMS_PER_ERA, later_state.revision);
+    state.lineage.record_term(Term(5 * TERMS_PER_ERA), later_state.revision);
     later_state.era = 5;
-    fixture.send_effect(ChainedEffect { previous: 0, effect: Arc::new(later_state) });
+    fixture.send_effect(ChainedEffect { previous: Revision::ZERO, effect: Arc::new(later_state) });
 
     let state = HostState { session: None, rules: RuleChanges::default(), lineage: Lineage::default() };
-    let effect = Arc::new(Effect { history: 1, era: 0, revision: 3, kind: EffectKind::Host(Box::new(state)) });
-    fixture.send_effect(ChainedEffect { previous: 0, effect: effect.clone() });
+    let effect =
+        Arc::new(Effect { history: 1, era: 0, revision: Revision(3), kind: EffectKind::Host(Box::new(state)) });
+    fixture.send_effect(ChainedEffect { previous: Revision::ZERO, effect: effect.clone() });
     assert!(fixture.agent.has_session());
     fixture.now = fixture.agent.get_lease_deadline();
     assert!(fixture.agent.has_session() && !fixture.agent.has_lease(fixture.now));
-    fixture.send_effect(ChainedEffect { previous: 0, effect });
+    fixture.send_effect(ChainedEffect { previous: Revision::ZERO, effect });
     assert!(!fixture.agent.has_session());
 }

@@ -1,6 +1,6 @@
 //! The skip of a log without strides, as release 0.3 makes it, and this release during an upgrade.
 
-use epochwall_protocol::Revision;
+use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::Decision;
 use epochwall_state::command::{Outcome, Request};
 
@@ -38,7 +38,7 @@ fn a_skip_covers_the_entries_that_the_log_does_not_prove_committed() {
         writes.extend((3..9).map(|priority| commit_audited_write(&mut world, priority)));
         recover_in_place(&mut world, RECOVERY_TERM);
         if is_recovered_twice {
-            recover_in_place(&mut world, 2 * RECOVERY_TERM);
+            recover_in_place(&mut world, Term(2 * RECOVERY_TERM.0));
         }
         world.run_for(LEASE / 10);
         let skipped: Vec<_> = writes.iter().filter(|(revision, _)| world.get_state().is_skipped(*revision)).collect();
@@ -73,9 +73,13 @@ fn only_a_reader_that_may_have_read_lost_audit_records_gets_a_gap() {
 fn a_skip_without_any_proof_covers_no_earlier_history() {
     for mut state in create_states().map(lower_to_level_3) {
         let was_restored = state.is_restored_history();
-        let _ = state.apply(2 * TERMS_PER_ERA, None);
-        let skip = Command::SkipRevisionsAfter { era: 2, unix_time_us: HISTORY + SECOND_US, committed_revision: 0 };
-        state.apply(2 * TERMS_PER_ERA, Some(skip.into())).0.unwrap();
+        let _ = state.apply(Term(2 * TERMS_PER_ERA), None);
+        let skip = Command::SkipRevisionsAfter {
+            era: 2,
+            unix_time_us: HISTORY + SECOND_US,
+            committed_revision: Revision::ZERO,
+        };
+        state.apply(Term(2 * TERMS_PER_ERA), Some(skip.into())).0.unwrap();
         assert_eq!(state.is_restored_history(), was_restored);
     }
 }
@@ -142,12 +146,19 @@ fn only_the_target_of_a_surviving_staging_can_repeat_it() {
     };
     let repeat = |index, epoch| Command::RepeatStaging { id: id.clone(), target: get_target(index), epoch };
     let mut apply = |command: Command| state.apply(RECOVERY_TERM, Some(command.into())).0;
-    assert_eq!(apply(repeat(2, epoch)), Ok(outcome));
+    assert_eq!(apply(repeat(2, Epoch::from_revision(epoch))), Ok(outcome));
     for (index, epoch) in [(1, epoch), (2, epoch + 1)] {
-        assert_eq!(apply(repeat(index, epoch)), Err(Refusal::NotStaged { vm: id.clone(), epoch }));
+        assert_eq!(
+            apply(repeat(index, Epoch::from_revision(epoch))),
+            Err(Refusal::NotStaged { vm: id.clone(), epoch: Epoch::from_revision(epoch) })
+        );
     }
-    apply(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort }).unwrap();
-    assert_eq!(apply(repeat(2, epoch)), Err(Refusal::NotStaged { vm: id.clone(), epoch }));
+    apply(Command::FinishMigration { id: id.clone(), epoch: Epoch::from_revision(epoch), decision: Decision::Abort })
+        .unwrap();
+    assert_eq!(
+        apply(repeat(2, Epoch::from_revision(epoch))),
+        Err(Refusal::NotStaged { vm: id.clone(), epoch: Epoch::from_revision(epoch) })
+    );
 }
 
 #[test]
@@ -169,7 +180,7 @@ fn restore_keeps_the_refusal_of_a_rollback_to_a_skipped_version() {
         state.start_history(history).write_snapshot(&mut bytes).unwrap();
         state = Tables::read_snapshot(&mut &bytes[..]).unwrap().into();
         assert!(state.is_ambiguous_version(version), "a rollback to the version of a lost write is accepted");
-        for version in [committed_revision, state.policies["acme.web"].get_version(), history] {
+        for version in [committed_revision, state.policies["acme.web"].get_version(), Revision(history)] {
             assert!(!state.is_ambiguous_version(version), "a rollback to version {version} is refused");
         }
     }

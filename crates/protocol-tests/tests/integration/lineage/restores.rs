@@ -1,11 +1,12 @@
 //! What a restored store waits for before it serves.
 
 use epochwall_protocol::lineage::choose_later_history;
+use epochwall_protocol::{Epoch, Revision, SessionId};
 
 use super::*;
 
 const HISTORY: u64 = 1_000_000;
-const UNLISTED_SET: SetId = HISTORY - 1;
+const UNLISTED_SET: SetId = Revision(HISTORY - 1);
 
 /// Returns a restored and attested world, and a position of the history that it replaces.
 fn restore_world() -> (World, Position) {
@@ -26,14 +27,17 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
         let set = HISTORY;
         world.attest(UNLISTED_SET);
         // A recovery in between must not end the wait.
-        for term in [RECOVERY_TERM + 1, 2 * RECOVERY_TERM] {
+        for term in [RECOVERY_TERM + 1, Term(2 * RECOVERY_TERM.0)] {
             world.elect(world.get_state().clone(), term);
             world.request_sessions(0..2);
             world.run_for(2 * MAX_RAISED_LEASE);
-            assert_eq!(world.get_suspension(), Some(&Suspension::AbsentHosts { hosts: vec![parse_id("host-2")], set }));
+            assert_eq!(
+                world.get_suspension(),
+                Some(&Suspension::AbsentHosts { hosts: vec![parse_id("host-2")], set: Revision(set) })
+            );
         }
         if is_attested {
-            world.attest(set);
+            world.attest(Revision(set));
             world.run_for(MAX_RAISED_LEASE);
             assert!(!world.is_watch_resolved);
         } else {
@@ -63,7 +67,7 @@ fn a_faultless_restore_waits_for_an_attestation() {
 fn no_entry_raises_the_lease_above_the_maximum() {
     let mut table = LeaseTable::new(1, LEASE / 5);
     for (revision, lease) in [(1, LEASE), (2, LEASE + Duration::from_millis(1))] {
-        table.apply(revision, &LeaseCommand::SetLease(lease));
+        table.apply(Revision(revision), &LeaseCommand::SetLease(lease));
         assert_eq!((table.get_lease(), table.start_history(HISTORY).get_max_lease()), (LEASE, LEASE));
     }
 }
@@ -87,7 +91,7 @@ fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
     world.elect(tables.into(), TERM + 1);
     world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
     world.run_for(LEASE / 10);
-    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap().0, world.get_state().get_position()));
     world.elect(Fixture::new().state.start_history(HISTORY).into(), RECOVERY_TERM);
     world.attest(UNLISTED_SET);
     world.request_sessions(0..3);
@@ -111,16 +115,17 @@ fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
         world.attest(UNLISTED_SET);
         world.run_for(2 * LEASE);
         let session =
-            build_abandoned_session(position, position.revision + u64::from(is_later), build_store_set(address));
+            build_abandoned_session(position, (position.revision + u64::from(is_later)).0, build_store_set(address));
         world.send_event(1, HostEvent::Abandoned(session));
         world.request_sessions(0..3);
         world.run_for(2 * MAX_RAISED_LEASE);
         assert_eq!(
             world.get_suspension().cloned(),
-            is_awaited.then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: 0 })
+            is_awaited
+                .then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: Revision::ZERO })
         );
         if is_awaited {
-            world.attest(0);
+            world.attest(Revision::ZERO);
             world.run_for(MAX_RAISED_LEASE);
             assert!(!world.is_watch_resolved);
             world.run_for(LEASE / 5);
@@ -138,12 +143,12 @@ fn a_relay_does_not_forward_an_oversized_view() {
     relay.handle_store_message(1, StoreToRelay::Leading { history: 1, term: TERM }, Time::ZERO);
     for (length, is_forwarded) in [(64 << 10, false), (255, true)] {
         let session = build_abandoned_session(
-            Position { history: 1, era: 0, revision: 1, term: 0 },
+            Position { history: 1, era: 0, revision: Revision(1), term: Term::ZERO },
             1,
             build_store_set(&"a".repeat(length)),
         );
         relay.handle_agent_message(0, AgentToRelay::Abandoned(session), Time::ZERO);
-        relay.handle_agent_message(0, AgentToRelay::End(SessionKey { history: 1, id: 1 }), Time::ZERO);
+        relay.handle_agent_message(0, AgentToRelay::End(SessionKey { history: 1, id: SessionId(1) }), Time::ZERO);
         let batches = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).filter_map(|action| match action {
             RelayAction::SendToStore(_, RelayToStore::Hosts(batch)) => Some(batch.events),
             _ => None,
@@ -191,7 +196,13 @@ fn a_restore_stops_if_its_revisions_were_issued_before_and_a_newer_restore_may_h
             if is_reelected {
                 world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
             }
-            world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
+            world.send_event(
+                1,
+                build_abandoned_event(
+                    Position { history, era: 0, revision: Revision(revision), term: Term::ZERO },
+                    LEASE,
+                ),
+            );
             world.run_for(2 * MAX_RAISED_LEASE);
             assert!(world.is_stopped() && !world.is_watch_resolved);
         }
@@ -205,12 +216,15 @@ fn a_restore_that_is_starting_moves_beyond_revisions_that_were_issued_before() {
     {
         let (mut world, _) = restore_world();
         let backup_revision = world.get_state().restore.as_ref().unwrap().backup_revision;
-        world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
+        world.send_event(
+            1,
+            build_abandoned_event(Position { history, era: 0, revision: Revision(revision), term: Term::ZERO }, LEASE),
+        );
         world.run_for(LEASE);
         assert_eq!(world.is_stopped(), !is_moved);
         if is_moved {
             let state = world.get_state().clone();
-            assert!(state.vms["vm"].latest_epoch > revision && state.history > revision);
+            assert!(state.vms["vm"].latest_epoch > Epoch(revision) && state.history > revision);
             assert_eq!(state.restore.as_ref().unwrap().backup_revision, backup_revision);
             world.elect(state, RECOVERY_TERM + 1);
             world.request_sessions(0..3);
@@ -227,10 +241,10 @@ fn a_restore_moves_beyond_the_revisions_of_its_source_however_late_it_learns_of_
     let (mut world, source) = restore_world();
     world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
     world.run_for(2 * MAX_RAISED_LEASE);
-    let position = Position { revision: 2 * HISTORY, ..source };
+    let position = Position { revision: Revision(2 * HISTORY), ..source };
     world.send_event(1, build_abandoned_event(position, LEASE));
     world.run_for(LEASE);
-    assert!(!world.is_stopped() && world.get_state().history > position.revision);
+    assert!(!world.is_stopped() && world.get_state().history > position.revision.0);
 }
 
 #[test]
@@ -240,16 +254,17 @@ fn an_attestation_restarts_a_stopped_restore_only_if_it_has_never_served() {
         world.run_for(if has_served { 2 * MAX_RAISED_LEASE } else { LEASE });
         assert_eq!(world.is_watch_resolved, has_served);
         world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
-        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 500, term: 0 };
+        let position =
+            Position { history: 2 * HISTORY, era: 0, revision: Revision(2 * HISTORY + 500), term: Term::ZERO };
         world.send(RelayToStore::Position(position));
         world.run_for(LEASE);
         // Neither an election nor a recovery ends the stop, or changes the command.
         let history = choose_later_history(position.revision, HISTORY);
-        world.elect(world.get_state().clone(), 2 * RECOVERY_TERM);
+        world.elect(world.get_state().clone(), Term(2 * RECOVERY_TERM.0));
         let proof = Proof { node: parse_id("relay-0"), position };
         let expected = match has_served {
             true => Suspension::Stopped(proof),
-            false => Suspension::StoppedRestore { proof, set: history - 1 },
+            false => Suspension::StoppedRestore { proof, set: Revision(history - 1) },
         };
         assert_eq!(world.get_suspension(), Some(&expected));
         world.commit(Command::RestartHistory { history: history + 1 });
@@ -257,8 +272,8 @@ fn an_attestation_restarts_a_stopped_restore_only_if_it_has_never_served() {
         world.commit(Command::RestartHistory { history });
         assert_eq!(world.is_stopped(), has_served);
         if !has_served {
-            assert!(world.get_state().vms["vm"].latest_epoch > position.revision);
-            world.elect(world.get_state().clone(), 2 * RECOVERY_TERM + 1);
+            assert!(world.get_state().vms["vm"].latest_epoch > Epoch::from_revision(position.revision));
+            world.elect(world.get_state().clone(), Term(2 * RECOVERY_TERM.0) + 1);
             world.request_sessions(0..3);
             world.run_for(MAX_RAISED_LEASE);
             assert!(!world.is_watch_resolved);

@@ -13,19 +13,19 @@ pub fn create_states() -> [State; 2] {
     let restored = State::from(Tables::new(1, LEASE)).start_history(HISTORY);
     [Tables::new(HISTORY, LEASE), restored].map(|tables| {
         let mut state = State::from(tables);
-        (0..10).for_each(|_| drop(state.apply(TERMS_PER_ERA, None)));
-        let _ = state.apply(TERMS_PER_ERA, Some(Command::VerifyHistory { era: 1 }.into()));
+        (0..10).for_each(|_| drop(state.apply(Term(TERMS_PER_ERA), None)));
+        let _ = state.apply(Term(TERMS_PER_ERA), Some(Command::VerifyHistory { era: 1 }.into()));
         state
     })
 }
 
 fn skip_revisions(state: &mut State, era: u64, unix_time_us: u64) -> Result<Revision, Refusal> {
-    let (result, _) = state.apply(era * TERMS_PER_ERA, Some(Command::SkipRevisions { era, unix_time_us }.into()));
+    let (result, _) = state.apply(Term(era * TERMS_PER_ERA), Some(Command::SkipRevisions { era, unix_time_us }.into()));
     result.map(|outcome| outcome.revision)
 }
 
 pub fn recover_state(mut state: State, era: u64, unix_time_us: u64) -> State {
-    let _ = state.apply(era * TERMS_PER_ERA, None);
+    let _ = state.apply(Term(era * TERMS_PER_ERA), None);
     skip_revisions(&mut state, era, unix_time_us).unwrap();
     let mut snapshot = Vec::new();
     state.write_snapshot(&mut snapshot).unwrap();
@@ -62,7 +62,7 @@ fn a_second_rollback_to_the_same_disks_skips_the_revisions_of_the_first() {
             }
             assert!(!second.is_skipped(disk.revision) && !second.is_skipped(second.revision));
             assert!(second.is_divergent(first.get_position()));
-            assert!(second.revision < 1 << 53, "revision {} is inexact as a double", second.revision);
+            assert!(second.revision < Revision(1 << 53), "revision {} is inexact as a double", second.revision);
         }
     }
 }
@@ -71,14 +71,14 @@ fn a_second_rollback_to_the_same_disks_skips_the_revisions_of_the_first() {
 fn a_skip_covers_the_entries_of_an_era_that_ended_before_its_verification() {
     for mut state in create_states() {
         let served = state.revision;
-        let _ = state.apply(2 * TERMS_PER_ERA, None);
+        let _ = state.apply(Term(2 * TERMS_PER_ERA), None);
         let state = recover_state(state, 3, HISTORY + SECOND_US);
         assert!(state.is_skipped(served + 1) && !state.is_skipped(served));
         // That skip may not have committed, unless its era was verified.
         for is_verified in [false, true] {
             let (mut state, skip) = (state.clone(), state.revision);
             let command = if is_verified { Command::VerifyHistory { era: 3 } } else { Command::BeginMembershipChange };
-            state.apply(3 * TERMS_PER_ERA, Some(command.into())).0.unwrap();
+            state.apply(Term(3 * TERMS_PER_ERA), Some(command.into())).0.unwrap();
             let state = recover_state(state, 4, HISTORY + 2 * SECOND_US);
             assert_eq!([0, 1, 2].map(|offset| state.is_skipped(skip + offset)), [!is_verified, !is_verified, true]);
         }
@@ -103,7 +103,7 @@ fn a_skip_is_void_without_a_recovery_when_repeated_and_below_level_3() {
         let mut tables = Tables::clone(&state);
         tables.feature_level = LEVEL_2;
         let mut state = State::from(tables);
-        let _ = state.apply(2 * TERMS_PER_ERA, None);
+        let _ = state.apply(Term(2 * TERMS_PER_ERA), None);
         assert!(!state.is_skip_due());
         assert_eq!(skip_revisions(&mut state, 2, time), Err(Refusal::Void));
     }
@@ -112,9 +112,9 @@ fn a_skip_is_void_without_a_recovery_when_repeated_and_below_level_3() {
 #[test]
 fn a_skip_beyond_the_id_of_a_first_history_is_no_restore() {
     let mut state = State::from(Tables::new(86_400 * SECOND_US, LEASE));
-    (0..10).for_each(|_| drop(state.apply(TERMS_PER_ERA, None)));
+    (0..10).for_each(|_| drop(state.apply(Term(TERMS_PER_ERA), None)));
     let state = recover_state(state, 2, HISTORY);
-    assert!(state.revision > state.history && !state.is_restored_history());
+    assert!(state.revision > Revision(state.history) && !state.is_restored_history());
     let [_, restored] = create_states();
     assert!(recover_state(restored, 2, HISTORY + SECOND_US).is_restored_history());
 }

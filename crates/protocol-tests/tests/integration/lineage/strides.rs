@@ -3,13 +3,14 @@
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::lineage::TERM_STRIDE;
+use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::command::{Author, Idempotency, Outcome, Request};
 use epochwall_state::{AuditNote, AuditScope, BulkEdit, Decision, HISTORY_LIMIT, VmEdit};
 
 use super::skips::{HISTORY, SECOND_US, create_states, recover_state};
 use super::*;
 
-const RECOVERY_ERA: u64 = RECOVERY_TERM / TERMS_PER_ERA;
+const RECOVERY_ERA: u64 = RECOVERY_TERM.0 / TERMS_PER_ERA;
 
 pub fn build_audited_request(key: u128, command: Command) -> Request {
     let (method, path, body) = Default::default();
@@ -54,8 +55,8 @@ fn epoch_of_a_lost_write_does_not_match_a_surviving_write() {
         let cutover = Command::FinishMigration { id: parse_id("vm"), epoch, decision: Decision::Cutover };
         state.apply(RECOVERY_TERM, Some(cutover.into())).0
     };
-    assert!(cut_over(lost.revision).is_err(), "the epoch of a lost write matches");
-    assert_eq!(cut_over(surviving.revision).unwrap().epoch, surviving.epoch);
+    assert!(cut_over(Epoch::from_revision(lost.revision)).is_err(), "the epoch of a lost write matches");
+    assert_eq!(cut_over(Epoch::from_revision(surviving.revision)).unwrap().epoch, surviving.epoch);
 }
 
 #[test]
@@ -96,9 +97,9 @@ fn longest_tail_shares_no_revision_with_any_later_term_after_repeated_elections(
     };
     (1..TERM_STRIDE).for_each(|_| append_entry(&mut tail, TERM));
     // The tail's node wins two elections of three, and commits nothing. Every other log lacks the tail.
-    for term in TERM + 1..TERM + 30 {
-        append_entry(&mut if term % 3 == 0 { common.clone() } else { tail.clone() }, term);
-        if term % 3 != 0 {
+    for term in (1..30).map(|offset| TERM + offset) {
+        append_entry(&mut if term.0 % 3 == 0 { common.clone() } else { tail.clone() }, term);
+        if term.0 % 3 != 0 {
             let _ = tail.apply(term, None);
         }
     }
@@ -110,7 +111,7 @@ fn first_entries_of_an_era_differ_and_count_only_its_own_terms() {
     for state in create_states() {
         for term_count in [1, 2, TERMS_PER_ERA - 1] {
             let mut next = state.clone();
-            let _ = next.apply(era_start + term_count, None);
+            let _ = next.apply(Term(era_start + term_count), None);
             assert_eq!(next.revision, state.revision + term_count * TERM_STRIDE);
             assert_eq!(next.find_first_entry_of_era(), next.revision);
         }
@@ -120,8 +121,8 @@ fn first_entries_of_an_era_differ_and_count_only_its_own_terms() {
 #[test]
 fn stride_beyond_the_id_of_a_first_history_is_no_restore_and_a_restore_forgets_the_strides() {
     let mut state = State::from(Tables::new(SECOND_US, LEASE));
-    let _ = state.apply(1000, None);
-    assert!(state.revision > state.history && !state.is_restored_history());
+    let _ = state.apply(Term(1000), None);
+    assert!(state.revision > Revision(state.history) && !state.is_restored_history());
     assert!(state.start_history(HISTORY).is_restored_history());
 }
 
@@ -129,9 +130,9 @@ fn stride_beyond_the_id_of_a_first_history_is_no_restore_and_a_restore_forgets_t
 fn request_that_outlasts_a_recovery_takes_effect_only_after_the_skip() {
     let [mut state, _] = create_states();
     let request = build_audited_request(1, put_policy("acme.web", [1]));
-    assert_eq!(state.apply(2 * TERMS_PER_ERA, Some(request.clone())).0, Err(Refusal::SkipPending));
+    assert_eq!(state.apply(Term(2 * TERMS_PER_ERA), Some(request.clone())).0, Err(Refusal::SkipPending));
     let mut state = recover_state(state, 2, HISTORY + SECOND_US);
-    let revision = state.apply(2 * TERMS_PER_ERA, Some(request)).0.unwrap().revision;
+    let revision = state.apply(Term(2 * TERMS_PER_ERA), Some(request)).0.unwrap().revision;
     let sequence = state.audit.get_last_sequence();
     // The write shows that the skip had committed, although its era is never verified.
     let state = recover_state(state, 3, HISTORY + 2 * SECOND_US);

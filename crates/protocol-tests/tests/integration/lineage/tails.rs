@@ -22,7 +22,7 @@ fn a_host_of_a_later_term_gets_no_lease_and_stops_the_history() {
         // A host that has long been silent would be barred at once.
         assert!((0..).zip(sessions).all(|(host, session)| world.renew(
             host,
-            session,
+            session.0,
             world.get_state().get_position()
         )));
         let survived = fork_log(&mut world);
@@ -31,10 +31,10 @@ fn a_host_of_a_later_term_gets_no_lease_and_stops_the_history() {
         assert!(lost.revision < contained.revision);
         world.elect(survived, RECOVERY_TERM);
         world.run_for(LEASE / 10);
-        assert!(world.renew(0, sessions[0], contained) && !world.is_stopped());
+        assert!(world.renew(0, sessions[0].0, contained) && !world.is_stopped());
         match is_reported {
             true => world.report(1, lost),
-            false => assert!(!world.renew(1, sessions[1], lost)),
+            false => assert!(!world.renew(1, sessions[1].0, lost)),
         }
         world.run_for(LEASE / 10);
         assert!(world.is_stopped());
@@ -57,7 +57,7 @@ fn an_entry_of_the_tail_has_another_body_key_than_the_lost_one_at_its_revision()
     let common = start_world_at_level_3().get_state().clone();
     let [lost_key, tail_key] = [(TERM + 1, TERM + 1), (TERM, RECOVERY_TERM)].map(|(term, last_term)| {
         let mut state = common.clone();
-        state.apply(term, Some(put_policy("acme.db", [term.az::<u32>() + 10]).into())).0.unwrap();
+        state.apply(term, Some(put_policy("acme.db", [term.0.az::<u32>() + 10]).into())).0.unwrap();
         let _ = state.apply(last_term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
         let (_, changed) = state.apply(last_term, Some(put_vm("vm", &["acme.web", "acme.db"]).into()));
@@ -83,7 +83,7 @@ fn terms_survive_the_encodings_of_release_0_2() {
     assert_eq!(postcard::from_bytes(&bytes).as_ref(), Ok(lineage));
     // Release 0.2 reads the first field as the ended eras, and must find the same end of era 0.
     let ended_eras: Vec<(u64, u64)> = postcard::from_bytes(&bytes).unwrap();
-    assert_eq!(Vec::from_iter(ended_eras.into_iter().filter(|&(_, last)| last > 0)), [(0, position.revision)]);
+    assert_eq!(Vec::from_iter(ended_eras.into_iter().filter(|&(_, last)| last > 0)), [(0, position.revision.0)]);
 }
 
 /// Restarts every witness, and returns the registrations that the leader would propose.
@@ -110,7 +110,7 @@ fn a_witness_that_the_tail_registers_renews_no_lapsed_lease_before_the_verificat
     for (commit_term, is_renewal_expected) in [(TERM, true), (RECOVERY_TERM, false)] {
         let mut world = World::start();
         let (session, position) = (world.get_state().get_session_id(0).unwrap(), world.get_state().get_position());
-        assert!(world.renew(0, session, position));
+        assert!(world.renew(0, session.0, position));
         let registrations = restart_witnesses(&mut world);
         world.node.record_raft_term(commit_term);
         registrations.into_iter().for_each(|command| world.commit(command));
@@ -119,7 +119,7 @@ fn a_witness_that_the_tail_registers_renews_no_lapsed_lease_before_the_verificat
         world.recover();
         world.run_for(LEASE / 10);
         assert!(world.get_suspension().is_some() && world.witnesses.iter().all(Witness::is_member));
-        assert_eq!(world.renew(0, session, position), is_renewal_expected, "commit_term={commit_term}");
+        assert_eq!(world.renew(0, session.0, position), is_renewal_expected, "commit_term={commit_term}");
         world.report_every_session();
         world.run_for(2 * LEASE);
         assert_eq!(world.get_suspension(), None);

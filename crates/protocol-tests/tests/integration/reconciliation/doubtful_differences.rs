@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges};
-use epochwall_protocol::{HistoryId, HostIndex, Term};
+use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, Term};
 use epochwall_state::command::{Command, LostWrite, Refusal};
 use epochwall_state::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
 use epochwall_state::reconciliation::{Comparison, DifferenceKind, Obstacle};
@@ -60,7 +60,7 @@ fn reload_snapshot(tables: &Tables) -> State {
 }
 
 pub(super) fn restore_state(source: &State, history: HistoryId) -> Fixture {
-    Fixture { state: reload_snapshot(&source.clone().start_history(history)), first_epoch: history }
+    Fixture { state: reload_snapshot(&source.clone().start_history(history)), first_epoch: Epoch(history) }
 }
 
 /// Returns the state after `commands`, which the fixture's backup lacks.
@@ -71,7 +71,7 @@ fn apply_commands(term: Term, commands: impl IntoIterator<Item = Command>) -> St
 }
 
 pub(super) fn lose_commands(commands: impl IntoIterator<Item = Command>) -> (Fleet, Fixture) {
-    (Fleet::default().record_history(&apply_commands(TERM, commands)), restore_state(&Fixture::new().state, HISTORY))
+    (Fleet::default().record_history(&apply_commands(TERM, commands)), restore_state(&Fixture::new().state, HISTORY.0))
 }
 
 fn edit_vm(edit: VmEdit, tenant: Option<&str>) -> Command {
@@ -88,7 +88,7 @@ fn get_web_policy() -> DependencyId {
 
 fn list_lost_commands() -> [Command; 4] {
     [
-        place_vm("vm", 1, 7),
+        place_vm("vm", 1, Epoch(7)),
         edit_vm(build_quarantine(&["acme.db"]), None),
         put_policy("acme.web", [5]),
         Command::SetFleetPolicies { policies: vec![parse_id("acme.db")] },
@@ -105,7 +105,7 @@ fn reuse_revisions(term: Term) -> State {
 #[test]
 fn revisions_that_a_later_era_reused_hide_no_lost_write() {
     let fleet = Fleet::default().record_history(&apply_commands(TERM, list_lost_commands()));
-    let fixture = restore_state(&reuse_revisions(TERMS_PER_ERA), HISTORY);
+    let fixture = restore_state(&reuse_revisions(Term(TERMS_PER_ERA)), HISTORY.0);
     assert_eq!(fleet.list_differences(&fixture), [(Moved, None)]);
     let spec = fleet.compare(&fixture).list_differences().remove(0).spec.unwrap();
     assert_eq!(spec.operator_policies, [parse_id("acme.db")]);
@@ -119,7 +119,7 @@ fn uncommitted_tail_of_the_source_hides_no_lost_write() {
     let mut lost = lower_to_level_3(Fixture::new().state);
     list_lost_commands().into_iter().for_each(|command| _ = lost.apply(TERM + 1, Some(command.into())).0.unwrap());
     let fleet = Fleet::default().record_history(&lost);
-    let fixture = restore_state(&reuse_revisions(TERM), HISTORY);
+    let fixture = restore_state(&reuse_revisions(TERM), HISTORY.0);
     assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
     assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
     assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
@@ -128,48 +128,51 @@ fn uncommitted_tail_of_the_source_hides_no_lost_write() {
 #[test]
 fn lost_write_is_blocked_if_the_source_served_in_a_later_era() {
     let fleet = Fleet::default().record_history(&apply_commands(TERM, list_lost_commands()));
-    let fixture = restore_state(&apply_commands(TERMS_PER_ERA, [Command::VerifyHistory { era: 1 }]), HISTORY);
+    let fixture = restore_state(&apply_commands(Term(TERMS_PER_ERA), [Command::VerifyHistory { era: 1 }]), HISTORY.0);
     assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
 }
 
 #[test]
 fn mistaken_restore_of_an_older_backup_does_not_revert_the_newer_one() {
     let newest = apply_commands(TERM, list_lost_commands());
-    let mistake = restore_state(&Fixture::new().state, HISTORY);
+    let mistake = restore_state(&Fixture::new().state, HISTORY.0);
     let fleet = Fleet::default().record_history(&newest).record_history(&mistake.state);
-    let fixture = restore_state(&newest, 2 * HISTORY);
+    let fixture = restore_state(&newest, 2 * HISTORY.0);
     assert_eq!(fleet.list_differences(&fixture), []);
     assert_eq!(fleet.list_outdated(&fixture), []);
 }
 
 #[test]
 fn second_restore_lists_the_lost_writes_of_both_histories() {
-    let (fleet, mut first) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    let (fleet, mut first) = lose_commands([put_vm("new", &[]), place_vm("new", 1, Epoch::ZERO)]);
     first.accept(edit_vm(build_quarantine(&["acme.db"]), None));
     let fleet = fleet.record_history(&first.state);
     let blocked = |kind| (kind, Some(Obstacle::RepeatedRestore));
-    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY);
+    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY.0);
     assert_eq!(fleet.list_differences(&fixture), [blocked(Created), blocked(Changed)]);
     // The source is a history that was never reconciled, and its answers stay in force.
-    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY)), [blocked(Created)]);
+    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY.0)), [blocked(Created)]);
     let _ = first.state.apply(TERM, Some(delete_vm("new").into()));
-    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY)), []);
+    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY.0)), []);
 }
 
 #[test]
 fn restarted_history_keeps_its_source() {
     let (fleet, mut fixture) = lose_commands(list_lost_commands());
-    fixture.accept(Command::RestartHistory { history: 2 * HISTORY });
+    fixture.accept(Command::RestartHistory { history: 2 * HISTORY.0 });
     assert_eq!(Vec::from_iter(fixture.state.restore_sources.iter().map(|source| source.history)), [1]);
     assert_eq!(fleet.list_differences(&fixture), [(Moved, None)]);
 }
 
 #[test]
 fn absence_is_no_deletion() {
-    let (mut fleet, fixture) = lose_commands([place_vm("vm", 1, 7)]);
+    let (mut fleet, fixture) = lose_commands([place_vm("vm", 1, Epoch(7))]);
     fleet.0.insert(
         1,
-        vec![HistoryInventory { position: Position { revision: 8, ..fleet.0[&0][0].position }, ..Default::default() }],
+        vec![HistoryInventory {
+            position: Position { revision: Revision(8), ..fleet.0[&0][0].position },
+            ..Default::default()
+        }],
     );
     assert_eq!(fleet.list_differences(&fixture), [(Deleted, Some(Obstacle::Unclaimed))]);
 }
@@ -191,7 +194,7 @@ fn write_that_changes_nothing_is_kept() {
 
 #[test]
 fn deletion_that_finds_nothing_is_kept() {
-    let (fleet, mut fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    let (fleet, mut fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, Epoch::ZERO)]);
     assert_eq!(fleet.list_differences(&fixture), [(Created, None)]);
     let (result, _) = fixture.state.apply(TERM, Some(delete_vm("new").into()));
     assert_eq!(result, Err(Refusal::VmNotFound(parse_id("new"))));
@@ -202,7 +205,7 @@ fn deletion_that_finds_nothing_is_kept() {
 #[test]
 fn later_write_of_another_field_or_of_the_placement_hides_no_quarantine() {
     let (fleet, mut fixture) = lose_commands(list_lost_commands());
-    fixture.accept(place_vm("vm", 1, HISTORY));
+    fixture.accept(place_vm("vm", 1, Epoch::from_revision(HISTORY)));
     assert_eq!(fleet.list_differences(&fixture), [(Changed, None)]);
     fixture.accept(edit_vm(VmEdit { policies: Some(Vec::new()), ..build_quarantine(&[]) }, Some("acme")));
     assert_eq!(fleet.list_differences(&fixture), [(Changed, Some(Obstacle::ChangedSinceRestore))]);
@@ -227,7 +230,7 @@ fn edit_of_one_nic_hides_no_lost_change_of_another_nic_or_field() {
     let edited_nics: &[_] = &[("a", false, true), ("b", false, false), ("c", false, false)];
     let merged_nics = &[("a", true, true), ("b", true, false), ("d", true, false)];
     for is_loss_accepted in [false, true] {
-        let mut fixture = restore_state(&apply_commands(TERM, [set_nics(backup_nics)]), HISTORY);
+        let mut fixture = restore_state(&apply_commands(TERM, [set_nics(backup_nics)]), HISTORY.0);
         for nics in [backup_nics, edited_nics, edited_nics] {
             fixture.accept(set_nics(nics));
             fixture.state = reload_snapshot(&fixture.state);
@@ -260,7 +263,7 @@ fn edit_of_a_nic_answers_exactly_the_fields_that_it_gives() {
     for backup_length in [1, 0] {
         let fleet = Fleet::default().record_history(&apply_commands(TERM, lost_commands()));
         let mut fixture =
-            restore_state(&apply_commands(TERM, lost_commands().into_iter().take(backup_length)), HISTORY);
+            restore_state(&apply_commands(TERM, lost_commands().into_iter().take(backup_length)), HISTORY.0);
         fixture.accept(set_flags(Some(true), None));
         fixture.state = reload_snapshot(&fixture.state);
         let [(_, nic)] =
@@ -308,7 +311,7 @@ fn patch_hides_no_lost_rule() {
 
 #[test]
 fn reconciled_claim_hides_no_newer_claim_of_a_late_host() {
-    let early_commands = || [put_vm("new", &["acme.web"]), place_vm("new", 1, 0)];
+    let early_commands = || [put_vm("new", &["acme.web"]), place_vm("new", 1, Epoch::ZERO)];
     let (mut fleet, mut fixture) = lose_commands(early_commands());
     fleet.0.remove(&2);
     let edit = VmEdit { policies: Some(vec![parse_id("acme.web")]), ..*super::build_edit() };
@@ -336,7 +339,7 @@ fn reconciled_claim_hides_no_newer_claim_of_a_late_host() {
 
 #[test]
 fn host_whose_lease_ended_before_the_history_is_outdated() {
-    let (mut fleet, fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    let (mut fleet, fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, Epoch::ZERO)]);
     // With leases of 6 s, the hosts renew every 2 s, so one outage ends their leases within 2 s of each other.
     for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
         for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
@@ -358,7 +361,7 @@ fn later_restore_names_a_host_until_a_reconciliation_is_finished() {
     }
     let fleet = fleet.record_history(&first.state);
     let list_hosts =
-        |source: &State| Vec::from_iter(fleet.compare(&restore_state(source, 2 * HISTORY)).list_outdated_hosts());
+        |source: &State| Vec::from_iter(fleet.compare(&restore_state(source, 2 * HISTORY.0)).list_outdated_hosts());
     assert_eq!(list_hosts(&first.state), [0]);
     first.accept(Command::FinishReconciliation);
     assert_eq!(list_hosts(&first.state), [0; 0]);
@@ -369,7 +372,7 @@ fn host_without_a_session_in_a_later_history_is_outdated() {
     let (fleet, first) = lose_commands(list_lost_commands());
     let mut fleet = fleet.record_history(&first.state);
     fleet.0.get_mut(&2).unwrap().pop();
-    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY);
+    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY.0);
     assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), [2]);
 }
 
@@ -377,9 +380,9 @@ fn host_without_a_session_in_a_later_history_is_outdated() {
 fn source_that_never_served_needs_no_inventory() {
     let (mut fleet, mut first) = lose_commands(list_lost_commands());
     fleet.0.get_mut(&2).unwrap().clear();
-    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY)).list_hosts_without_inventory(), [2]);
+    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY.0)).list_hosts_without_inventory(), [2]);
     first.accept(Command::VerifyHistory { era: 0 });
-    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY)).list_hosts_without_inventory(), [0, 1, 2]);
+    assert_eq!(fleet.compare(&restore_state(&first.state, 2 * HISTORY.0)).list_hosts_without_inventory(), [0, 1, 2]);
 }
 
 /// Applies each difference as a confirmed plan does.
@@ -408,7 +411,7 @@ fn reconciled_value_outranks_the_claims_of_earlier_histories() {
             fixture.accept(place_vm("vm", host, fixture.state.vms["vm"].latest_epoch));
             fixture.accept(edit_vm(build_quarantine(policies), None));
             fleet = fleet.record_history(&fixture.state);
-            fixture = restore_state(&backup, restore_count * HISTORY);
+            fixture = restore_state(&backup, restore_count * HISTORY.0);
             let obstacle = (uses_first_backup && restore_count > 1).then_some(Obstacle::RepeatedRestore);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, obstacle)]);
             apply_differences(&fleet, &mut fixture);
@@ -420,16 +423,16 @@ fn reconciled_value_outranks_the_claims_of_earlier_histories() {
 
 #[test]
 fn later_restore_hides_no_late_claim_of_an_earlier_history() {
-    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, 7)]);
+    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, Epoch(7))]);
     apply_differences(&fleet, &mut fixture);
     let lost_epoch = fleet.0[&1][0].vms[0].epoch;
-    let (late_fleet, _) = lose_commands([place_vm("vm", 1, 7), place_vm("vm", 2, lost_epoch)]);
+    let (late_fleet, _) = lose_commands([place_vm("vm", 1, Epoch(7)), place_vm("vm", 2, lost_epoch)]);
     fleet.0.insert(2, late_fleet.0[&2].clone());
     for restore_count in [2, 3] {
         let backup = reload_snapshot(&fixture.state);
         fixture.accept(put_vm("unplaced", &[]));
         fleet = fleet.record_history(&fixture.state);
-        fixture = restore_state(&backup, restore_count * HISTORY);
+        fixture = restore_state(&backup, restore_count * HISTORY.0);
         assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::EarlierReconciliation))]);
     }
 }
@@ -448,12 +451,12 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
                 let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
                 inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
             }
-            fixture = restore_state(&backup, restore_count * HISTORY);
+            fixture = restore_state(&backup, restore_count * HISTORY.0);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);
             assert_eq!(fleet.compare(&fixture).list_outdated_hosts().len(), if is_expired { 2 } else { 0 });
             // A second restore of the same backup lacks the same changes.
             let repeated_fleet = Fleet(fleet.0.clone()).record_history(&fixture.state);
-            let repeated = restore_state(&backup, restore_count * HISTORY + HISTORY / 2);
+            let repeated = restore_state(&backup, restore_count * HISTORY.0 + HISTORY.0 / 2);
             assert_eq!(repeated_fleet.compare(&repeated).list_outdated_hosts().len(), if is_expired { 2 } else { 0 });
             apply_differences(&fleet, &mut fixture);
             fixture.accept(Command::FinishReconciliation);
@@ -464,7 +467,7 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
 #[test]
 fn rival_claim_advises_no_plan_that_the_store_refuses() {
     let add_nic = |id| edit_nics(&[], Some(id), VmEdit::default());
-    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, 7), add_nic("a")]);
+    let (mut fleet, mut fixture) = lose_commands([place_vm("vm", 1, Epoch(7)), add_nic("a")]);
     fleet.0.insert(0, lose_commands([]).0.0[&0].clone());
     let rival = [(Moved, Some(Obstacle::RivalHost(parse_id(HOSTS[0]))))];
     fixture.accept(edit_vm(build_quarantine(&["acme.db"]), None));

@@ -1,5 +1,6 @@
 //! The tokens, the acceptance and the held sessions of a restored state.
 
+use epochwall_protocol::Epoch;
 use epochwall_protocol::messages::SerialSummary;
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables, Token, TokenRole};
@@ -22,7 +23,7 @@ fn list_working_tokens(state: &State) -> Vec<&str> {
 fn restore_suspends_every_token_until_it_is_approved() {
     let mut source = Fixture::new();
     ["a", "b", "c"].into_iter().zip(1..).for_each(|(id, number)| _ = source.accept(create_token(id, number)));
-    let mut fixture = restore_state(&source.state, HISTORY);
+    let mut fixture = restore_state(&source.state, HISTORY.0);
     assert_eq!(list_working_tokens(&fixture.state), [""; 0]);
     assert_eq!(fixture.refuse(create_token("a", 9)), Refusal::TokenExists(parse_id("a")));
     fixture.accept(create_token("new", 9));
@@ -33,7 +34,7 @@ fn restore_suspends_every_token_until_it_is_approved() {
     fixture.accept(Command::ApproveToken { id: parse_id("b") });
     assert_eq!(list_working_tokens(&fixture.state), ["b", "new"]);
 
-    let mut second = restore_state(&fixture.state, 2 * HISTORY);
+    let mut second = restore_state(&fixture.state, 2 * HISTORY.0);
     second.accept(Command::ApproveSuspendedTokens);
     assert_eq!(list_working_tokens(&second.state), ["b", "c", "new"]);
     fixture.accept(Command::RevokeSuspendedTokens);
@@ -45,11 +46,11 @@ fn restore_suspends_every_token_until_it_is_approved() {
 fn restarted_history_keeps_its_review() {
     let mut source = Fixture::new();
     source.accept(create_token("old", 1));
-    let mut tables = source.state.clone().start_history(HISTORY);
+    let mut tables = source.state.clone().start_history(HISTORY.0);
     tables.hold_sessions();
-    let mut fixture = Fixture { state: tables.into(), first_epoch: HISTORY };
+    let mut fixture = Fixture { state: tables.into(), first_epoch: Epoch::from_revision(HISTORY) };
     fixture.accept(create_token("new", 2));
-    fixture.accept(Command::RestartHistory { history: 1000 * HISTORY });
+    fixture.accept(Command::RestartHistory { history: 1000 * HISTORY.0 });
     assert_eq!((list_working_tokens(&fixture.state), fixture.state.suspended_tokens.len()), (vec!["new"], 1));
     assert_eq!(fixture.state.find_unaccepted_restore(), Some(source.state.revision));
     assert!(fixture.state.are_sessions_held());
@@ -58,7 +59,7 @@ fn restarted_history_keeps_its_review() {
 #[test]
 fn pending_acceptance_outlasts_any_number_of_deletions() {
     assert_eq!(Fixture::new().refuse(Command::AcceptLostChanges), Refusal::NotRestored);
-    let mut fixture = restore_state(&Fixture::new().state, HISTORY);
+    let mut fixture = restore_state(&Fixture::new().state, HISTORY.0);
     fixture.accept(Command::FinishReconciliation);
     for number in 0..=100_000 {
         let _ = fixture.state.apply(TERM, Some(delete_vm(&format!("absent-{number}")).into()));
@@ -67,15 +68,15 @@ fn pending_acceptance_outlasts_any_number_of_deletions() {
     assert_eq!(fixture.state.find_unaccepted_restore(), Some(BACKUP));
     fixture.accept(Command::AcceptLostChanges);
     assert_eq!(fixture.state.find_unaccepted_restore(), None);
-    assert!(restore_state(&fixture.state, 1000 * HISTORY).state.find_unaccepted_restore().is_some());
+    assert!(restore_state(&fixture.state, 1000 * HISTORY.0).state.find_unaccepted_restore().is_some());
 }
 
 #[test]
 fn no_session_opens_while_they_are_held() {
-    let mut tables = Fixture::new().state.start_history(HISTORY);
+    let mut tables = Fixture::new().state.start_history(HISTORY.0);
     tables.hold_sessions();
     let state = Tables::read_snapshot(&mut &encode_snapshot(&tables)[..]).unwrap().into();
-    let mut fixture = Fixture { state, first_epoch: HISTORY };
+    let mut fixture = Fixture { state, first_epoch: Epoch::from_revision(HISTORY) };
     fixture.accept(Command::AcceptLostChanges);
     assert_eq!(fixture.refuse(open_session(0, 9, &[])), Refusal::Void);
     fixture.accept(Command::ReleaseSessions);

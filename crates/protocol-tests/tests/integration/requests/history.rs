@@ -1,6 +1,7 @@
 //! The budget of a tenant's histories.
 
 use super::*;
+use epochwall_protocol::Epoch;
 
 const POLICY_COUNT: u32 = 100;
 
@@ -29,7 +30,7 @@ fn older_versions_share_a_budget_and_each_policy_keeps_its_last_edit() {
         assert!(edit.delta.added.ptr_eq(&policy.content));
     }
 
-    let mut restored = Fixture { state: restore_state(&fixture.state), first_epoch: 0 };
+    let mut restored = Fixture { state: restore_state(&fixture.state), first_epoch: Epoch::ZERO };
     for fixture in [&mut fixture, &mut restored] {
         (0..20).for_each(|index| _ = fixture.accept(put_policy(&format!("acme.p{index}"), 0..3000)));
     }

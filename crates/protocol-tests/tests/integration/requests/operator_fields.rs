@@ -1,5 +1,6 @@
 //! What only an operator may change, and the partial and conditional writes of VMs.
 
+use epochwall_protocol::Revision;
 use epochwall_state::{BulkEdit, PolicyWrite, VmEdit};
 
 use super::*;
@@ -61,9 +62,9 @@ fn bulk_edit_is_refused_whole_if_an_item_changed_or_is_missing() {
     assert!(matches!(fixture.refuse(conditional.clone()), Refusal::ItemVersionMismatch { kind: "VM", .. }));
     fixture.accept(delete_vm("vm"));
     fixture.accept(retire_grant("vm", fixture.first_epoch));
-    assert!(matches!(fixture.refuse(conditional), Refusal::ItemVersionMismatch { actual: 0, .. }));
+    assert!(matches!(fixture.refuse(conditional), Refusal::ItemVersionMismatch { actual: Revision::ZERO, .. }));
     assert_eq!(fixture.refuse(build_bulk(false, Vec::new())), Refusal::VmNotFound(vm));
-    let bulk = BulkEdit { expected_policy_versions: vec![(parse_id("new"), 0)], ..BulkEdit::default() };
+    let bulk = BulkEdit { expected_policy_versions: vec![(parse_id("new"), Revision::ZERO)], ..BulkEdit::default() };
     assert!(matches!(fixture.refuse(Command::EditBulk(bulk)), Refusal::ItemVersionMismatch { kind: "policy", .. }));
 }
 

@@ -2,6 +2,7 @@
 
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, Reference};
+use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::*;
 
@@ -26,7 +27,7 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
     changes.vms = vms.iter().map(|id| (parse_id(id), changes.vms[0].1.clone())).collect();
     changes.references = list_references(set_count);
     for reference in &changes.references[0].1 {
-        let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: 5, token: [7; 16] };
+        let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: Revision(5), token: [7; 16] };
         changes.dependencies.push(Announcement { body, source: ContentSource::Body, revocations: Default::default() });
     }
     fixture.send_changes(changes);

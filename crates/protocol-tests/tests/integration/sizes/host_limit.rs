@@ -1,5 +1,6 @@
 //! The limit on the size of one host's VMs.
 
+use epochwall_protocol::Epoch;
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{BulkEdit, State, Tables, VmEdit};
 
@@ -29,7 +30,7 @@ fn write_that_enlarges_a_full_host_is_refused_and_the_host_can_shrink() {
     fixture.state = State::from(Tables::clone(&fixture.state));
 
     fixture.accept(put_vm("unplaced", &[]));
-    assert_refused(&mut fixture, place_vm("unplaced", 2, 0));
+    assert_refused(&mut fixture, place_vm("unplaced", 2, Epoch::ZERO));
     assert_refused(&mut fixture, prepare_migration("vm", 2));
     assert_refused(&mut fixture, add_address("last"));
     fixture.accept(put_vm("last", &["acme.web"]));

@@ -6,6 +6,7 @@ use epochwall_address_set::AddressSet;
 use epochwall_agent_core::TransferAdmission;
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{GrantState, *};
+use epochwall_protocol::{Epoch, Revision};
 
 use super::agent::{append_reference_edit, list_references, load_named_vms};
 use super::count_allocated_bytes;
@@ -65,13 +66,16 @@ fn work_of_a_new_set_in_one_event_does_not_grow_with_the_vms() {
         let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT + 1);
         let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
         let id = DependencyId::Set(parse_id(&format!("acme.s{SET_COUNT:05}")));
-        let body = BodyKey { id, revision: 5, token: [7; 16] };
+        let body = BodyKey { id, revision: Revision(5), token: [7; 16] };
         changes.dependencies.push(Announcement { body, source: ContentSource::Body, revocations: Default::default() });
         fixture.send_effect(effect);
         (0..vm_count).for_each(|_| fixture.run_timer());
         let (link, key) = fixture.take_only_fetch();
-        let body =
-            Body { key, rules: Some((5, Content::Addresses(AddressSet::default()))), revocations: Default::default() };
+        let body = Body {
+            key,
+            rules: Some((Revision(5), Content::Addresses(AddressSet::default()))),
+            revocations: Default::default(),
+        };
         let size_bytes = count_allocated_bytes(|| fixture.receive(link, RelayToAgent::Body(body)));
         finish_update(&mut fixture);
         assert_eq!(fixture.gates.len(), vm_count);
@@ -87,7 +91,7 @@ fn edit_reaches_every_staged_vm_in_one_event_without_a_new_gate() {
         fixture.edit_policy(&[], &[2]);
         assert_eq!(fixture.get_report().get_enforced_revision(), fixture.revision);
         assert_eq!(fixture.replacement_count, if is_source { 80 } else { 0 });
-        let staged_version = fixture.agent.get_staged_version(&parse_id("vm-040"), STAGED_EPOCH);
+        let staged_version = fixture.agent.get_staged_version(&parse_id("vm-040"), Epoch(STAGED_EPOCH));
         assert_eq!(staged_version, (!is_source).then_some(fixture.revision));
     }
 }
@@ -231,7 +235,7 @@ const STAGED_EPOCH: u64 = 9;
 fn send_staged_views(fixture: &mut AgentFixture, vm_count: usize, is_source: bool) {
     let mut view = fixture.describe_vm("vm-000", &[POLICY]).vms.remove(0).1;
     let peer = Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() };
-    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    view.grants.push(GrantView { epoch: Epoch(STAGED_EPOCH), state: GrantState::Staged, peer: None });
     view.grants[usize::from(is_source)].peer = Some(peer);
     let vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index:03}")), view.clone())).collect();
     fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
@@ -272,7 +276,7 @@ fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
 fn target_defers_its_staged_vms_after_a_takeover() {
     let mut successor = load_staged_vms(80, false).resume_successor();
     successor.finish_build(&[1]);
-    assert_eq!(successor.agent.get_staged_version(&parse_id("vm-079"), STAGED_EPOCH), Some(11));
+    assert_eq!(successor.agent.get_staged_version(&parse_id("vm-079"), Epoch(STAGED_EPOCH)), Some(Revision(11)));
     assert!(successor.agent.get_next_deadline() <= successor.now, "no VM is deferred");
 }
 
@@ -283,8 +287,8 @@ fn release_closes_a_deferred_gate_in_the_same_event() {
     // The middle one is not among the next VMs to be updated.
     let deferred_vms = Vec::from_iter(fixture.gates.iter().filter(|(_, gate)| gate.0 < fixture.revision));
     let (vm, version) = (deferred_vms[35].0.clone(), deferred_vms[35].1.0);
-    fixture.agent.handle_peer_version(&vm, STAGED_EPOCH, Some(version));
-    fixture.agent.release_for_cutover(&vm, STAGED_EPOCH, fixture.now).unwrap();
+    fixture.agent.handle_peer_version(&vm, Epoch(STAGED_EPOCH), Some(version));
+    fixture.agent.release_for_cutover(&vm, Epoch(STAGED_EPOCH), fixture.now).unwrap();
     fixture.poll();
     assert!(!fixture.gates.contains_key(&vm));
     assert_report_is_true(&fixture);
@@ -296,7 +300,8 @@ fn handoff_opens_a_deferred_gate_in_the_same_event() {
         let mut fixture = load_staged_vms(80, false);
         remove_reference(&mut fixture, 2);
         let (vm, version) = (parse_id(&format!("vm-{index:03}")), fixture.revision);
-        let handoff = Handoff { history: 1, vm: vm.clone(), epoch: STAGED_EPOCH, version, caveats: Default::default() };
+        let handoff =
+            Handoff { history: 1, vm: vm.clone(), epoch: Epoch(STAGED_EPOCH), version, caveats: Default::default() };
         let admission = fixture.agent.handle_handoff(7, &parse_id(HOSTS[1]), &handoff, fixture.now);
         assert_eq!(admission, TransferAdmission::Accepted);
         fixture.poll();
@@ -310,7 +315,7 @@ fn count_events_until_staged_version(mut fixture: AgentFixture, tenant: &str) ->
     let mut view = fixture.describe_vm(id.as_str(), &[POLICY]).vms.remove(0).1;
     view.tenant = parse_id(tenant);
     view.grants[0].peer = Some(Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() });
-    view.grants.push(GrantView { epoch: STAGED_EPOCH, state: GrantState::Staged, peer: None });
+    view.grants.push(GrantView { epoch: Epoch(STAGED_EPOCH), state: GrantState::Staged, peer: None });
     let mut effect = append_reference_edit(&mut fixture, 2, SET_COUNT - 2);
     let EffectKind::Rules(changes) = &mut std::sync::Arc::make_mut(&mut effect.effect).kind else { unreachable!() };
     changes.vms.push((id.clone(), view));
@@ -319,7 +324,7 @@ fn count_events_until_staged_version(mut fixture: AgentFixture, tenant: &str) ->
     for priority in 3..33 {
         remove_reference(&mut fixture, priority);
         assert_report_is_true(&fixture);
-        versions.push(fixture.agent.get_staged_version(&id, STAGED_EPOCH).unwrap());
+        versions.push(fixture.agent.get_staged_version(&id, Epoch(STAGED_EPOCH)).unwrap());
     }
     assert!(fixture.get_report().get_enforced_revision() + 25 > fixture.revision, "another VM is starved");
     versions.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap()

@@ -1,6 +1,7 @@
 //! A store node's work and messages for VMs that have many references or addresses.
 
 use epochwall_policy::{Description, Rule, RulePatch, RuleSet};
+use epochwall_protocol::Revision;
 use epochwall_protocol::messages::{VmSpec, *};
 use epochwall_state::command::{Author, Command, Refusal, Request};
 use epochwall_state::{BulkEdit, VmEdit};
@@ -35,7 +36,8 @@ fn load_large_vms(vm_count: usize) -> Command {
 
 /// Returns the host of each whole state that the primary relay has got since the last call.
 fn take_state_hosts(fixture: &mut LeaderFixture) -> Vec<u32> {
-    let states = fixture.take_sent().into_iter().filter(|&(link, _, previous, _)| link == PRIMARY && previous == 0);
+    let states =
+        fixture.take_sent().into_iter().filter(|&(link, _, previous, _)| link == PRIMARY && previous == Revision::ZERO);
     states.map(|(_, host, ..)| host).collect()
 }
 
@@ -76,12 +78,12 @@ fn bulk_edit_compares_the_version_of_each_vm_with_that_of_its_own_sets() {
     let build_command = |versions: [u64; 3]| {
         let ids = ["vm", "second", "unrelated"].map(parse_id);
         Command::EditBulk(BulkEdit {
-            expected_vm_versions: ids.into_iter().zip(versions).collect(),
+            expected_vm_versions: ids.into_iter().zip(versions.into_iter().map(Revision)).collect(),
             ..BulkEdit::default()
         })
     };
-    fixture.refuse(build_command([version, unrelated_version - 1, unrelated_version]));
-    fixture.accept(build_command([version, version, unrelated_version]));
+    fixture.refuse(build_command([version.0, (unrelated_version - 1).0, unrelated_version.0]));
+    fixture.accept(build_command([version.0, version.0, unrelated_version.0]));
 }
 
 #[test]
@@ -210,7 +212,7 @@ fn start_state_build() -> LeaderFixture {
     fixture
 }
 
-fn list_host_states(fixture: &LeaderFixture) -> Vec<(u64, &HostState)> {
+fn list_host_states(fixture: &LeaderFixture) -> Vec<(Revision, &HostState)> {
     let effects = fixture.deliveries.iter().map(|delivery| &delivery.effect);
     let states = effects.filter_map(|effect| match &effect.kind {
         EffectKind::Host(state) => Some((effect.revision, &**state)),
@@ -264,7 +266,10 @@ fn assert_chain_is_sent_in_parts(effect_count: usize) {
         let revisions =
             std::collections::BTreeSet::from_iter(fixture.deliveries.iter().map(|sent| sent.effect.revision));
         let expected_revision = last_revision.min(received + 256);
-        assert!(revisions.iter().copied().eq(received + 1..=expected_revision), "after {received}: {revisions:?}");
+        assert!(
+            revisions.iter().map(|revision| revision.0).eq(received.0 + 1..=expected_revision.0),
+            "after {received}: {revisions:?}"
+        );
         received = expected_revision;
         fixture.confirm(PRIMARY, &[0], received);
     }

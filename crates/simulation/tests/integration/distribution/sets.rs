@@ -1,6 +1,7 @@
 //! Changes of address sets, groups and fleet policies have the guarantees of a rule change.
 
 use epochwall_policy::{Action, Reference};
+use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::*;
 use epochwall_state::Decision;
@@ -161,7 +162,7 @@ fn revocation_at_any_step_of_a_migration_holds_on_the_target() {
     for (revocation, revocation_step) in list_revocations().iter().flat_map(|command| [command; 3].into_iter().zip(0..))
     {
         run_with_references(|scenario| {
-            let (source, target, mut epoch) = (scenario.source, scenario.target, 0);
+            let (source, target, mut epoch) = (scenario.source, scenario.target, Epoch::ZERO);
             scenario.require_full_availability();
             for step in 0..3 {
                 match step {
