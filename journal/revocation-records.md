@@ -66,8 +66,7 @@ would be wrong, and the script now checks that.
 With seed 7114 the script reported a closed gate on a host that had been killed while the store was suspended after a power loss. It took the store's outage to end one lease after the fault,
 3 s before the store served again. It now takes the first accepted write.
 
-**`--restore` fails.** With seed 7115, 2,038 permitted probes were dropped as `connection_revoked` after the restore. By reading, those VMs had a gap, and a restore prunes every record. Another
-13 replies passed through an entry that was opened before the restore, in an incarnation of the VM that the restored store lacks. Neither was traced.
+`--restore` failed with seed 7115, for the two causes in `table-gaps.md`.
 
 ## Cost
 

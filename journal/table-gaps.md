@@ -79,6 +79,18 @@ A random test on real processes revoked flows in 25 ways between crashes, migrat
 | The arrival named the host's role in the *latest* migration. A target that missed a cutover and the next staging was told that the VM had stayed, and kept an outdated copy without a gap | The migration record keeps the epoch at which the VM came to its source. An older table has a loss |
 | A store or relay of 0.3 sends no arrival, which meant a placement. A recovered source without a table, and a target with a final copy, then had no gap | A placement is explicit. Without an arrival, a table has a loss if it skips to another epoch, or if it is new, unless its VM is newer than the session and has no other grant. A loss for those too would drop the first queries of each new VM. Ignoring only a final copy that came without an arrival failed, since a host can have links to both releases |
 
+## Tables across a restore
+
+`history_load.py --seed 7115 --restore` forwarded 13 replies through the entries of a VM that was created after the backup, under the id of a restored one. A table passed to any VM that
+"already existed" at its label's revision. That identifies a VM within one history, but a restore brings back the deleted predecessor, which is older still. The label now holds the VM's
+first revision, in the field that held its specification's version, and another history needs an equal one. A label of 0.3 is equal only if its VM was never edited, and otherwise costs a loss.
+The simulation had missed it because a restore replaces the oracle's ledger, which also forgot the creation.
+
+The same run dropped 2,038 permitted probes. The load does not reconcile: it continues from the backup's hosts, which lack the tables, and each loss then follows its VM. Those drops are necessary, because
+the lost entries may have allowed and revoked any flow. The record check now excuses `connection_revoked` only for such a table, within one timeout, and where the reverse is denied.
+A first version took a cold move to end a loss, and reported 186 drops. But a live source hands its table on then too, with its gaps.
+An intact table gets no gap, with one exception: a host cannot tell a VM that a reconciliation creates from a new one with its id. The claim would have to carry the first revision through the plan to the store.
+
 ## Not done, and why
 
 | Idea | Why not |

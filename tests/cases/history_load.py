@@ -14,6 +14,7 @@ import argparse
 import asyncio
 import bisect
 import collections
+import functools
 import itertools
 import json
 import pickle
@@ -995,6 +996,26 @@ def apply_write(old, write, revision):
 # ---------------------------------------------------------------- judge
 
 
+RESTORE_STEP_PATHS = ("/v1/cluster/witness-sets/", "/v1/suspended-tokens/")
+CONNECTION_REVOKED = 5
+UDP_STREAM_TIMEOUT = 180
+# A suspension lasts one maximum lease, which is at least this long.
+MIN_SUSPENSION_DURATION = 5
+
+
+def apply_move(placement, move):
+    """Returns the VM's (host, staged target) after `move`, from those in `placement`."""
+    host, target = placement
+    return {
+        "place": (move["host"], None),
+        "bulk": (move["host"], target if move["host"] == host else None),
+        "migration": (host, move["host"]),
+        "cutover": (target or host, None),
+        "abort": (host, None),
+        "delete": (None, None),
+    }[move["kind"]]
+
+
 class Judge:
     def __init__(self, record):
         self.record, self.violations, self.counts = record, collections.defaultdict(list), collections.Counter()
@@ -1020,6 +1041,11 @@ class Judge:
         ]
         return f"{write['author']} {write['key']} {write['method']} {write['path']} if_match={write['if_match']} {write['body_start'][:90]} {attempts[-5:]}"
 
+    def is_restore_step(self, audit_record):
+        """With the token that a restore issues, the driver only attests the restore and approves the other tokens."""
+        authors = [f"operator-{restore['history']}" for restore in self.record["restores"]]
+        return audit_record["author"] in authors and audit_record["path"].startswith(RESTORE_STEP_PATHS)
+
     def replay_writes(self):
         audit, self.effective = {}, {}
         records = [item for _, item in sorted(self.record["audit"].items())]
@@ -1030,8 +1056,7 @@ class Judge:
             if (
                 item["author"].split("-")[0] in ("tenant", "operator", "orchestrator")
                 and "-" in item["author"]
-                # The driver uses the token that a restore issues.
-                and all(item["author"] != f"operator-{restore['history']}" for restore in self.record["restores"])
+                and not self.is_restore_step(item)
                 and (item["revision"] not in audit or item["body"])
             ):
                 audit[item["revision"]] = item
@@ -1374,9 +1399,18 @@ class Judge:
                     ]
                 if suffix == "explain":
                     action = select_action(state, name, "ingress", query["source"], int(query["destination_port"]))
-                    # The probes judge closed gates. The reason still gives the verdict of the rules.
+                    # `judge_closed_explanations` checks `port_state`. The reason still gives the verdict of the rules.
                     is_closed = reply.get("port_state") in ("gate_closed", "lease_expired")
                     is_allowed = reply["verdict"] == "forward" or is_closed and "allows the packet" in reply["reason"]
+                    if reply["drop_reason"] == "connection_revoked":
+                        reverse_action = select_action(
+                            state, name, "egress", query["source"], int(query["source_port"])
+                        )
+                        is_allowed = self.is_dropped_by_restore(
+                            name, reply["epoch"], read["sent"], read["received"], reverse_action
+                        )
+                        if not is_allowed:
+                            return False
                     return get_vm_version(state, name) == reply["version"] and is_allowed == (
                         action in ("allow", "allow-stateless")
                     )
@@ -1456,21 +1490,27 @@ class Judge:
     def find_outage_end(self, fault):
         """Returns when the store first accepted a write after `fault` had stopped its majority, or else the fault's end.
 
-        `judge_latency` bounds that time."""
+        That is at most a suspension and two leases after the last of the faults that follow each other within that time."""
         if not fault["kind"].endswith((":stores", ":majority")):
             return fault["end"]
         if "outage_end" not in fault:
             attempts = (attempt for write in self.record["writes"] for attempt in write["attempts"])
             accepted = [item for item in attempts if item["received"] > fault["end"] and "revision" in item["reply"]]
-            fault["outage_end"] = min((item["received"] for item in accepted), default=fault["end"])
+            timeout = max(self.record["lease"], MIN_SUSPENSION_DURATION) + 2 * self.record["lease"]
+            deadline = fault["end"] + timeout
+            for other in self.record["faults"]:
+                if other["start"] < deadline and not other["nodes"][0].startswith("host"):
+                    deadline = max(deadline, other["end"] + timeout)
+            fault["outage_end"] = min(deadline, min((item["received"] for item in accepted), default=fault["end"]))
         return fault["outage_end"]
 
     def is_excused(self, hosts, start, end):
         lease = self.record["lease"]
         for fault in self.record["faults"]:
-            # Without dedicated witnesses, only a majority of the stores renews leases.
+            # Without dedicated witnesses, only a majority of the stores renews leases. A lease outlasts half of its duration.
             if not self.record["has_dedicated_witnesses"] and fault["kind"].endswith((":stores", ":majority")):
-                if fault["start"] <= end and start <= self.find_outage_end(fault) + 2 * lease:
+                outage_end = self.find_outage_end(fault)
+                if fault["start"] + lease / 2 <= min(end, outage_end) and start <= outage_end + 2 * lease:
                     return True
             # A restarted store witness renews nothing during a suspension, so both witness sets lack a majority.
             if fault["kind"].endswith(":witnesses") and fault["start"] <= end and start <= fault["end"] + 2 * lease:
@@ -1490,6 +1530,78 @@ class Judge:
                 if start <= max([fault["end"], *outages]) + lease:
                     return True
         return False
+
+    def may_lack_session(self, hosts, start, end):
+        """Whether a fault has stopped one of `hosts`, or has lasted half a lease, and still excuses it."""
+        return any(
+            fault["kind"].endswith((":host", ":rack"))
+            and (fault["kind"].startswith(("kill", "stop")) or fault["end"] - fault["start"] > self.record["lease"] / 2)
+            and fault["start"] <= end
+            and start <= fault["end"] + 5 * self.record["lease"]
+            and self.is_excused(hosts & set(fault["nodes"]), start, end)
+            for fault in self.record["faults"]
+            if hosts & set(fault["nodes"])
+        )
+
+    def list_restore_gaps(self, vm, restore):
+        """Lists (call time, epoch, whether the table has a loss) for the restored grant of `vm` and for each later move."""
+        history, backup_revision = restore["history"], restore["backup_revision"]
+        moves = sorted(
+            (move for move in self.moves.get(vm, []) if "revision" in move), key=lambda move: move["revision"]
+        )
+
+        def get_placement(revision):
+            return functools.reduce(apply_move, (move for move in moves if move["revision"] <= revision), (None, None))
+
+        def is_last_vm(revision):
+            old, new = (self.get_state(item).get(("vm", vm)) for item in (history - 1, revision))
+            return bool(old and new) and (old.created, old.tenant) == (new.created, new.tenant)
+
+        placement, last_placement = get_placement(backup_revision), get_placement(history - 1)
+        has_loss = placement[0] is not None and not (placement[0] == last_placement[0] and is_last_vm(history))
+        gaps = [(restore["start"], 0, has_loss)]
+        for move in (move for move in moves if move["revision"] > history):
+            old_placement, placement = placement, apply_move(placement, move)
+            if move["kind"] in ("place", "bulk") and placement[0] in last_placement:
+                # The host may still have another VM's table from before the restore.
+                has_loss = has_loss or not is_last_vm(move["revision"])
+            # Even a cold move hands the table on. A host without a session misses the staging or the placement.
+            hosts, end = {*placement, old_placement[0]}, min(move["opened"], move["sent"] + 1)
+            has_loss = move["kind"] != "delete" and (has_loss or self.may_lack_session(hosts, move["sent"], end))
+            gaps.append((move["sent"], move["epoch"], has_loss))
+        return gaps
+
+    def is_dropped_by_restore(self, vm, epoch, sent, received, reverse_action):
+        """Within one timeout of a restore, a table with a loss drops each new flow whose reverse the rules deny."""
+        if reverse_action in ("allow", "allow-stateless"):
+            return False
+        restore_faults = [fault for fault in self.record["faults"] if fault["kind"] == "restore:all"]
+        for restore, fault in zip(self.record["restores"], restore_faults, strict=False):
+            if restore["start"] < received and sent < fault["end"] + UDP_STREAM_TIMEOUT:
+                if (key := (vm, restore["history"])) not in self.restore_gaps:
+                    self.restore_gaps[key] = self.list_restore_gaps(vm, restore)
+                if [gap for gap in self.restore_gaps[key] if gap[0] < received and gap[1] <= epoch][-1][2]:
+                    return True
+        return False
+
+    def judge_closed_explanations(self):
+        """A healthy host's gate that is open at one epoch before and after an explanation is open during it."""
+        open_intervals = {}
+        for host, vm, *_, sent, received, _, epoch, _ in self.record["probes"]:
+            if epoch:
+                start, end = open_intervals.get((host, vm, epoch), (INFINITY, 0))
+                open_intervals[host, vm, epoch] = min(start, received), max(end, sent)
+        for read in self.record["reads"]:
+            reply, sent, received = read["reply"], read["sent"], read["received"]
+            if reply.get("port_state") in ("gate_closed", "lease_expired"):
+                self.counts["explanations_of_a_closed_gate"] += 1
+                host = reply["host"]
+                start, end = open_intervals.get((host, read["path"].split("/")[3], reply["epoch"]), (INFINITY, 0))
+                is_on_probation = any(
+                    other == host and abs(moment - sent) < 15 for moment, other in self.record["probation"]
+                )
+                if start < sent and received < end and not (is_on_probation or self.is_excused([host], sent, received)):
+                    self.report("B13 open gate explained as closed", sent, f"{read['path']} {reply}")
 
     def judge_gaps(self, vm, probes, moves):
         """Reports a live migration in which both healthy hosts are seen closed for over 300 ms."""
@@ -1542,8 +1654,8 @@ class Judge:
                 if is_during_stop and staging["received"] < fault["restarted"]:
                     self.report("B9 staging confirmed without its source", staging["sent"], staging)
 
-    def judge_probes(self, writes):
-        moves, by_vm, dependency_cache = self.list_moves(writes), collections.defaultdict(list), {}
+    def judge_probes(self):
+        moves, by_vm, dependency_cache = self.moves, collections.defaultdict(list), {}
         for probe in self.record["probes"]:
             by_vm[probe[1]].append(probe)
         restore_times = [(restore["start"], restore["history"]) for restore in self.record["restores"]]
@@ -1709,11 +1821,15 @@ class Judge:
                                 f"{probe} opening={opening} moves={[(move['kind'], round(move['sent'] - self.origin, 3)) for move in between]}",
                             )
                 elif (verdict == 0) != (is_own_address and action in ("allow", "allow-stateless")):
-                    self.report(
-                        "P5 wrongly forwarded" if verdict == 0 else "P2 wrongly dropped",
-                        sent,
-                        f"{probe} action={action}",
+                    reverse = (
+                        ("ingress", remote, local_port) if direction == EGRESS else ("egress", remote, remote_port)
                     )
+                    kind = "P5 wrongly forwarded" if verdict == 0 else "P2 wrongly dropped"
+                    if verdict == CONNECTION_REVOKED and self.is_dropped_by_restore(
+                        vm, epoch, sent, received, select_action(state, vm, *reverse)
+                    ):
+                        kind = "note dropped by a loss after a restore"
+                    self.report(kind, sent, f"{probe} action={action}")
                 elif direction == EGRESS and verdict == 0 and action == "allow":
                     flows[flow_key] = {
                         "sent": sent,
@@ -1787,9 +1903,11 @@ class Judge:
     def judge_record(self):
         writes = self.replay_writes()
         self.judge_writes(writes)
+        self.moves, self.restore_gaps = self.list_moves(writes), {}
         self.judge_reads()
+        self.judge_closed_explanations()
         self.judge_latency(writes)
-        self.judge_probes(writes)
+        self.judge_probes()
         self.judge_stagings()
         for error in self.record["errors"]:
             self.report("B15 recovery", self.origin, error)

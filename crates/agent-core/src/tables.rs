@@ -28,8 +28,9 @@ pub struct TableLabel {
     pub history: HistoryId,
     pub epoch: Epoch,
     pub tenant: Option<Id>,
-    /// A VM with the same id that already existed at this version is the same VM.
-    spec_version: Option<Revision>,
+    /// In `history`, a VM with the same id that already existed at this revision is the same VM. It is the first revision
+    /// that the store knows of the VM. Release 0.3 saved the version of the specification, which can be later.
+    existence_revision: Option<Revision>,
     predecessors: Predecessors,
     delivery: Option<Delivery>,
     /// The source of the undecided migration whose handoff this host holds. An abort returns the VM there.
@@ -45,7 +46,7 @@ impl TableLabel {
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
-        self.spec_version.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
+        self.existence_revision.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
@@ -129,16 +130,18 @@ impl ConnectionTableRecord {
         let TableState { label, is_orphan, .. } = &self.state;
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
-            || is_only_copy && label.is_same_vm(view) && !self.has_other_restored_tenant(history, view)
+            || is_only_copy && label.is_same_vm(view) && !self.is_replaced_by_restore(history, view)
     }
 
     fn is_from_other_history(&self, history: HistoryId) -> bool {
         ![0, history].contains(&self.state.label.history)
     }
 
-    /// The entries that a restore has lost may have given the VM's id to another tenant.
-    fn has_other_restored_tenant(&self, history: HistoryId, view: &VmView) -> bool {
-        self.is_from_other_history(history) && self.state.label.tenant.as_ref() != Some(&view.tenant)
+    /// The entries that a restore has lost may have deleted the restored VM and reused its id, or changed its tenant.
+    fn is_replaced_by_restore(&self, history: HistoryId, view: &VmView) -> bool {
+        let TableLabel { tenant, existence_revision, .. } = &self.state.label;
+        let is_recreated = *existence_revision != Some(get_existence_revision(view));
+        self.is_from_other_history(history) && (is_recreated || tenant.as_ref() != Some(&view.tenant))
     }
 
     /// A reconciliation can still give this host the VM of a table from before a restore.
@@ -154,10 +157,10 @@ impl ConnectionTableRecord {
     /// Returns whether an earlier session had the VM, and provably has not released it to an undecided migration.
     fn is_unreleased_orphan(&self, history: HistoryId) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
-        // A table of release 0.2 has no `spec_version`, and no record of a release.
+        // A table of release 0.2 has no `existence_revision`, and no record of a release.
         *is_orphan
             && label.history == history
-            && label.spec_version.is_some()
+            && label.existence_revision.is_some()
             && label.predecessors.undecided_target.is_none()
     }
 
@@ -324,7 +327,7 @@ impl<I: RuleIndex> Agent<I> {
             history: session.key.history,
             epoch: record.epoch,
             tenant: Some(vm.view.tenant.clone()),
-            spec_version: Some(vm.view.spec_version),
+            existence_revision: Some(get_existence_revision(&vm.view)),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
             // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.

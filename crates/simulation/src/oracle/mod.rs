@@ -72,6 +72,8 @@ pub struct Oracle {
     /// The greatest version and epoch that each VM has forwarded under.
     forwarded: BTreeMap<Id, (Revision, Epoch)>,
     forwarded_epochs: BTreeSet<(Id, Epoch)>,
+    /// For each epoch that has forwarded, the revision that created its VM. Unlike the ledger, it survives a restore.
+    epoch_creations: BTreeMap<(Id, Epoch), Revision>,
     /// The epochs that a hypervisor has released.
     released_epochs: BTreeSet<(Id, Epoch)>,
     /// The staged epochs that a hypervisor has released a VM to, each with the session that it called.
@@ -423,6 +425,12 @@ impl Oracle {
         let table = tables.get_mut(vm).ok_or_else(|| format!("P5: {prefix} without a connection table"))?;
         let created = record.creations.iter().rfind(|&&created| created <= epoch).copied().unwrap_or(0);
         require!(table.iter().all(|&old| old >= created), "P5: {prefix} with a deleted VM's connections {table:?}");
+        self.epoch_creations.insert((vm.clone(), epoch), created);
+        let is_same_vm = |&old: &Epoch| self.epoch_creations.get(&(vm.clone(), old)).is_none_or(|&it| it == created);
+        require!(
+            table.iter().all(is_same_vm),
+            "P5: {prefix} with the connections {table:?} of a VM that a restore lost"
+        );
         table.insert(epoch);
         Ok(())
     }

@@ -24,6 +24,7 @@ mod recoveries;
 mod releases;
 mod restore_model;
 mod restore_review;
+mod restored_tables;
 mod review_model;
 mod revocations;
 mod revoked_hosts;

@@ -7,7 +7,7 @@ use epochwall_state::command::Command;
 
 use crate::scenario::*;
 
-fn has_gap(scenario: &Scenario, host: NodeId) -> bool {
+pub fn has_gap(scenario: &Scenario, host: NodeId) -> bool {
     scenario.count_table_losses(host, "vm") > 0
         || scenario.get_table_label(host, "vm").get_delivery_deadline().is_some()
 }

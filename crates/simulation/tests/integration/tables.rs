@@ -10,7 +10,7 @@ use epochwall_state::command::Command;
 use crate::scenario::*;
 
 /// Returns whether the table of `vm` on `host` has connections that were opened at `epoch`.
-fn has_connections(scenario: &mut Scenario, host: NodeId, epoch: Epoch) -> bool {
+pub fn has_connections(scenario: &mut Scenario, host: NodeId, epoch: Epoch) -> bool {
     scenario.oracle.get_tables(host).get("vm").is_some_and(|epochs| epochs.contains(&epoch))
 }
 

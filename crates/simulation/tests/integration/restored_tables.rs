@@ -1,0 +1,135 @@
+//! After a restore, a host keeps a connection table only for the VM that had it.
+
+use epochwall_protocol::Epoch;
+use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::workload::{parse_id, put_vm};
+use epochwall_state::Decision::Cutover;
+use epochwall_state::command::Command;
+
+use crate::scenario::*;
+use crate::table_gaps::has_gap;
+use crate::tables::has_connections;
+
+/// Waits until the source forwards `vm` in the current history, and returns the epoch.
+fn wait_for_epoch(scenario: &mut Scenario) -> Epoch {
+    scenario.wait_for_convergence();
+    scenario.wait_for_gate(TIMEOUT, scenario.source);
+    scenario.get_gate("vm").unwrap().0
+}
+
+fn delete_vm(scenario: &mut Scenario) {
+    scenario.accept(Command::DeleteVm { id: parse_id("vm") });
+    scenario.wait_for_convergence();
+}
+
+fn create_vm(scenario: &mut Scenario) -> Epoch {
+    scenario.accept(put_vm("vm", &["shared", "web"]));
+    scenario.place("vm", scenario.source);
+    wait_for_epoch(scenario)
+}
+
+fn change_tenant(scenario: &mut Scenario) {
+    let mut spec = scenario.get_state().vms["vm"].spec.clone();
+    spec.tenant = parse_id("other");
+    scenario.accept(Command::PutVm { id: parse_id("vm"), spec });
+}
+
+/// Returns whether the source still has the connections of `old_epoch`, and whether its table has a gap.
+fn inspect_table(scenario: &mut Scenario, old_epoch: Epoch) -> (bool, bool) {
+    assert!(wait_for_epoch(scenario) > old_epoch);
+    let source = scenario.source;
+    (has_connections(scenario, source, old_epoch), has_gap(scenario, source))
+}
+
+#[test]
+fn restore_keeps_the_table_of_an_edited_vm_without_a_gap() {
+    for is_restarted in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            scenario.accept(put_vm("vm", &["web"]));
+            let backup = scenario.take_backup();
+            scenario.accept(put_vm("vm", &["shared"]));
+            let old_epoch = wait_for_epoch(scenario);
+            scenario.restore_with_attestation(backup);
+            if is_restarted {
+                let source = scenario.source;
+                scenario.restart_node(source, Exit::Crash);
+            }
+            assert_eq!(inspect_table(scenario, old_epoch), (true, false));
+        });
+    }
+}
+
+#[test]
+fn restored_vm_gets_a_gap_instead_of_the_table_of_its_successor() {
+    run_scenario(Config::default(), |scenario| {
+        let backup = scenario.take_backup();
+        delete_vm(scenario);
+        let old_epoch = create_vm(scenario);
+        scenario.restore_with_attestation(backup);
+        assert_eq!(inspect_table(scenario, old_epoch), (false, true));
+    });
+}
+
+#[test]
+fn restored_vm_gets_a_gap_instead_of_the_table_of_another_tenant() {
+    run_scenario(Config::default(), |scenario| {
+        let backup = scenario.take_backup();
+        change_tenant(scenario);
+        let old_epoch = wait_for_epoch(scenario);
+        scenario.restore_with_attestation(backup);
+        assert_eq!(inspect_table(scenario, old_epoch), (false, true));
+    });
+}
+
+#[test]
+fn vm_that_returns_to_its_host_after_a_restore_keeps_its_table_without_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.migrate(source, target);
+        scenario.wait_for_convergence();
+        let backup = scenario.take_backup();
+        scenario.migrate(target, source);
+        let old_epoch = wait_for_epoch(scenario);
+        scenario.restore_with_attestation(backup);
+        scenario.wait_for_convergence();
+        scenario.place("vm", source);
+        assert_eq!(inspect_table(scenario, old_epoch), (true, false));
+    });
+}
+
+#[test]
+fn source_of_a_staged_vm_keeps_its_table_without_a_gap() {
+    for is_staged_in_backup in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (old_epoch, early_backup) = (wait_for_epoch(scenario), scenario.take_backup());
+            scenario.stage(scenario.target);
+            let backup = if is_staged_in_backup { scenario.take_backup() } else { early_backup };
+            scenario.restore_with_attestation(backup);
+            assert_eq!(inspect_table(scenario, old_epoch), (true, false), "is_staged_in_backup={is_staged_in_backup}");
+        });
+    }
+}
+
+#[test]
+fn incomplete_copy_has_a_gap_after_a_restore() {
+    for is_cut_over in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+            scenario.migrate(source, target);
+            scenario.wait_for_convergence();
+            let epoch = scenario.stage(source);
+            scenario.inject(Fault::Blocked(target, source));
+            if is_cut_over {
+                scenario.finish(epoch, Cutover);
+                scenario.wait_for_gate(TIMEOUT, source);
+                assert!(has_gap(scenario, source));
+            } else {
+                scenario.release(target, epoch);
+            }
+            scenario.restore_with_attestation(backup);
+            scenario.wait(LEASE * 2);
+            scenario.wait_for_gate(TIMEOUT, source);
+            assert!(has_gap(scenario, source), "is_cut_over={is_cut_over}");
+        });
+    }
+}
