@@ -89,7 +89,8 @@ The simulation had missed it because a restore replaces the oracle's ledger, whi
 The same run dropped 2,038 permitted probes. The load does not reconcile: it continues from the backup's hosts, which lack the tables, and each loss then follows its VM. Those drops are necessary, because
 the lost entries may have allowed and revoked any flow. The record check now excuses `connection_revoked` only for such a table, within one timeout, and where the reverse is denied.
 A first version took a cold move to end a loss, and reported 186 drops. But a live source hands its table on then too, with its gaps.
-An intact table gets no gap, with one exception: a host cannot tell a VM that a reconciliation creates from a new one with its id. The claim would have to carry the first revision through the plan to the store.
+That also gave intact tables a gap: when a reconciliation moved a VM back to its real host, the backup's host handed on its loss, and `table_loss_is_forgotten` could open no new flow.
+A host now ignores the copy for a placement that has taken over its table from before the restore. One needless gap remains: a host cannot tell a VM that a reconciliation creates from a new one with its id. The claim would have to carry the first revision through the plan to the store.
 
 ## Not done, and why
 

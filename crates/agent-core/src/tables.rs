@@ -113,6 +113,9 @@ pub(super) struct TableState {
     is_orphan: bool,
     /// Set by the first view that lacks an orphan's VM.
     orphan_deadline: Option<Time>,
+    /// The placement that has taken over this table from before a restore. Forgetting it can only cause a gap.
+    #[serde(skip)]
+    restored_epoch: Option<Epoch>,
 }
 
 impl ConnectionTableRecord {
@@ -173,7 +176,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Takes a table that an earlier process left. The caller has given it to `vm`, which had none.
     pub fn inherit_table(&mut self, vm: Id, label: TableLabel, now: Time) {
         let mut record = ConnectionTableRecord::new(label.epoch, false);
-        record.state = TableState { label, is_orphan: true, orphan_deadline: None };
+        record.state = TableState { label, is_orphan: true, ..TableState::default() };
         record.state.orphan_deadline = self.get_session_key().map(|key| now + record.get_orphan_retention(key.history));
         self.table_records.insert(vm.clone(), record);
         self.resume_table(&vm, now);
@@ -188,6 +191,12 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
         self.table_records.get(vm).map(|record| &record.state.label)
+    }
+
+    /// Whether `epoch` is a placement of `vm` on the host that has its table from before a restore. The previous host
+    /// then has only a loss to pass on: either the guest has stayed here, or it starts here without connections.
+    pub fn has_restored_table(&self, vm: &Id, epoch: Epoch) -> bool {
+        self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
@@ -266,6 +275,9 @@ impl<I: RuleIndex> Agent<I> {
                         // No other host forwards at a later epoch while the table's own grant exists.
                         None => own.state != GrantState::Staged && vm.view.find_own_grant(record.epoch).is_none(),
                     };
+                    if record.is_from_other_history(history) && *vm.view.arrival == Some(Arrival::Placement) {
+                        record.state.restored_epoch = Some(own.epoch);
+                    }
                     record.epoch = own.epoch;
                     if is_outdated {
                         self.actions.push_back(AgentAction::RecordLoss(id.clone()));

@@ -151,7 +151,7 @@ impl AgentNode {
         }
     }
 
-    /// Returns whether every connection of `chunk` is now in the VM's table.
+    /// Returns whether every connection of `chunk` is now in the VM's table, or is not needed.
     fn merge_chunk(
         &self,
         Destination { vm, epoch, .. }: &Destination,
@@ -161,6 +161,9 @@ impl AgentNode {
     ) -> bool {
         let (table, has_former_tenant) = {
             let core = self.core.lock();
+            if core.agent.has_restored_table(vm, *epoch) {
+                return true;
+            }
             let has_other_tenant =
                 tenant_hash.zip(core.traffic.hash_tenant(vm)).is_some_and(|(other, own)| other != own);
             (core.tables.get(vm).cloned(), has_other_tenant || core.traffic.precedes_tenant_change(vm, *epoch))
