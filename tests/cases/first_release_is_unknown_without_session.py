@@ -3,7 +3,7 @@
 Trigger: a migration is staged, the store goes down, and the source's agent restarts with its saved table.
 Expected (journal/bugs/bug-repeated-release-refused-after-restart.md: "unless its saved table shows no release"): exit code 4.
 Got: exit code 6, with the advice to read the VM from the store, which is down.
-`--control` keeps the store running.
+`--control` keeps the store running. `--no-connection` leaves the table empty, for which release 0.3 saved no file.
 """
 
 import os
@@ -31,7 +31,6 @@ class RuntimeDirectoryCluster(OperatorCluster):
 def check_promise(is_control):
     with RuntimeDirectoryCluster(store_count=1, relay_count=0, host_count=2, lease_ms=5000) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
-        # A table without any connection has no file.
         if HAS_CONNECTION:
             require(cluster.is_forwarded("host-0", "web", 1000), "the VM's connection was not opened")
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
