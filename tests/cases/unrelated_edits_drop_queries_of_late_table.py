@@ -7,7 +7,8 @@ Expected (B7): they are forwarded, because no version has admitted that peer and
 Got: `connection_revoked`, until the table arrives or for 180 s.
 --control: 31 edits. --reload: the policy has 800 rules and gets one edit, and the staged target's agent is reloaded.
 --grants: each edit adds a UDP rule, and a member to a set that a UDP rule admits. --revocation: the first edit also removes a
-UDP rule for port 5000. --restart: as --reload, but the target is stopped during the edit.
+UDP rule for port 5000, under which a flow was opened; with --blocked-link, the target has no copy of that flow.
+--restart: as --reload, but the target is stopped during the edit.
 """
 
 import signal
@@ -40,6 +41,10 @@ def check_case(is_control):
             rules.append(build_rule("service", 5000))
         cluster.create_vm("vm", "host-0", rules + [build_tcp_rule(2000 + index) for index in range(798 * IS_LARGE)])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
+        if "--blocked-link" in sys.argv:
+            cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
+        if "--revocation" in sys.argv:
+            require(cluster.is_forwarded("host-0", "vm", 5000), "no flow opened")
         if HAS_RESTART:
             cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
         for index in range((1 if IS_LARGE else 32) - is_control):
