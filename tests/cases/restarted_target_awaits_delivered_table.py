@@ -4,7 +4,7 @@
 Trigger: `local release` hands a VM to host-1, whose agent restarts before the cutover is recorded. After the migration the
 guest opens a UDP flow under its egress rule, and an ingress rule that also matches its port is removed.
 Expected (B9): the flow continues, because the egress rule still allows its first packet.
---take-over: host-1 runs $EPOCHWALL_PREVIOUS_BINARY, and is upgraded instead. --control: the restart follows the cutover.
+--take-over: host-1 runs $EPOCHWALL_0_3_BINARY, and is upgraded instead. --control: the restart follows the cutover.
 """
 
 import os
@@ -34,7 +34,7 @@ def replace_target_agent(cluster):
 def check():
     with start_configured_cluster() as cluster:
         if IS_TAKEOVER:
-            cluster.nodes["host-1"]["command"][0] = os.environ["EPOCHWALL_PREVIOUS_BINARY"]
+            cluster.nodes["host-1"]["command"][0] = os.environ["EPOCHWALL_0_3_BINARY"]
             restart_agent(cluster, "host-1")
             cluster.create_vm("other", "host-1", [])
         cluster.create_vm("vm", "host-0", [EGRESS_RULE, build_rule("service", VM_PORT, "allow", protocol="udp")])

@@ -2,7 +2,7 @@
 """A witness that the host no longer asks keeps its replaced serial, and the leader prefers that to the store's correct record.
 
 Trigger: the host renews at the store nodes during a short outage of the dedicated witnesses. It is then rotated, and reports its new
-serial. The dedicated witnesses run release 0.2. The relays fail in a fleet that the store nodes cannot serve, and the new serial is revoked.
+serial. The dedicated witnesses run release 0.3. The relays fail in a fleet that the store nodes cannot serve, and the new serial is revoked.
 Expected (I12; docs/security.md, Revoke): the host stops within ten leases. --control: the witnesses have no outage.
 --replaced: the old serial is revoked. Expected (B7): the host keeps forwarding.
 --restart: every node runs this release, and the dedicated witnesses restart just before the revocation. The limit is 1.7 leases.
@@ -25,7 +25,7 @@ class MixedCluster(OperatorCluster):
     def build_command(self, node):
         command = super().build_command(node)
         if node.startswith("witness") and not IS_RESTART:
-            command[0] = os.environ["EPOCHWALL_PREVIOUS_BINARY"]
+            command[0] = os.environ["EPOCHWALL_0_3_BINARY"]
         return command
 
 

@@ -2,7 +2,7 @@
 
 Trigger: a migration is staged, and its target is cut off from the relays and store nodes, but renews at the witnesses. The
 source's agent restarts without a label of this release: it crashes and loses its runtime directory, as a container does. With
-`--previous`, it is an agent of release 0.2 that is restarted with SIGTERM.
+`--previous`, it is an agent of release 0.3 that is restarted with SIGTERM.
 Expected (B14, as in release 0.2): the source's gate reopens after about two leases.
 Got: no host forwards until the partition ends, the rules change, or an operator aborts.
 --control: an agent of this release keeps its runtime directory.
@@ -30,7 +30,7 @@ class MixedCluster(WitnessCluster):
         command = super().build_command(node)
         if node != "host-0":
             return command
-        binary = os.environ["EPOCHWALL_PREVIOUS_BINARY"] if IS_PREVIOUS else command[0]
+        binary = os.environ["EPOCHWALL_0_3_BINARY"] if IS_PREVIOUS else command[0]
         return [binary, *command[1:], "--runtime-directory", "/dev/shm/host-0"]
 
 
