@@ -28,8 +28,9 @@ pub struct TableLabel {
     pub history: HistoryId,
     pub epoch: Epoch,
     pub tenant: Option<Id>,
-    /// A VM with the same id that already existed at this version is the same VM.
-    spec_version: Option<Revision>,
+    /// In `history`, a VM with the same id that already existed at this revision is the same VM. It is the first revision
+    /// that the store knows of the VM. Release 0.3 saved the version of the specification, which can be later.
+    existence_revision: Option<Revision>,
     predecessors: Predecessors,
     delivery: Option<Delivery>,
     /// The source of the undecided migration whose handoff this host holds. An abort returns the VM there.
@@ -45,7 +46,7 @@ impl TableLabel {
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
-        self.spec_version.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch.to_revision()))
+        self.existence_revision.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
@@ -115,6 +116,9 @@ pub(super) struct TableState {
     is_orphan: bool,
     /// Set by the first view that lacks an orphan's VM.
     orphan_deadline: Option<Time>,
+    /// The placement that has taken over this table from before a restore. Forgetting it can only cause a gap.
+    #[serde(skip)]
+    restored_epoch: Option<Epoch>,
 }
 
 impl ConnectionTableRecord {
@@ -132,16 +136,18 @@ impl ConnectionTableRecord {
         let TableState { label, is_orphan, .. } = &self.state;
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
-            || is_only_copy && label.is_same_vm(view) && !self.has_other_restored_tenant(history, view)
+            || is_only_copy && label.is_same_vm(view) && !self.is_replaced_by_restore(history, view)
     }
 
     fn is_from_other_history(&self, history: HistoryId) -> bool {
         ![0, history].contains(&self.state.label.history)
     }
 
-    /// The entries that a restore has lost may have given the VM's id to another tenant.
-    fn has_other_restored_tenant(&self, history: HistoryId, view: &VmView) -> bool {
-        self.is_from_other_history(history) && self.state.label.tenant.as_ref() != Some(&view.tenant)
+    /// The entries that a restore has lost may have deleted the restored VM and reused its id, or changed its tenant.
+    fn is_replaced_by_restore(&self, history: HistoryId, view: &VmView) -> bool {
+        let TableLabel { tenant, existence_revision, .. } = &self.state.label;
+        let is_recreated = *existence_revision != Some(get_existence_revision(view));
+        self.is_from_other_history(history) && (is_recreated || tenant.as_ref() != Some(&view.tenant))
     }
 
     /// A reconciliation can still give this host the VM of a table from before a restore.
@@ -157,10 +163,10 @@ impl ConnectionTableRecord {
     /// Returns whether an earlier session had the VM, and provably has not released it to an undecided migration.
     fn is_unreleased_orphan(&self, history: HistoryId) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
-        // A table of release 0.2 has no `spec_version`, and no record of a release.
+        // A table of release 0.2 has no `existence_revision`, and no record of a release.
         *is_orphan
             && label.history == history
-            && label.spec_version.is_some()
+            && label.existence_revision.is_some()
             && label.predecessors.undecided_target.is_none()
     }
 
@@ -173,7 +179,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Takes a table that an earlier process left. The caller has given it to `vm`, which had none.
     pub fn inherit_table(&mut self, vm: Id, label: TableLabel, now: Time) {
         let mut record = ConnectionTableRecord::new(label.epoch, false);
-        record.state = TableState { label, is_orphan: true, orphan_deadline: None };
+        record.state = TableState { label, is_orphan: true, ..TableState::default() };
         record.state.orphan_deadline = self.get_session_key().map(|key| now + record.get_orphan_retention(key.history));
         self.table_records.insert(vm.clone(), record);
         self.resume_table(&vm, now);
@@ -189,6 +195,12 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
         self.table_records.get(vm).map(|record| &record.state.label)
+    }
+
+    /// Whether `epoch` is a placement of `vm` on the host that has its table from before a restore. The previous host
+    /// then has only a loss to pass on: either the guest has stayed here, or it starts here without connections.
+    pub fn has_restored_table(&self, vm: &Id, epoch: Epoch) -> bool {
+        self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
@@ -267,6 +279,9 @@ impl<I: RuleIndex> Agent<I> {
                         // No other host forwards at a later epoch while the table's own grant exists.
                         None => own.state != GrantState::Staged && vm.view.find_own_grant(record.epoch).is_none(),
                     };
+                    if record.is_from_other_history(history) && *vm.view.arrival == Some(Arrival::Placement) {
+                        record.state.restored_epoch = Some(own.epoch);
+                    }
                     record.epoch = own.epoch;
                     if is_outdated {
                         self.actions.push_back(AgentAction::RecordLoss(id.clone()));
@@ -328,7 +343,7 @@ impl<I: RuleIndex> Agent<I> {
             history: session.key.history,
             epoch: record.epoch,
             tenant: Some(vm.view.tenant.clone()),
-            spec_version: Some(vm.view.spec_version),
+            existence_revision: Some(get_existence_revision(&vm.view)),
             predecessors: vm.grants.predecessors.clone(),
             delivery: record.state.label.delivery.clone(),
             // An abort discards a staged table, so late entries go on to the VM's host until this one may forward.
