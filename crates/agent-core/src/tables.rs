@@ -46,7 +46,8 @@ impl TableLabel {
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
-        self.existence_revision.is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch))
+        self.existence_revision
+            .is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch.to_revision()))
     }
 
     /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.

@@ -425,8 +425,16 @@ impl Oracle {
         }
 
         let table = tables.get_mut(vm).ok_or_else(|| format!("P5: {prefix} without a connection table"))?;
-        let created = record.creations.iter().rfind(|&&created| created <= epoch).copied().unwrap_or(0);
-        require!(table.iter().all(|&old| old >= created), "P5: {prefix} with a deleted VM's connections {table:?}");
+        let created = record
+            .creations
+            .iter()
+            .rfind(|&&created| created <= epoch.to_revision())
+            .copied()
+            .unwrap_or(Revision::ZERO);
+        require!(
+            table.iter().all(|&old| old >= Epoch::from_revision(created)),
+            "P5: {prefix} with a deleted VM's connections {table:?}"
+        );
         self.epoch_creations.insert((vm.clone(), epoch), created);
         let is_same_vm = |&old: &Epoch| self.epoch_creations.get(&(vm.clone(), old)).is_none_or(|&it| it == created);
         require!(
