@@ -4,18 +4,20 @@
 
 use std::time::Duration;
 
-use epochwall_policy::{Id, RuleSet, VmIdentity};
-use epochwall_state::command::{Command, Request};
-use epochwall_protocol::messages::{SessionRequest, SetKind, AgentToRelay, Hello, HostBatch, HostEvent, RelayToStore, VmSpec};
-use epochwall_store_core::leader::LeaderConfig;
 use epochwall_lease::{FencerConfig, WitnessToStore};
+use epochwall_policy::{Id, RuleSet, VmIdentity};
+use epochwall_protocol::messages::{
+    AgentToRelay, Hello, HostBatch, HostEvent, RelayToStore, SessionRequest, SetKind, VmSpec,
+};
+use epochwall_protocol::{Epoch, HistoryId, LinkId, Location, Term, Time};
 use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
+use epochwall_state::command::{Command, Request};
 use epochwall_state::{State, Tables};
+use epochwall_store_core::leader::LeaderConfig;
 use epochwall_store_core::{StoreAction, StoreNode};
-use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
 const HISTORY: HistoryId = 1;
-const TERM: Term = 1;
+const TERM: Term = Term(1);
 const RELAY_LINK: LinkId = 10;
 const FUZZED_RELAY_LINK: LinkId = 11;
 const WITNESS_LINK: LinkId = 12;
@@ -77,7 +79,11 @@ impl Cluster {
         };
         cluster.commit_command(Command::PutPolicy { id: create_id("p"), rules: RuleSet::default() });
         cluster.commit_command(Command::PutVm { id: create_id("v"), spec });
-        cluster.commit_command(Command::PlaceVm { id: create_id("v"), host: create_id("a"), expected_epoch: 0 });
+        cluster.commit_command(Command::PlaceVm {
+            id: create_id("v"),
+            host: create_id("a"),
+            expected_epoch: Epoch::ZERO,
+        });
         assert!(cluster.store.get_state().unwrap().get_vm("v").unwrap().get_placement().is_some());
         cluster.handle_event(Event::AdvanceMilliseconds(25));
         // Most messages are ignored before a subscription or a hello, which mutation alone rarely produces.
