@@ -32,8 +32,17 @@ impl Tables {
     /// Returns whether the leader must skip revisions before it verifies the current era.
     pub fn is_skip_due(&self) -> bool {
         self.feature_level >= LEVEL_3
-            && self.lineage.continuity == Continuity::Recovered
+            && self.may_lack_issued_revisions()
             && self.find_last_skipped_era() < Some(self.lineage.get_era())
+    }
+
+    /// The directory of a restore looks unused, but may be an image that has run before.
+    fn may_lack_issued_revisions(&self) -> bool {
+        match self.lineage.continuity {
+            Continuity::Recovered => true,
+            Continuity::Restored => self.has_unique_revisions() && self.lineage.get_era() > 0,
+            Continuity::Verified | Continuity::Stopped(_) => false,
+        }
     }
 
     pub(crate) fn find_last_skipped_era(&self) -> Option<Era> {
@@ -62,7 +71,7 @@ impl Tables {
 impl State {
     /// Call this for an era's first entry, before it gets its revision.
     pub(super) fn record_skip_start(&mut self) {
-        if self.has_unique_revisions() && self.lineage.continuity == Continuity::Recovered {
+        if self.has_unique_revisions() && self.may_lack_issued_revisions() {
             let start = SkipStart { revision: self.revision + 1, sequence: self.audit.get_last_sequence() + 1 };
             self.tables.skip_start.get_or_insert(start);
         }

@@ -221,3 +221,18 @@ fn late_witness_leaves_no_replaced_set_for_a_lease() {
         scenario.wait(LEASE * 2);
     });
 }
+
+#[test]
+fn image_of_an_unused_restore_issues_no_revision_again() {
+    run_scenario(Config::default(), |scenario| {
+        let backup = scenario.take_backup();
+        scenario.restore_with_attestation(backup);
+        let disk = scenario.take_backup();
+        scenario.wait(LEASE / 5);
+        let lost_revision = scenario.get_state().revision;
+        (0..scenario.list_hosts().end).for_each(|node| scenario.restart_node(node, Exit::PowerLoss));
+        scenario.lose_disks(disk);
+        scenario.run_until(MAX_RAISED_LEASE + LEASE * 3, Cluster::is_log_verified).unwrap();
+        assert!(scenario.get_state().is_skipped(lost_revision));
+    });
+}

@@ -1,0 +1,20 @@
+# What 100,000 seeds found in release 0.4
+
+Each mechanism had passed a few hundred seeds by itself. The merged work failed about one seed in 8,000, mostly where a recovery meets another mechanism.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 4811, 5740 | A recovery interrupted a restore. It counted only registered witnesses, and a recorded set of the earlier history had members without a slot. The status told the operator to start running witnesses | For recorded sets, any process counts, as in a restore without a recovery. The sets of the log still need registered ones |
+| 18685, 30145 | A body came with the revocation record of a newer version, which a recovery then lost. No later edit had that base, so every edit pruned the record | A record follows an edit if its version lies between the edit's base and its version |
+| 22220 | After a restore's 30 s, a late witness replaced the set only to add its failure domain, and the old set stayed for a further 10 s lease | A set with the current members is retired as soon as the hosts have left it |
+| 38343 | Every voter returned to the directory as a restore's `store init` had left it, and issued the same revisions again | A restore's first leader skips revisions |
+
+## Options for the unused directory
+
+| Option | Verdict |
+|---|---|
+| Exclude that image from the simulation | The manual permits it if every witness is restarted, and promises unique revisions |
+| Skip only without the first-start file | Leaves most restores as they were, but the file is known to one process, and writes wait on replicated state |
+| Skip in every restore | Chosen. It costs one entry during a suspension of 30 s |
+
+The directory of a new cluster still looks new. The simulation's restores begin in era 0 and real ones in era 1, so only a disk loss takes the simulation through this skip.
