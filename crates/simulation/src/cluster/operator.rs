@@ -162,12 +162,12 @@ impl Cluster {
 
     fn replace_log(&mut self, tables: &Tables, term: Term, exit: Exit) {
         self.raft.issued.replaced_revision = self.get_highest_revision();
-        let issued = std::mem::take(&mut self.raft.issued);
+        let (issued, wall_clock) = (std::mem::take(&mut self.raft.issued), self.raft.wall_clock);
         let stores = self.list_stores();
         self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
         stores.clone().for_each(|node| self.inject(Fault::Stopped(node, exit)));
         self.raft = Raft::new(tables, term, self.now);
-        self.raft.issued = issued;
+        (self.raft.issued, self.raft.wall_clock) = (issued, wall_clock);
         self.stores.fill_with(|| Store::new(tables.clone()));
         self.api.cancel_watches();
         stores.for_each(|node| self.repair(Fault::Stopped(node, exit)));

@@ -16,6 +16,28 @@ use crate::oracle::revisions::IssuedRevisions;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
+/// The consensus crate saves a new term at most once in this time.
+const MIN_TERM_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The wall clock of the store nodes. Elections here do not wait for [`MIN_TERM_INTERVAL`], so that they can race with any
+/// event. The clock counts that wait, because a skip relies on it to exceed the strides of lost terms.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct WallClock {
+    elected_at: Option<Time>,
+    omitted_wait: Duration,
+}
+
+impl WallClock {
+    fn record_election(&mut self, now: Time) {
+        if let Some(previous) = self.elected_at.replace(now) {
+            self.omitted_wait += MIN_TERM_INTERVAL.saturating_sub(now - previous);
+        }
+    }
+
+    pub fn read_time(&self, now: Time) -> Duration {
+        now + self.omitted_wait
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
@@ -31,6 +53,8 @@ pub(super) struct Raft {
     pub supervise_at: Time,
     /// It outlasts this log.
     pub issued: IssuedRevisions,
+    /// It outlasts this log.
+    pub wall_clock: WallClock,
     /// The revision of the last change of the witness slots in this log, or 0.
     pub slot_change_revision: Revision,
     committed: BTreeMap<Revision, Entry>,
@@ -47,6 +71,7 @@ impl Raft {
             state: tables.clone().into(),
             supervise_at: now,
             issued: IssuedRevisions::default(),
+            wall_clock: WallClock::default(),
             slot_change_revision: 0,
             committed: BTreeMap::new(),
             tail: VecDeque::new(),
@@ -126,6 +151,7 @@ impl Cluster {
         self.oracle.record_result(raft.record_tail(raft.tail.clone().into()));
         raft.tail.truncate(self.random.random_range(0..=raft.tail.len()));
         raft.term += 1;
+        raft.wall_clock.record_election(self.now);
         raft.leader = Some(node);
         raft.elect_at = self.now + ELECTION_TIMEOUT;
         raft.tail.push_back(Entry { term: raft.term, request: None });

@@ -158,7 +158,8 @@ impl Cluster {
             }
             StoreAction::ProposeSkip(era) => {
                 self.count("skip proposals");
-                let unix_time_us = self.get_state().history + az::cast::<_, u64>(self.now.as_micros());
+                let age = self.raft.wall_clock.read_time(self.now);
+                let unix_time_us = self.get_state().history + az::cast::<_, u64>(age.as_micros());
                 if let Some(skip) = self.stores[node].machine.as_ref().map(|it| it.build_skip(era, unix_time_us)) {
                     self.propose(node, skip.into());
                 }
