@@ -18,3 +18,14 @@ Each mechanism had passed a few hundred seeds by itself. The merged work failed 
 | Skip in every restore | Chosen. It costs one entry during a suspension of 30 s |
 
 The directory of a new cluster still looks new. The simulation's restores begin in era 0 and real ones in era 1, so only a disk loss takes the simulation through this skip.
+
+## A fault of the simulation
+
+Seed 79559 held three elections within 3 ms, lost them, and recovered 100 ms later. The strides had outrun the wall clock, so the skip fell short. The consensus crate
+prevents that by saving a new term at most once in 100 ms, which the simulation's Raft omitted. Delaying its elections would have removed races that it should test.
+So they stay, and the wall clock that a skip reads counts the omitted wait.
+
+## Mutations
+
+The dry run compiles nothing, so three mutations had stopped compiling unnoticed. One made a fixture loop for ever. Two passed their named tests, which no longer
+reached the removed rule: a late handoff is now relayed before the check of the released epoch, and an isolated host is barred before it gets a floor. Each has a new test.

@@ -136,14 +136,18 @@ def build_executables(workspace: Path, sources: dict[str, str], job_count: int) 
     return Executables(paths["simulate"], paths["check_grant_model"], tests)
 
 
-def list_simulation_checks(executables: Executables, mutation: Mutation, seed_count: int) -> list[list[str]]:
+def list_simulation_checks(
+    executables: Executables, mutation: Mutation, seed_count: int, worker_count: int
+) -> list[list[str]]:
     """Returns the commands for the named test, the first random seeds, the scripted tests and the other seeds."""
-    simulate = [executables.simulate, "--max-failures=1", "--threads=1"]
+    # A redundant mutation runs every check, and would otherwise end long after the others.
+    thread_count = worker_count if mutation.redundant else 1
+    simulate = [executables.simulate, "--max-failures=1", f"--threads={thread_count}"]
     batches = [
         [*simulate, f"--first-seed={first_seed}", f"--seeds={min(SEED_BATCH_SIZE, seed_count - first_seed)}"]
         for first_seed in range(0, seed_count, SEED_BATCH_SIZE)
     ]
-    skips = ["--skip=_model::", "--skip=random_runs_keep_every_promise"]
+    skips = ["--skip=_model::", "--skip=random_runs_keep_every_promise", f"--test-threads={thread_count}"]
     return [
         *([test, mutation.test] for test in executables.tests if mutation.test),
         *batches[:1],
@@ -212,7 +216,8 @@ def main() -> int:
         def check_mutation(index: int) -> str | None:
             if arguments.grant_model:
                 return find_detection(index, list_model_checks(executables))
-            return find_detection(index, list_simulation_checks(executables, mutations[index], arguments.seeds))
+            checks = list_simulation_checks(executables, mutations[index], arguments.seeds, arguments.workers)
+            return find_detection(index, checks)
 
         section = None
         for mutation, detection in zip(mutations, executor.map(check_mutation, range(len(mutations))), strict=True):

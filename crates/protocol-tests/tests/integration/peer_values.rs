@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use az::Az;
 use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex};
+use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex, TransferAdmission};
 use epochwall_policy::{Id, Reference, RuleDelta};
 use epochwall_protocol::Time;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::agent_fixture::{LEASE, create_witness};
+use crate::agent_fixture::{AgentFixture, LEASE, create_witness};
 use crate::fixture::{build_rules, parse_id};
 
 const NOW: Time = Time::from_secs(100);
@@ -233,4 +233,31 @@ fn inconsistent_and_extreme_messages_cause_no_panic() {
         }
     }
     assert!(open_count > 1_000, "only {open_count} gates opened");
+}
+
+/// The store stages nothing while a predecessor holds a grant, but one forwarder per VM must not depend on that.
+#[test]
+fn late_handoff_does_not_reopen_a_released_epoch_whatever_the_view_lists() {
+    let (mut fixture, vm) = (AgentFixture::open_session(), parse_id("vm"));
+    let create_grant = |epoch, state, host| {
+        let peer = Peer { host: parse_id(host), handoff_address: String::new() };
+        GrantView { epoch, state, peer: Some(peer) }
+    };
+    let mut changes = fixture.describe_vm("vm", &[]);
+    let epoch = changes.vms[0].1.grants[0].epoch;
+    changes.vms[0].1.grants.push(create_grant(epoch + 1, GrantState::Staged, "successor"));
+    fixture.send_changes(changes.clone());
+    let (version, _) = fixture.get_gate("vm").unwrap();
+    fixture.agent.handle_peer_version(&vm, epoch + 1, Some(version));
+    fixture.agent.release_for_cutover(&vm, epoch + 1, fixture.now).unwrap();
+    changes.vms[0].1.grants.insert(0, create_grant(epoch - 1, GrantState::Revoked, "predecessor"));
+    fixture.send_changes(changes);
+
+    let (sender, handoff) =
+        (parse_id("predecessor"), Handoff { history: 1, vm, epoch, version, caveats: Default::default() });
+    let admission = fixture.agent.admit_sender(&sender, 1, &handoff.vm, epoch, fixture.now);
+    assert_eq!(admission, TransferAdmission::Accepted);
+    assert_eq!(fixture.agent.handle_handoff(7, &sender, &handoff, fixture.now), TransferAdmission::Refused);
+    fixture.poll();
+    assert_eq!(fixture.get_gate("vm"), None);
 }

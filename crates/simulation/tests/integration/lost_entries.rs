@@ -348,6 +348,18 @@ fn host_that_was_unreachable_during_the_recovery_still_proves_the_loss() {
 }
 
 #[test]
+fn host_that_was_unreachable_during_the_recovery_loses_its_session_although_it_was_fenced() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, disk) = (scenario.source, scenario.take_backup());
+        let host = scenario.get_state().find_host(scenario.get_identity(source).as_str()).unwrap();
+        scenario.block_senders(scenario.list_relays(), source);
+        scenario.lose_disks(disk);
+        scenario.run_until(TIMEOUT, Cluster::is_log_verified).unwrap();
+        assert_eq!(scenario.get_state().get_session_id(host), None);
+    });
+}
+
+#[test]
 fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_it() {
     run_scenario(Config::default(), |scenario| {
         let (source, backup) = (scenario.source, scenario.take_backup());

@@ -41,7 +41,10 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
         );
     }
     fixture.finish_build(&[1]);
+    let mut turn_count = 0;
     while fixture.agent.get_next_deadline() <= fixture.now {
+        turn_count += 1;
+        assert!(turn_count <= 100 * vms.len(), "the timer is still due after {turn_count} turns");
         fixture.run_timer();
     }
     assert_eq!(fixture.gates.len(), vms.len());
