@@ -58,8 +58,26 @@ direction since. `lossless.rs` excused that at first.
 The pins replace the list of the last 65,536 exported removals, and the confirmation is the existing `CopyComplete`. They need no file, because a crash ends the staging.
 An abort returns the VM to the source's table, so the target pins what it has imported until the decision. `lossless.rs` found that a takeover lost those pins for a restamped entry.
 
-One case remains, as a known issue: a table that outlives its migration, and later gets the VM without a handoff. The host in between may never have had its keys.
-Discarding that table's TCP entries would be safe, but would also cut the connections after a reverted cutover, or after a cutover from a crashed source.
+## A kept table
+
+Pins left one case: a table outlives its migration, and later gets the VM without a handoff. The host in between may never have had its keys, and so cannot pin them.
+A late table that arrives after the VM's next move has the same fault. The rule is now that a TCP entry has one origin only while every host that has run the VM since has pinned it.
+Any other is *outdated*, and needs the rules of both directions.
+
+| Option | Result |
+|---|---|
+| Discard the TCP entries of a kept table | Not built. It cuts every outbound connection after a cutover to a dead target is reverted |
+| Treat every entry in a late gap as outdated, and delete the pins | Not built. After a source's crash, any rule or group change would cut every outbound connection. Narrowing that needs TCP ports in the revocation records |
+| Trust the entries again once the late table has arrived | Not built. The host in between may have lost its table, and with it the reversed connection |
+| Mark the entries where the agent knows of a host in between | Built: at a staging or a placement onto a table that another host has followed, at each loss by an arrival, and for records that were sent for an earlier epoch |
+
+An outdated entry gets its origin back from the current source's record, since an export pins it. It also does if its reverse is denied at the version up to which its table was complete.
+That test runs at the entry's next packet, so a rule change before then cuts an idle connection, and so does a restart of the agent from a file. The mark reuses the provisional origins, so a hit runs no new code.
+
+An abort marks nothing, because the target has pinned the handoff. That leaves late entries which reach the source between its release and the decision. They count as outdated too.
+
+The first version failed three cases on real processes. It exported an outdated entry with both origins for good, which cut the connections of an undelivered table after an aborted staging on its host, so the version now
+travels with the entry. And a late table that resumed on its old link had no checkpoint, so a handoff now repeats it.
 
 ## What the checks found
 

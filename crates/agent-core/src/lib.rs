@@ -170,6 +170,11 @@ pub enum AgentAction<I> {
     ConfirmHandoff(LinkId),
     /// The VM may have flows that its table lacks, and that no host will deliver.
     RecordLoss(Id),
+    /// Another host may have run the VM before `epoch`, and seen the ports of this table's TCP entries reused.
+    MarkOutdated {
+        vm: Id,
+        epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug)]

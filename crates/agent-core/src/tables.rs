@@ -65,6 +65,11 @@ impl TableLabel {
         self.source.is_some()
     }
 
+    /// Returns the staged epoch that this host has released the VM to, until the migration is decided.
+    pub fn get_undecided_epoch(&self) -> Option<Epoch> {
+        self.predecessors.undecided_target.as_ref().map(|(_, epoch)| *epoch)
+    }
+
     /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
     pub fn get_fence_time(&self) -> Time {
         self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
@@ -277,6 +282,14 @@ impl<I: RuleIndex> Agent<I> {
                     };
                     if record.is_from_other_history(history) && *vm.view.arrival == Some(Arrival::Placement) {
                         record.state.restored_epoch = Some(own.epoch);
+                    }
+                    // The source of a staged grant has forwarded since any earlier epoch, and pins only what it exports.
+                    let may_have_run_elsewhere = own.state == GrantState::Staged
+                        || *vm.view.arrival == Some(Arrival::Placement)
+                            && !record.is_from_other_history(history)
+                            && vm.grants.permitted_epoch != Some(record.epoch);
+                    if is_outdated || may_have_run_elsewhere && record.epoch != own.epoch {
+                        self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
                     }
                     record.epoch = own.epoch;
                     if is_outdated {

@@ -64,6 +64,7 @@ impl AgentNode {
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
             AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),
+            AgentAction::MarkOutdated { vm, epoch } => core.tables[&vm].mark_outdated(epoch),
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),
             AgentAction::SetGates { lease_deadline, gates } => {
@@ -105,6 +106,7 @@ impl AgentNode {
                 };
                 let vm = handoff.vm.clone();
                 core.tables[&vm].record_gate_version(handoff.version);
+                core.tables[&vm].repeat_checkpoint();
                 transfer.finish(handoff, core.traffic.hash_tenant(&vm));
                 transfer.set_traffic(self.sample_traffic(core, &vm, false));
                 core.traffic.mark_handed_off(vm.clone());

@@ -225,6 +225,7 @@ impl AgentCore {
         let Some((table, label)) = self.tables.get(vm).zip(self.agent.get_table_label(vm)) else { return };
         let create_gap = |deadline| LateGap { fence_time: label.get_fence_time(), deadline };
         table.set_epoch(label.epoch, label.get_delivery_deadline().map(create_gap));
+        table.set_undecided_epoch(label.get_undecided_epoch());
         table.set_released(label.may_deliver_table());
         table.set_copy_holder(CopyHolder::Source, label.may_return_to_source());
     }

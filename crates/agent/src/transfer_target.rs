@@ -172,7 +172,7 @@ impl AgentNode {
         // A source that has kept its own table has the newer state of every connection in the copy.
         let is_needed = |table: &ConnectionTable| !(caveats.is_outdated && table.has_earlier_epoch());
         let result = table.and_then(|table| {
-            if is_needed(&table) { Ok(table.import_from_peer(chunk, has_former_tenant)?) } else { Ok(()) }
+            if is_needed(&table) { Ok(table.import_from_peer(chunk, *epoch, has_former_tenant)?) } else { Ok(()) }
         });
         result.inspect_err(|error| tracing::warn!(%vm, %error, "cannot merge connections")).is_ok()
     }

@@ -11,6 +11,7 @@
 //! | [`RANGE`], [`BLOCK`] | The remaining time (32), and the [`Slot`]'s words (5 × 64) and ports (2 × 16) |
 //! | [`GAPS`] | The [`GapExpiries`] (3 × 64, signed) |
 //! | [`CHECKPOINT`] | The exporter's `complete_version` (64). It follows everything that the exporter had at that version |
+//! | [`OUTDATED`] | The earliest version (64) under which the chunk's [outdated](super::outdated) entries may have been reversed |
 
 use az::{Az, SaturatingAs, WrappingAs};
 use bytes::{Buf, BufMut};
@@ -26,8 +27,8 @@ use crate::flow::FlowKey;
 
 const FORMAT_VERSION: u8 = 2;
 const MAX_CHUNK_LENGTH: usize = 64 * 1024;
-/// Of an IPv6 TCP connection with its epochs.
-const MAX_RECORD_LENGTH: usize = 82;
+/// Of an IPv6 TCP connection with its epochs, and an [`OUTDATED`] record.
+const MAX_RECORD_LENGTH: usize = 92;
 
 const LIVE: u8 = 1;
 const EXPIRED: u8 = 2;
@@ -37,6 +38,7 @@ const RANGE: u8 = 5;
 const BLOCK: u8 = 6;
 const GAPS: u8 = 7;
 const CHECKPOINT: u8 = 8;
+const OUTDATED: u8 = 9;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
@@ -222,6 +224,10 @@ impl ChunkWriter {
         }
     }
 
+    pub fn write_outdated_version(&mut self, version: u64) {
+        self.write_record(OUTDATED, |bytes| bytes.put_u64_le(version));
+    }
+
     pub fn write_checkpoint(&mut self, version: u64) {
         self.write_record(CHECKPOINT, |bytes| bytes.put_u64_le(version));
     }
@@ -236,6 +242,8 @@ pub(super) struct TableContent {
     pub gap_expiries: GapExpiries,
     /// Zero if there is no checkpoint.
     pub complete_version: u64,
+    /// Zero if it is unknown.
+    pub outdated_version: u64,
     /// Whether a part could not be read.
     pub has_loss: bool,
 }
@@ -278,6 +286,7 @@ impl TableContent {
                     bytemuck::cast(offsets.map(|offset| now.saturating_add_signed(offset.cast_signed())));
             }
             CHECKPOINT => [self.complete_version] = decode_words(&mut fields)?,
+            OUTDATED => [self.outdated_version] = decode_words(&mut fields)?,
             _ => self.has_loss = true,
         }
         Some(())

@@ -89,7 +89,7 @@ pub(crate) enum Origins {
     /// That of [`Entry::get_origin`].
     One = 0,
     Both = 0x20,
-    /// Both, only because of this table's late gap. Its delivery can narrow them.
+    /// Both, only because of this table's late gap. Its delivery can narrow them. For TCP, see [`super::outdated`].
     Provisional = 0x28,
 }
 

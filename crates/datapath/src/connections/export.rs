@@ -134,6 +134,9 @@ impl ConnectionStore {
             entry.expiry += slack;
         }
         entry.flags |= EXPORTED;
+        if entry.is_outdated() {
+            writer.write_outdated_version(self.outdated_version.unwrap_or(0));
+        }
         writer.write_connection(&Record::new(self.get(index), self.entries.get_stamps()[index as usize], now));
     }
 

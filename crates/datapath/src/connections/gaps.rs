@@ -157,7 +157,7 @@ impl ConnectionStore {
         let Some(first_packet_time) = self.provisional_since.take() else { return };
         for index in 0..self.used_count {
             let entry = self.get(index);
-            if entry.expiry != 0 && entry.get_origins() == Origins::Provisional {
+            if entry.expiry != 0 && entry.get_origins() == Origins::Provisional && !entry.is_outdated() {
                 let is_certain = is_first_packet_origin(self, &entry.key, first_packet_time);
                 self.update_entry_state(index, |entry| {
                     entry.set_origins(if is_certain { Origins::One } else { Origins::Both });

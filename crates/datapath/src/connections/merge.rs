@@ -18,6 +18,8 @@ use super::store::ConnectionStore;
 pub(super) enum Exporter {
     EarlierProcess,
     Peer,
+    /// A peer that has sent its table for an earlier epoch, so that a third host may have run the VM since.
+    EarlierPeer,
 }
 
 impl ConnectionStore {
@@ -27,7 +29,11 @@ impl ConnectionStore {
         exporter: Exporter,
         now: u64,
     ) -> Result<(), ImportError> {
-        let TableContent { records, ranges, blocks, gap_expiries, complete_version, has_loss } = content;
+        let TableContent { records, ranges, blocks, gap_expiries, complete_version, outdated_version, has_loss } =
+            content;
+        if records.iter().any(Record::is_outdated) {
+            self.lower_outdated_version(outdated_version);
+        }
         if has_loss {
             self.record_loss(now);
         }
@@ -44,6 +50,9 @@ impl ConnectionStore {
                 rejected_count += usize::from(self.merge_record(record, exporter, hash, now).is_none());
             }
         }
+        if exporter == Exporter::EarlierPeer && complete_version != 0 {
+            self.lower_outdated_version(complete_version);
+        }
         self.advance_complete_version(complete_version);
         match rejected_count {
             0 => Ok(()),
@@ -57,11 +66,13 @@ impl ConnectionStore {
         let (mut imported, mut stamp) = (record.to_entry(now), record.stamp);
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = imported.expiry.min(now + longest_time);
-        if exporter == Exporter::Peer {
+        if exporter != Exporter::EarlierProcess {
             stamp = stamp.into_copy();
         }
         match (imported.get_origins(), exporter) {
-            (Origins::Provisional, Exporter::Peer) => imported.set_origins(Origins::Both),
+            _ if imported.is_outdated() => {}
+            (Origins::Provisional, Exporter::Peer | Exporter::EarlierPeer) => imported.set_origins(Origins::Both),
+            (Origins::One, Exporter::EarlierPeer) => imported.mark_outdated(),
             // The time of its first packet is unknown.
             (Origins::Provisional, Exporter::EarlierProcess) => self.provisional_since = Some(0),
             _ => {}
@@ -104,6 +115,13 @@ impl ConnectionStore {
             self.merge_reversed_connection(index, imported, stamp, is_newer && exporter == Exporter::EarlierProcess);
         } else {
             (stamp.opened_epoch, stamp.opened_time) = stamp.get_opening().max(own_stamp.get_opening());
+            // An origin that either side is sure of holds for both.
+            if imported.is_outdated() && exporter != Exporter::EarlierProcess && self.get(index).has_one_tcp_origin() {
+                imported.set_origins(Origins::One);
+            } else if self.get(index).is_outdated() && imported.has_one_tcp_origin() {
+                self.confirm_origin(index);
+                self.get_mut(index).generation = 0;
+            }
             match is_newer {
                 true => self.replace_entry(index, imported, stamp),
                 false => self.merge_earlier_state(index, &imported, stamp),
@@ -126,7 +144,7 @@ impl ConnectionStore {
             let mut flags = entry.flags | imported.flags & (ANSWERED | ESTABLISHED | REPEATED);
             let origins = match (entry.get_origins(), imported.get_origins()) {
                 // The gate opened before the record arrived, which knows who opened the flow.
-                (Origins::Provisional, origins) if exporter == Exporter::Peer => {
+                (Origins::Provisional, origins) if exporter != Exporter::EarlierProcess => {
                     if is_reversed {
                         flags = (flags ^ EGRESS_ORIGIN) | ANSWERED | ESTABLISHED;
                     }

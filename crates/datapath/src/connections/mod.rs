@@ -11,6 +11,7 @@ mod file;
 mod gaps;
 mod index;
 mod merge;
+mod outdated;
 mod pins;
 mod reclaim;
 mod released;
@@ -49,6 +50,10 @@ struct Binding {
     epoch: u64,
     late_gap: Option<LateGap>,
     has_earlier_epoch: bool,
+    /// That of the last [`ConnectionTable::mark_outdated`], which is called first.
+    marked_epoch: u64,
+    /// See [`ConnectionTable::set_undecided_epoch`].
+    undecided_epoch: Option<u64>,
 }
 
 /// The connections and statistics of one VM in one epoch. Any thread may call its methods while workers run.
@@ -97,7 +102,9 @@ impl ConnectionTable {
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
         let now = read_table_time();
-        let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else { return Vec::new() };
+        let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else {
+            return Vec::new();
+        };
         let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut round, now)).flatten();
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
     }
@@ -158,15 +165,32 @@ impl ConnectionTable {
         self.access_state(|state| state.connections.pins.finish_confirmation());
     }
 
-    /// As [`Self::import`], for a chunk of another host, also after the gate has opened. One that cannot be read is a loss.
+    /// As [`Self::import`], for a chunk that another host has sent for `epoch`, also after the gate has opened. One that cannot be read is a loss.
     /// If `has_former_tenant` is set, the chunk's entries are marked as by [`Self::mark_former_tenant`].
-    pub fn import_from_peer(&self, chunk: &[u8], has_former_tenant: bool) -> Result<(), ImportError> {
+    pub fn import_from_peer(&self, chunk: &[u8], epoch: u64, has_former_tenant: bool) -> Result<(), ImportError> {
         let now = read_table_time();
         let mut content = TableContent::decode_chunk(chunk, now).inspect_err(|_| self.record_loss())?;
         if has_former_tenant {
             content.records.iter_mut().for_each(|record| record.attributes |= entry::FORMER_TENANT);
         }
-        self.import_content(content, Exporter::Peer, now)
+        let binding = self.binding.lock();
+        let newest_epoch = binding.epoch.max(binding.marked_epoch).max(binding.undecided_epoch.unwrap_or(0));
+        let exporter = if epoch < newest_epoch { Exporter::EarlierPeer } else { Exporter::Peer };
+        self.import_content(content, exporter, now)
+    }
+
+    /// Says that another host may have forwarded before `epoch` without this table's TCP entries, or without pinning them.
+    /// They then need the rules of both directions, as do the TCP entries that a peer sends for an earlier epoch.
+    pub fn mark_outdated(&self, epoch: u64) {
+        let mut binding = self.binding.lock();
+        binding.marked_epoch = epoch;
+        self.access_state(|state| state.connections.mark_outdated());
+    }
+
+    /// Says that the VM is released to `epoch`, from which an abort can return it. That host pins no entry that arrives here
+    /// meanwhile, so those of earlier epochs are outdated.
+    pub fn set_undecided_epoch(&self, epoch: Option<u64>) {
+        self.binding.lock().undecided_epoch = epoch;
     }
 
     /// Says that the VM has flows which this table lacks, and which no host will deliver.
@@ -181,6 +205,12 @@ impl ConnectionTable {
         if connections.late_gap.is_none() {
             connections.advance_complete_version(version);
         }
+    }
+
+    /// Makes the next export end with its checkpoint again. A receiver that has changed its epoch meanwhile needs that for the
+    /// export's TCP entries.
+    pub fn repeat_checkpoint(&self) {
+        self.access_state(|state| state.connections.exported_version = 0);
     }
 
     /// Gives the table to `epoch`, and says whether another host has yet to deliver entries. `None` after a gap of the same

@@ -60,6 +60,8 @@ pub(crate) struct ConnectionStore {
     /// Exported entries that were removed. Their copies could outlive them, and fill the other table.
     pub(super) removals: Vec<Removal>,
     pub(super) pins: Pins,
+    /// No [outdated](super::outdated) entry was reversed under an earlier version of the rules.
+    pub(super) outdated_version: Option<u64>,
     /// That of the last exported checkpoint.
     pub(super) exported_version: u64,
     /// Woken when the next export has become large.
@@ -121,6 +123,7 @@ impl ConnectionStore {
             removals: Vec::new(),
             exported_version: 0,
             pins: Pins::default(),
+            outdated_version: None,
             export_waker: None,
             cursors: ReclaimCursors::default(),
             created_count: 0,

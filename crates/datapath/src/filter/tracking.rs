@@ -121,7 +121,12 @@ impl VmState {
             if entry.has_both_origins() {
                 let reverse_action =
                     self.policies.classify_origin(context.gate, query.key, reverse_direction(query.direction));
-                PolicyTracker::override_entry(entry, combine_actions([query.get_entry_action(), reverse_action]));
+                if self.connections.is_reversal_excluded(entry_index, reverse_action, context.gate.version) {
+                    self.connections.confirm_origin(entry_index);
+                } else {
+                    let action = combine_actions([query.get_entry_action(), reverse_action]);
+                    PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);
+                }
             }
         }
     }

@@ -221,7 +221,7 @@ impl TestVm {
     /// Merges the whole table of `source`, which is on another host.
     pub fn receive_table(&self, source: &Self) {
         for chunk in source.gate.connections.export_all() {
-            self.gate.connections.import_from_peer(&chunk, false).unwrap();
+            self.gate.connections.import_from_peer(&chunk, u64::MAX, false).unwrap();
         }
     }
 

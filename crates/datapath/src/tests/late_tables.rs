@@ -186,7 +186,7 @@ fn a_tcp_connection_of_release_0_3_against_a_local_one_needs_both_rules() {
     source.connect(IPV4, Egress, [1, 443]);
     let [segment, _] = vm.connect(IPV4, Ingress, [443, 1]);
     let chunk = crate::convert_to_released_chunk(&source.gate.connections.export_all()[0]).unwrap();
-    vm.gate.connections.import_from_peer(&chunk, false).unwrap();
+    vm.gate.connections.import_from_peer(&chunk, u64::MAX, false).unwrap();
     vm.assert_forwarded(&segment);
     for rule in rules.chunks(1) {
         vm.set_rules(rule);

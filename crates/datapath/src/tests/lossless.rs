@@ -65,6 +65,8 @@ struct ReferenceFlow {
     is_provisional: bool,
     /// Whether a TCP connection has had each origin.
     had_origin: [bool; 2],
+    /// The TCP entry may be from a table that an ended migration has left.
+    may_be_outdated: bool,
 }
 
 /// The tables of the earlier hosts that have yet to deliver them.
@@ -103,6 +105,8 @@ struct World {
     /// The table that the last source has kept, for an abort.
     previous_table: Option<Arc<ConnectionTable>>,
     late: Option<LateTables>,
+    /// The table of a revoked staging or of an undelivered handoff, whose host is the next target.
+    kept_table: Option<Arc<ConnectionTable>>,
     trace: Vec<String>,
 }
 
@@ -117,7 +121,7 @@ fn create_table() -> Arc<ConnectionTable> {
 }
 
 fn copy_chunks(chunks: Vec<bytes::Bytes>, target: &ConnectionTable) {
-    chunks.iter().for_each(|chunk| target.import_from_peer(chunk, false).unwrap());
+    chunks.iter().for_each(|chunk| target.import_from_peer(chunk, u64::MAX, false).unwrap());
 }
 
 fn create_packet(flow_index: usize, direction: Direction) -> Packet {
@@ -147,6 +151,7 @@ impl World {
             target: None,
             previous_table: None,
             late: None,
+            kept_table: None,
             trace: Vec::new(),
         };
         world.vm.pipeline.now = Duration::from_secs(10_000);
@@ -226,7 +231,9 @@ impl World {
     /// Returns the name of the outcome.
     fn send_packet(&mut self, index: usize, direction: Direction) -> &'static str {
         let (kind, reverse) = (FLOWS[index].0, reverse_direction(direction));
-        let is_forwarded = self.vm.send_packet(&create_packet(index, direction)) == Verdict::Forward;
+        let verdict = self.vm.send_packet(&create_packet(index, direction));
+        let (is_forwarded, is_revoked) =
+            (verdict == Verdict::Forward, verdict == Verdict::Drop(DropReason::ConnectionRevoked));
         self.trace.push(format!("packet {index} {direction:?}: {is_forwarded}"));
         let (own_action, reverse_action) = (self.get_action(index, direction), self.get_action(index, reverse));
         let mut flow = self.flows[index];
@@ -243,6 +250,9 @@ impl World {
             (true, true) => "forwarded",
             (false, false) => "dropped",
             (true, false) if kind != Kind::Udp && flow.is_lost && own_action.is_some() => "own rule after a loss",
+            (false, true) if flow.may_be_outdated && is_revoked && [own_action, reverse_action].contains(&None) => {
+                "outdated entry"
+            }
             (false, true) if own_action.is_none() && (flow.is_lost || flow.is_late) => "missing entry",
             (false, true) if may_be_reply && reverse_action.is_none() => "possible reply in a revoked flow",
             (false, true) if is_ambiguous && [own_action, reverse_action].contains(&None) => "both origins",
@@ -284,8 +294,8 @@ impl World {
             self.flows[index].is_lost |= self.get_action(index, reverse).is_none();
             return "pinned origin";
         }
-        let may_be_revoked =
-            self.flows[index].had_origin[reverse as usize] && self.get_action(index, reverse).is_none();
+        let may_be_revoked = (self.flows[index].had_origin[reverse as usize] || self.flows[index].may_be_outdated)
+            && self.get_action(index, reverse).is_none();
         let is_allowed = self.get_action(index, origin).is_some();
         assert!(is_forwarded == is_allowed || is_allowed && may_be_revoked, "{}", self.trace.join("\n"));
         if !is_forwarded {
@@ -296,6 +306,7 @@ impl World {
         }
         let flow = &mut self.flows[index];
         flow.had_origin[origin as usize] = true;
+        flow.may_be_outdated &= self.target.is_some() || self.previous_table.is_some() || self.late.is_some();
         (flow.entry, flow.is_uncopied, flow.is_lost, flow.is_late) = (Some((origin, self.tick)), true, false, false);
         "connection"
     }
@@ -358,8 +369,14 @@ impl World {
     /// The target of an abort is the last source, with the table that it has kept.
     fn take_target(&mut self) -> Target {
         self.target.take().unwrap_or_else(|| {
-            let table = self.previous_table.take().filter(|_| self.random.random()).unwrap_or_else(create_table);
+            let mut table = self.previous_table.take().filter(|_| self.random.random()).unwrap_or_else(create_table);
             let epoch = self.vm.gate.epoch + 1;
+            if let Some(kept_table) = self.kept_table.take() {
+                self.trace.push("stage on the kept table".to_owned());
+                table = kept_table;
+                table.mark_outdated(epoch);
+                self.flows.iter_mut().for_each(|flow| flow.may_be_outdated = true);
+            }
             table.set_epoch(epoch, Some(LateGap { fence_time: Duration::MAX, deadline: Duration::MAX }));
             table.set_released(false);
             self.get_table().set_copy_holder(CopyHolder::Target, true);
@@ -431,6 +448,18 @@ impl World {
         }
     }
 
+    /// Ends the staging, the undecided migration or the delivery, and with it the pins. The other host keeps its table.
+    fn end_migration(&mut self) {
+        self.trace.push("end the migration".to_owned());
+        let undelivered_table = self.late.as_ref().and_then(|late| late.tables.last().cloned());
+        self.kept_table = self.target.take().map(|target| target.table).or(self.previous_table.take());
+        if self.kept_table.is_none() {
+            self.kept_table = undelivered_table;
+            self.lose_late_tables();
+        }
+        self.install_table(self.get_table(), self.vm.gate.epoch);
+    }
+
     /// Runs one late migration of the first flow, in which each step may be left out. Uniform steps rarely take this order,
     /// in which a late table can narrow an entry's origins.
     fn run_late_migration(&mut self) {
@@ -459,7 +488,35 @@ impl World {
             (100, send_packet),
             (100, send_packet),
         ];
-        for (percent, take_step) in steps {
+        self.take_optional_steps(&steps);
+    }
+
+    /// Runs a migration that ends without a delivery, and one to the host that has kept its table. Each step may be left out.
+    fn run_return_to_kept_table(&mut self) {
+        let connect: Step = |world| {
+            let origin = *Direction::ALL.choose(&mut world.random).unwrap();
+            world.connect(2, origin);
+        };
+        (0..2).for_each(|direction| self.set_action(2, direction, Some(Action::Allow)));
+        self.take_optional_steps(&[
+            (90, connect),
+            (30, Self::change_rule),
+            (60, Self::copy_table),
+            (60, |world| world.cut_over(false)),
+            (100, Self::end_migration),
+            (30, Self::change_rule),
+            (30, Self::copy_table),
+            (90, connect),
+            (30, Self::change_rule),
+            (100, |world| world.cut_over(false)),
+            (20, |world| world.restart_agent(false)),
+            (20, Self::deliver_late_tables),
+            (80, Self::change_rule),
+        ]);
+    }
+
+    fn take_optional_steps(&mut self, steps: &[(u32, Step)]) {
+        for &(percent, take_step) in steps {
             if self.random.random_range(0..100) < percent {
                 take_step(self);
             }
@@ -512,4 +569,21 @@ fn real_table_agrees_with_a_lossless_one() {
         assert!(outcome_counts.get(&(Kind::Udp, outcome)) > Some(&100), "{outcome}");
     }
     assert!(outcome_counts.get(&(Kind::Tcp, "pinned origin")) > Some(&100));
+}
+
+#[test]
+fn kept_table_agrees_with_a_lossless_one() {
+    let mut outdated_count = 0;
+    for seed in 0..3000 {
+        let mut world = World { focus: Some(2), ..World::new(seed) };
+        world.trace.push(format!("seed {seed}"));
+        world.run_return_to_kept_table();
+        for _ in 0..40 {
+            if world.random.random_range(0..12) == 0 {
+                world.end_migration();
+            }
+            outdated_count += u32::from(world.take_step(20) == Some((Kind::Tcp, "outdated entry")));
+        }
+    }
+    assert!(outdated_count > 100, "{outdated_count}");
 }

@@ -16,6 +16,7 @@ mod late_tables;
 mod lossless;
 mod nics;
 mod offloads;
+mod outdated;
 mod parsing;
 mod pins;
 mod reference;

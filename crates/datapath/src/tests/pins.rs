@@ -1,7 +1,5 @@
 //! No TCP connection opens against the origin of a copy that another host may follow.
 
-use std::time::Duration;
-
 use epochwall_policy::Direction::{Egress, Ingress};
 
 use super::fixture::{TestVm, allow_port};
@@ -9,7 +7,6 @@ use super::frames::{FAMILIES, Packet};
 use crate::CopyHolder;
 use crate::DropReason::{NoMatchingRule, OriginPinned};
 use crate::flow::tcp_flag::{ACK, RST, SYN};
-use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
 
@@ -83,16 +80,4 @@ fn a_target_keeps_the_origins_of_its_source_until_the_migration_is_decided() {
     target.assert_dropped(&reply.with_flags(SYN), OriginPinned);
     target.gate.connections.set_copy_holder(CopyHolder::Source, false);
     target.assert_forwarded(&reply.with_flags(SYN));
-}
-
-/// A known issue: a host cannot pin a key that it has never received.
-#[test]
-#[should_panic(expected = "the kept entry forwards")]
-fn table_kept_from_an_ended_migration_admits_no_reversed_connection() {
-    let (mut first_host, mut second_host) = (TestVm::new(&[allow_port(Egress, 0)]), create_vm());
-    first_host.connect(IPV4, Egress, [873, 2049]);
-    let [segment, _] = second_host.connect(IPV4, Ingress, [2049, 873]);
-    first_host.enter_next_epoch();
-    first_host.set_late_gap(Some(Duration::ZERO));
-    assert_ne!(first_host.send_packet(&segment), Verdict::Forward, "the kept entry forwards");
 }

@@ -68,7 +68,7 @@ fn late_entries_of_a_former_tenant_are_marked_at_their_import() {
         let [mut source, target] = [(); 2].map(|()| TestVm::with_limit(&[allow_port(Ingress, 0)], 3));
         source.assert_forwarded(&Packet::create_udp(FAMILIES[0], Ingress, [1, 53], 0));
         for chunk in source.gate.connections.export_all() {
-            target.gate.connections.import_from_peer(&chunk, has_former_tenant).unwrap();
+            target.gate.connections.import_from_peer(&chunk, u64::MAX, has_former_tenant).unwrap();
         }
         let counters = target.gate.connections.get_counters();
         assert_eq!((counters.connections, counters.former_tenant_connections), (1, u64::from(has_former_tenant)));

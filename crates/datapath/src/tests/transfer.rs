@@ -293,7 +293,7 @@ fn gaps_and_origins_survive_the_format_of_release_0_3() {
             target
                 .gate
                 .connections
-                .import_from_peer(&crate::convert_to_released_chunk(&chunk).unwrap(), false)
+                .import_from_peer(&crate::convert_to_released_chunk(&chunk).unwrap(), u64::MAX, false)
                 .unwrap();
         }
         target.set_rules(&rules[1..]);

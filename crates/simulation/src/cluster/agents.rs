@@ -24,6 +24,8 @@ pub(super) struct AgentNode {
     table_labels: BTreeMap<Id, TableLabel>,
     /// The VM of each [`AgentAction::RecordLoss`].
     table_losses: Vec<Id>,
+    /// The VM of each [`AgentAction::MarkOutdated`].
+    outdated_tables: Vec<Id>,
     /// The connection tables that a crash or a stop has left.
     table_files: ConnectionTables,
     /// The encoded state and the connection tables that a graceful restart passes on.
@@ -116,6 +118,11 @@ impl Cluster {
     /// Returns how often the node's agents have recorded a loss in a table of `vm`.
     pub fn count_table_losses(&self, node: NodeId, vm: &str) -> usize {
         self.agents[&node].table_losses.iter().filter(|id| id.as_str() == vm).count()
+    }
+
+    /// Returns whether the node's agents have marked a table of `vm` as outdated.
+    pub fn has_outdated_table(&self, node: NodeId, vm: &str) -> bool {
+        self.agents[&node].outdated_tables.iter().any(|id| id.as_str() == vm)
     }
 
     /// Returns the last label that the node's agent has given the table of `vm`.
@@ -276,6 +283,7 @@ impl Cluster {
             AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::RecordLoss(vm) => self.get_agent_node(node).table_losses.push(vm),
+            AgentAction::MarkOutdated { vm, .. } => self.get_agent_node(node).outdated_tables.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
             AgentAction::SetGates { lease_deadline, gates } => {

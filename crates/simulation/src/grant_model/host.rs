@@ -165,6 +165,7 @@ impl Host {
             AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link.az::<usize>())),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::LabelTable { .. }
+            | AgentAction::MarkOutdated { .. }
             | AgentAction::RecordLoss(_)
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)

@@ -92,6 +92,36 @@ fn target_whose_copy_is_from_before_a_recovery_of_the_source_has_a_gap() {
         scenario.repair_all();
         scenario.wait_for_gate(LEASE * 3, target);
         assert!(scenario.count_table_losses(target, "vm") > 0);
+        assert!(scenario.has_outdated_table(target, "vm"));
+    });
+}
+
+#[test]
+fn undelivered_table_is_outdated_when_its_vm_is_staged_there_again() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(!scenario.has_outdated_table(source, "vm"));
+        scenario.prepare(source);
+        scenario.wait(LEASE);
+        assert!(scenario.has_outdated_table(source, "vm") && !scenario.has_outdated_table(target, "vm"));
+    });
+}
+
+#[test]
+fn placement_outdates_a_table_only_after_another_host() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.inject(Fault::Blocked(source, target));
+        for (host, is_outdated) in [(source, false), (target, false), (source, true)] {
+            scenario.place("vm", host);
+            scenario.wait(LEASE);
+            scenario.wait_for_gate(LEASE * 3, host);
+            assert_eq!(scenario.has_outdated_table(source, "vm"), is_outdated);
+        }
     });
 }
 
@@ -128,6 +158,6 @@ fn aborts_after_an_arrival_leave_no_gap() {
             scenario.finish(epoch, Abort);
             scenario.wait_for_gate(LEASE * 3, target);
         }
-        assert!(!has_gap(scenario, target));
+        assert!(!has_gap(scenario, target) && !scenario.has_outdated_table(target, "vm"));
     });
 }
