@@ -603,8 +603,18 @@ class Load(asyncio.DatagramProtocol):
         status, reply = await self.send_request("GET", "/v1/cluster", b"", self.cluster.token, timeout=1)
         if reply.get("leader"):
             self.record["terms"].append({"sent": sent, "received": read_clock(), "term": reply["term"]})
-        self.record["suspensions"] += [read_clock()] * bool(reply.get("suspension"))
         self.record["probation"] += [(read_clock(), host) for host in reply.get("lease", {}).get("probation_hosts", [])]
+
+    async def sample_suspensions(self):
+        """Runs apart from `monitor_cluster`, whose read of the audit trail blocks for seconds during a suspension."""
+        stores = itertools.cycle(self.cluster.stores)
+        while self.is_running:
+            sent = read_clock()
+            _, reply = await self.send_request(
+                "GET", "/v1/cluster", b"", self.cluster.token, timeout=1, store=next(stores)
+            )
+            self.record["suspensions"] += [sent] * bool(reply.get("suspension"))
+            await asyncio.sleep(0.25)
 
     def inject_fault(self, kind, generator, blocked_links, track):
         cluster = self.cluster
@@ -772,7 +782,7 @@ class Load(asyncio.DatagramProtocol):
         ] * self.options.racing_orchestrators
         tasks = [
             asyncio.create_task(self.run_worker(*action)) for action in actions + [(self.monitor_cluster, 0.5)]
-        ] + [asyncio.create_task(self.run_probes())]
+        ] + [asyncio.create_task(self.run_probes()), asyncio.create_task(self.sample_suspensions())]
         await asyncio.sleep(2)
         if self.options.restore:
             await asyncio.sleep(3)
