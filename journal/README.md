@@ -129,4 +129,5 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Faults, ten times the rate, and sets at 30,000 hosts](fleet-faults-and-overload.md)
 - [Measurements of the API, the commands, the links and the store](interface-benchmarks.md)
 - [Measurements of the packet path](packet-measurements.md)
+- [What closing the wrong answers cost](cost-of-closing-the-wrong-answers.md)
 - [Performance of release 0.1, whose relays applied the log](performance-0.1.md)

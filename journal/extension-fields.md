@@ -5,10 +5,26 @@ of an era as a tag, and stored five kinds of table record as removals of impossi
 
 | Option | Second protocol | Verdict |
 |---|---|---|
-| `prost` for messages, commands and records | Yes: every type twice, for as long as a node of 0.3 can run or a log of 0.3 can be read | Measured, and not chosen |
+| `prost` for messages, commands and records | Yes: every type twice, for as long as a node of 0.3 can run or a log of 0.3 can be read | Not chosen; measured afterwards, below |
 | Fields that depend on a negotiated level | One encoding for each level. A body that is encoded once for all readers would need one for each | Not built |
 | A tagged list inside each structure | It changes the bytes of 0.3, so it needs the negotiation too | Not built |
 | A tagged trailer after the postcard bytes | No: without the trailer, a value is that of 0.3, byte for byte | Chosen |
+
+## CPU time
+
+**The trailer was chosen before this measurement,** because it needs no second protocol. `benchmarks/encoding` of commit `ef712e5d` times one host's share of a fan-out: a small update and its report,
+each encoded and decoded once. It ran three times against `crates/encoding` of `ba783aec`, without LTO, on one core of an otherwise idle AMD EPYC machine.
+
+| Encoding | ns | Bytes |
+|---|---|---|
+| postcard, as in 0.3 | 580, 596, 578 | 129 |
+| `prost` | 608, 602, 604 | 145 |
+| Extensions, none set | 771, 785, 777 | 129 |
+| Extensions, one set in the report | 1,170, 1,177, 1,179 | 139 |
+
+**By CPU time the numbers do not support the choice.** `prost` costs 4% more than postcard. Extensions cost 34% more when none is set, and twice as much when one is, as the feature level is in every report.
+They save 6 to 16 bytes against `prost`. The choice rests on compatibility alone, and costs about 0.6 µs for each host of a change: 47 ms of CPU time for a change on 81,500 hosts, spread over them and their relays.
+In [whole clusters](cost-of-closing-the-wrong-answers.md), with all other changes of the release, the leader and the relays used up to 4% more CPU time, and the agents 6 to 7% less.
 
 ## How it works
 
