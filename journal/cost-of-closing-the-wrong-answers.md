@@ -60,3 +60,19 @@ The floor has no TLS, rules, leases or migrations. A narrow change takes about 3
 | Import of 100,000, ms | 22.3, 16.0, 15.9 | 20.3, 18.8, 18.6 | +17% |
 
 **Moving a table became slower.** Its times are noisy, but its size is exact: a record has gained a type, a length, attributes and 16 bits of key, and a TCP record a second sequence number and the time at which it opened.
+
+A second comparison, of `5db07d57` (0.3's packet path) with `a65a409c`, was less noisy. It had frame pointers, and two alternations of five runs each. Medians and ranges:
+
+| `transfer` | `5db07d57` | `a65a409c` | Change |
+|---|---|---|---|
+| Export of 1,000 connections, µs | 29 (29 to 46) | 41 (41 to 66) | +41% |
+| Import of 1,000, µs | 169 (161 to 266) | 195 (187 to 316) | +15% |
+| Export of 100,000, ms | 3.01 (2.95 to 3.08) | 4.26 (4.22 to 4.90) | **+42%** |
+| Import of 100,000, ms | 16.7 (16.1 to 17.1) | 19.5 (18.9 to 21.1) | **+17%** |
+
+That is 12 ns more to export a connection and 28 ns more to import it. The larger records are the likely cause, by reading: a profile of the scenario was dominated by its set-up, and did not separate them from the merge rules.
+Nothing was changed, because the fixes need those fields. The fleet's cutover gap did not grow, but its tables are nearly empty. The gap of a VM with many connections (`scripts/benchmark_fleet.py gap`) was not measured.
+
+## At full size
+
+One run each at 100,000 hosts found the same highest stable rate before and after the fixes; see [where the time goes](where-the-time-goes.md#the-highest-stable-rate-of-the-whole-mix).

@@ -58,13 +58,35 @@ A second run's `calm` accepted 904 of 1,433/s. In the last two rows the swarm is
 On 20,000 hosts, 3,000 changes/s took 7.4 / 19. So the fleet's size, and not only the rate, sets the limit.
 A witness used 0.47 to 0.55 cores. A store node had 2.8 to 4.7 GiB, the swarm 26, the real agents 7 to 8, and the driver 5.
 
-**The highest stable rate of the whole mix is not measured.** A run at a quarter and at half of `calm`'s rates was cut off by a timeout of 400 s before its report. Allow 10 minutes:
+## The highest stable rate of the whole mix
+
+**It is 775 operations per second, 55% of `calm`, in both commits; at 70% operations fail.** Stable means here that none failed in 15 s. `5db07d57` and then `a65a409c`, which has
+[the fixes since 0.3](cost-of-closing-the-wrong-answers.md), ran **once each** on one machine, with the phases in this order. A share scales all four rates of `calm`.
 
 ```sh
-scripts/measure_time_table.py --timeout-ms 5000 --profile 4 \
-    --phase calm,changes=250,vms=50,patches=1.25,migrations-per-hour=6750 --phase calm,changes=500,vms=100,patches=2.5,migrations-per-hour=13500 \
-    --phase calm,patches=0 --phase narrow,changes=2000
+scripts/measure_time_table.py --timeout-ms 5000 --phase narrow,changes=1000 \
+    --phase calm,seconds=15,changes=250,vms=50,patches=1.25,migrations-per-hour=6750 \
+    --phase calm,seconds=15,changes=400,vms=80,patches=2,migrations-per-hour=10800 \
+    --phase calm,seconds=15,changes=550,vms=110,patches=2.75,migrations-per-hour=14850 \
+    --phase calm,seconds=15,changes=700,vms=140,patches=3.5,migrations-per-hour=18900 \
+    --phase narrow,changes=2000 --phase calm,patches=0 --phase calm,vms=0
 ```
+
+| Phase | Offered/s | `5db07d57`: accepted/s, failed | Narrow | `a65a409c`: accepted/s, failed | Narrow | Leader's cores, in each |
+|---|---|---|---|---|---|---|
+| Narrow changes | 1,008 | 1,007, 0 | 9.2 / 42 | 1,008, 0 | 9.2 / 67 | 2.3, 2.3 |
+| 25% of `calm` | 360 | 359, 0 | 5.3 / 141 | 359, 0 | 4.9 / 89 | 1.4, 1.4 |
+| 40% | 583 | 574, 0 | 9.7 / 313 | 582, 0 | 9.4 / 280 | 1.8, 1.9 |
+| **55%** | 775 | 773, 0 | 13 / 291 | 763, 0 | 19 / 586 | 2.1, 2.2 |
+| 70% | 994 | 777, 252 | 601 / 3,687 | 861, 294 | 1,368 / 5,002 | 2.0, 2.2 |
+| Narrow changes | 1,992 | 1,987, 0 | 16 / 111 | 1,989, 0 | 19 / 177 | 3.3, 3.2 |
+| `calm` without the block list's patches | 1,442 | 1,436, 0 | 35 / 176 | 1,429, 0 | 63 / 175 | 2.9, 3.0 |
+| `calm` without creations and deletions of VMs | 1,021 | 1,016, 38 | 106 / 949 | 1,020, 1 | 42 / 660 | 2.1, 2.2 |
+
+The loads took 269 and 249 s, and the store nodes wrote 40 and 43 GB. Neither run had a violation, a drop or a crashed node, in 55,000 probes each. The swarm's busiest thread was at most 47% busy.
+
+- **The block list's patches matter most.** Without those 5 operations per second, the rest of `calm` is stable. Without its 400 operations on VMs, it is not. Even 1.25 patches/s beside a quarter of the other load give a higher p99 than 1,000 narrow changes/s alone.
+- Near the limit, `a65a409c` had the higher median in four phases and the lower in one. Single runs cannot tell that from noise: the baseline's own p50 at 2,000/s is 22 above and 16 here.
 
 ## When the hosts had finished
 
@@ -119,7 +141,7 @@ These profiles do not tell a sleep on the lock from an idle one. The script now 
 ## Bottlenecks, ranked
 
 1. **The store's one lock,** by inference: its hold and wait times were not measured here. The leader collapses while it uses 2.6 to 3.6 cores of its ten threads, and the swarm is under half busy. Its workers spend as much on wake-ups and locks (1.11) as on computing (1.19). `Machine::update` runs for only 0.56 to 0.64 threads in all three saturated phases.
-2. **The mix.** 1,000 changes/s alone take 9.5 ms, and the block list's patches alone 0.6 cores. Together with 400 creations and deletions of VMs per second they collapse, at half the stable rate of narrow changes alone. Which part matters most is open.
+2. **The mix.** 1,000 changes/s alone take 9.5 ms, and the block list's patches alone 0.6 cores. Together with 400 creations and deletions of VMs per second they collapse, at half the stable rate of narrow changes alone. The patches matter most, and the whole mix is stable at 55% of its rate.
 3. **Overload amplifies itself.** In `calm`, a third of `Machine::update` is timers, mostly `Fencing::handle_tick`, and retransmissions are in the typical change. Most of the wait is `client`, before any admission check.
 4. **Group churn.** 2,000 creations/s in the largest group are each an effect for about 63,000 hosts. The store accepted 250/s, then nothing.
 5. **Wide changes stall narrow ones.** One every 2 s raises the p99 from 47 to 173. The leader needs 41 to 45 ms to reach its last relay.
