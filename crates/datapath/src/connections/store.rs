@@ -364,7 +364,8 @@ impl ConnectionStore {
 
     /// Whether a SYN with the key of the revoked entry at `index` starts another connection.
     pub fn is_replaceable(&self, index: u32, now: u64) -> bool {
-        self.timeouts.is_idle_tcp(self.get(index), now)
+        // An outdated entry may be of a connection that has long ended elsewhere.
+        self.get(index).is_outdated() || self.timeouts.is_idle_tcp(self.get(index), now)
     }
 
     /// Creates the entry of a connection's first packet, replacing an expired, closed or revoked one. Returns the

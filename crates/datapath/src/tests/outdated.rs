@@ -53,6 +53,15 @@ fn table_kept_from_an_ended_migration_admits_no_reversed_connection() {
 }
 
 #[test]
+fn outdated_entry_does_not_block_a_permitted_syn() {
+    let (mut vm, _) = release_connection();
+    change_rules(&mut vm);
+    return_without_handoff(&mut vm);
+    let [_, reply] = vm.connect(FAMILIES[0], Egress, [873, 2049]);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
 fn outdated_entry_survives_if_the_rules_have_denied_its_reverse_throughout() {
     let (mut vm, [_, reply]) = release_connection();
     return_without_handoff(&mut vm);
