@@ -63,6 +63,8 @@ Suspending certificates like tokens would leave no node that can connect, and no
 | Hosts | One could revoke every node | `cluster reconcile` lists each serial with its node and the number of claiming hosts, and revokes it once confirmed |
 
 A host's query has 32 digests of the store's list, and the host returns only the buckets that differ. Whole lists of 3,000 serials from 100,000 hosts would be 10 GB by arithmetic; one lost serial costs a thirty-second of that, and none costs nothing.
+The first version ignored a host that did not answer this query, because an agent of 0.3 cannot and "every other host has been told the same". That is false when all hosts run 0.3
+(`restore_loses_revocation_of_old_agent`). Such a host now counts as unreported. Its saved list survives the upgrade, so a repeat then finds the serial.
 If no surviving node had learned of a revocation, nothing can recover it, by the argument above.
 
 ## Data directories

@@ -52,6 +52,24 @@ struct Reports {
     revocation_counts: BTreeMap<String, usize>,
 }
 
+impl Reports {
+    /// A host may be the only node that remembers a revocation, so one that lists none counts as unreported.
+    fn record_revocations(&mut self, host: &Host, serials: &anyhow::Result<BTreeSet<String>>) {
+        match serials {
+            Ok(serials) => {
+                serials.iter().for_each(|serial| *self.revocation_counts.entry(serial.clone()).or_default() += 1);
+            }
+            Err(error) => {
+                let reason = format!(
+                    "it does not list the certificates that it knows as revoked, which needs an agent of release 0.4 \
+                     or later: {error:#}"
+                );
+                self.silent_hosts.push(UnreportedHost { host: host.id.clone(), reason });
+            }
+        }
+    }
+}
+
 fn build_plan(tables: &Tables, reports: Reports) -> Result<ReconciliationPlan> {
     let Reports { inventories, silent_hosts, revocation_counts } = reports;
     let describe_host = |(index, host): (HostIndex, &Arc<Host>)| HostRevision {
@@ -85,6 +103,13 @@ fn build_plan(tables: &Tables, reports: Reports) -> Result<ReconciliationPlan> {
             .map(|(host, reason)| UnreportedHost { host: tables.get_host(host).id.clone(), reason: reason.to_owned() }),
     );
     plan.unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
+    plan.unreported_hosts.dedup_by(|later, earlier| {
+        let is_same_host = later.host == earlier.host;
+        if is_same_host {
+            earlier.reason = format!("{}; {}", earlier.reason, later.reason);
+        }
+        is_same_host
+    });
     plan.hosts.sort_by(|left, right| left.host.cmp(&right.host));
     Ok(plan)
 }
@@ -157,10 +182,8 @@ async fn collect_reports(call: &Call) -> Result<Reports> {
     let describe_timeout = |_| ApiError::timeout("not every host was asked in time; raise timeout_ms");
     while let Some(answer) = timeout_at(call.deadline, answers.next()).await.map_err(describe_timeout)? {
         match answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))? {
-            (index, Ok(mut answer)) => {
-                for serial in std::mem::take(&mut answer.revoked_serials) {
-                    *reports.revocation_counts.entry(serial).or_default() += 1;
-                }
+            (index, Ok(answer)) => {
+                reports.record_revocations(tables.get_host(index), &answer.revoked_serials);
                 answered_hosts.push((index, answer));
             }
             (index, Err(error)) => {
@@ -187,7 +210,7 @@ struct HostAnswer {
     /// The host computed the lease ages of `inventories` between these two times.
     sent_at: Instant,
     received_at: Instant,
-    revoked_serials: BTreeSet<String>,
+    revoked_serials: anyhow::Result<BTreeSet<String>>,
 }
 
 async fn query_host(
@@ -198,9 +221,9 @@ async fn query_host(
     let sent_at = Instant::now();
     let inventories = host_queries.query_host(host, inventory_query).await?.unwrap_or_default();
     let received_at = Instant::now();
-    // An agent of release 0.3 closes the link. Every other host has been told the same revocations.
-    let serials: Vec<String> = host_queries.query_host(host, serial_query).await.ok().flatten().unwrap_or_default();
-    let revoked_serials = serials.iter().filter_map(|serial| normalize_serial(serial)).collect();
+    let serials = host_queries.query_host::<Vec<String>>(host, serial_query).await;
+    let revoked_serials =
+        serials.map(|serials| serials.iter().flatten().filter_map(|serial| normalize_serial(serial)).collect());
     Ok(HostAnswer { inventories, sent_at, received_at, revoked_serials })
 }
 
