@@ -14,6 +14,7 @@ mod monitoring;
 mod renewals;
 mod requests;
 mod staging;
+mod submission;
 mod uploads;
 mod voters;
 mod write_holds;
@@ -62,7 +63,7 @@ struct Shared {
     relay: Arc<RelayNode>,
     witness: WitnessNode,
     registry: Mutex<Registry>,
-    write_limits: requests::WriteLimits,
+    write_limits: submission::WriteLimits,
     write_holds: write_holds::WriteHolds,
     renewals: renewals::Renewals,
     endpoint: Endpoint,
@@ -107,7 +108,7 @@ impl Store {
             relay,
             witness,
             registry: Mutex::new(registry),
-            write_limits: requests::WriteLimits::default(),
+            write_limits: submission::WriteLimits::default(),
             write_holds: write_holds::WriteHolds::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
             endpoint: endpoint.clone(),
