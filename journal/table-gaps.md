@@ -108,7 +108,35 @@ The same run dropped 2,038 permitted probes. The load does not reconcile: it con
 the lost entries may have allowed and revoked any flow. The record check now excuses `connection_revoked` only for such a table, within one timeout, and where the reverse is denied.
 A first version took a cold move to end a loss, and reported 186 drops. But a live source hands its table on then too, with its gaps.
 That also gave intact tables a gap: when a reconciliation moved a VM back to its real host, the backup's host handed on its loss, and `table_loss_is_forgotten` could open no new flow.
-A host now ignores the copy for a placement that has taken over its table from before the restore. One needless gap remains: a host cannot tell a VM that a reconciliation creates from a new one with its id. The claim would have to carry the first revision through the plan to the store.
+A host now ignores the copy for a placement that has taken over its table from before the restore.
+
+## Stale tables across a restore
+
+A table from before a restore counted as current on whichever host the new history named. Reading suggested two wrong answers, and `restored_table_admits_reversed_connection` reproduced both:
+a revoked TCP connection passed under an old entry, and a revoked UDP flow reopened. Within one history the store's arrival says whether another host came in between. A restored store has lost that,
+so each half of the answer now comes from the node that has it, and `arrivals.rs` combines them.
+
+| Interval | Who knows | Evidence |
+|---|---|---|
+| Until the old store stopped | The host | Its label says whether its last view gave it the right to forward. A release, a staged copy and a later view without the VM all clear that, and the table is then outdated and has a loss |
+| Since the restore | The new store | The arrival is `Restore` if the placement precedes every session, and `Reconciliation` if an operator has confirmed the host's claim. After any other placement the TCP entries are outdated |
+
+| Option | Result |
+|---|---|
+| Outdate every table at a restore | Not built. The version changes, so it cuts every outbound connection of the fleet |
+| Derive the release from the label's delivery and undecided target | Both are cleared before the grant is retired, which `table_whose_grant_was_not_yet_retired_is_stale_after_a_restore` shows |
+| Merge the table of the backup's host, and let the stamps decide | Not built. A placement usually follows that host's death, and its stale entries would revive closed connections |
+| Let the host compare the epoch with its session's | Not built. A host that connects late cannot tell that another has had a gate |
+
+`Reconciliation` also says that the host's table is of the confirmed guest, so a VM that the backup lacks keeps its connections. The first plan for that had the claim carry the VM's first revision.
+It also gives a loss to a confirmed guest whose host has no table, which a placement did not. And the same function found a hole within one history: a kept table that was staged again after its source's
+session had ended got no loss, although a new table did.
+
+One case has no evidence: the host was cut off or stopped while the VM left, and the restore lost that move. Its inputs equal those of a host whose guest has stayed, which must keep its connections.
+No live connection meets that table. The guest returns with its connections only through a staging, which outdates the table. A reconciliation moves the VM to the other host, which ignores this one's copy. A guest that restarts there has none.
+
+A second reader checked that a permitted SYN may replace an outdated entry at once. A remote SYN can thereby revive a revoked connection whose port an ingress rule allows, as it can for any revoked entry after 60 s, and for a lost one at once.
+`lossless.rs` had hidden the bug behind that change: it excused refused SYNs, and every protocol, for ever after a staging on a kept table. It now follows the TCP entry through each table.
 
 ## Not done, and why
 

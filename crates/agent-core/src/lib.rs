@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod arrivals;
 mod body_requests;
 mod builds;
 mod cache;

@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{Arrival, GrantState, GrantView, Handoff, Peer, SessionKey, VmView};
-use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, SessionId, Time};
+use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
+use super::arrivals::{KeptTable, Staleness, get_existence_revision, has_source, may_have_connections};
 use super::predecessors::Predecessors;
 use super::{Agent, AgentAction, RuleIndex};
 
@@ -37,12 +39,18 @@ pub struct TableLabel {
     source: Option<Peer>,
     /// The handoff of a table that lacked late entries. Its receiver gets them if they arrive before its deadline.
     relay: Option<Delivery>,
+    /// This host had the right to forward at `epoch` in its last view of `history`. Release 0.3 does not say.
+    is_permitted: Extension<bool, { tags::TABLE_IS_PERMITTED }>,
 }
 
 impl TableLabel {
     /// Returns the label of a table of which nothing else is known.
     pub fn new(history: HistoryId, epoch: Epoch) -> Self {
         Self { history, epoch, ..Self::default() }
+    }
+
+    fn is_permitted(&self) -> bool {
+        *self.is_permitted == Some(true)
     }
 
     fn is_same_vm(&self, view: &VmView) -> bool {
@@ -74,23 +82,6 @@ impl TableLabel {
     /// Returns the time at which the last host whose table is missing lost its grant. It is far ahead while one has it.
     pub fn get_fence_time(&self) -> Time {
         self.get_delivery_deadline().unwrap_or(Time::MAX).saturating_sub(TABLE_DELIVERY_TIMEOUT)
-    }
-}
-
-/// Returns a revision since which the VM has existed.
-fn get_existence_revision(view: &VmView) -> Revision {
-    view.modified.min(view.spec_version)
-}
-
-/// Whether the guest may have run before the grant `own`. A store or a relay of release 0.3 does not say.
-fn may_have_connections(view: &VmView, own: &GrantView, session_id: SessionId) -> bool {
-    match *view.arrival {
-        Some(arrival) => arrival != Arrival::Placement,
-        // A gap would drop the first queries of each new VM, so one that is newer than the session needs another host's grant.
-        None => {
-            get_existence_revision(view) < session_id.to_revision()
-                || view.list_predecessors(own.epoch).next().is_some()
-        }
     }
 }
 
@@ -143,6 +134,16 @@ impl ConnectionTableRecord {
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
             || is_only_copy && label.is_same_vm(view) && !self.is_replaced_by_restore(history, view)
+            || self.is_claimed(history, view)
+    }
+
+    /// Whether a reconciliation has confirmed this table's guest. The backup may lack that VM, or have another with its id.
+    fn is_claimed(&self, history: HistoryId, view: &VmView) -> bool {
+        let label = &self.state.label;
+        *view.arrival == Some(Arrival::Reconciliation)
+            && self.is_from_other_history(history)
+            && label.is_permitted()
+            && label.tenant.as_ref() == Some(&view.tenant)
     }
 
     fn is_from_other_history(&self, history: HistoryId) -> bool {
@@ -203,10 +204,13 @@ impl<I: RuleIndex> Agent<I> {
         self.table_records.get(vm).map(|record| &record.state.label)
     }
 
-    /// Whether `epoch` is a placement of `vm` on the host that has its table from before a restore. The previous host
-    /// then has only a loss to pass on: either the guest has stayed here, or it starts here without connections.
+    /// Whether `epoch` is a reconciliation of `vm`, or a placement on the host that has its table from before a restore. The
+    /// previous host then has only a loss or stale entries: either the guest has stayed here, or it starts here without connections.
     pub fn has_restored_table(&self, vm: &Id, epoch: Epoch) -> bool {
-        self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
+        let is_reconciled =
+            |view: &VmView| *view.arrival == Some(Arrival::Reconciliation) && view.find_own_grant(epoch).is_some();
+        self.vms.get(vm).is_some_and(|vm| is_reconciled(&vm.view))
+            || self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
@@ -237,11 +241,14 @@ impl<I: RuleIndex> Agent<I> {
         else {
             return;
         };
-        let (mut obsolete_deliveries, mut returns) = (Vec::new(), Vec::new());
+        let (mut obsolete_deliveries, mut returns, mut departed_vms) = (Vec::new(), Vec::new(), Vec::new());
         for (id, record) in &mut self.table_records {
             let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
             if own.is_none() {
                 record.is_running = false;
+                if record.state.label.history == history && record.state.label.is_permitted() {
+                    departed_vms.push(id.clone());
+                }
                 if record.state.is_orphan {
                     let deadline = now + record.get_orphan_retention(history);
                     record.state.orphan_deadline.get_or_insert(deadline);
@@ -277,35 +284,29 @@ impl<I: RuleIndex> Agent<I> {
             let Some(own) = vm.view.get_newest_own_grant() else { continue };
             match self.table_records.get_mut(id) {
                 Some(record) if record.belongs_to(history, &vm.view, own) => {
-                    // This host has missed the staging, or the source has forwarded since.
-                    let is_outdated = match *vm.view.arrival {
-                        Some(Arrival::Migration) => own.state != GrantState::Staged && record.epoch != own.epoch,
-                        Some(Arrival::Return(arrival_epoch)) => record.epoch < arrival_epoch,
-                        Some(Arrival::Placement) => false,
-                        // No other host forwards at a later epoch while the table's own grant exists.
-                        None => own.state != GrantState::Staged && vm.view.find_own_grant(record.epoch).is_none(),
+                    let is_from_other_history = record.is_from_other_history(history);
+                    let is_permitted = match is_from_other_history {
+                        true => record.state.label.is_permitted(),
+                        false => vm.grants.permitted_epoch == Some(record.epoch),
                     };
-                    if record.is_from_other_history(history) && *vm.view.arrival == Some(Arrival::Placement) {
+                    let table = KeptTable { epoch: record.epoch, is_from_other_history, is_permitted };
+                    let staleness = table.compute_staleness(&vm.view, own);
+                    if is_from_other_history && *vm.view.arrival == Some(Arrival::Placement) {
                         record.state.restored_epoch = Some(own.epoch);
                     }
-                    // The source of a staged grant has forwarded since any earlier epoch, and pins only what it exports.
-                    let may_have_run_elsewhere = own.state == GrantState::Staged
-                        || *vm.view.arrival == Some(Arrival::Placement)
-                            && !record.is_from_other_history(history)
-                            && vm.grants.permitted_epoch != Some(record.epoch);
-                    if is_outdated || may_have_run_elsewhere && record.epoch != own.epoch {
+                    if staleness != Staleness::Current {
                         self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
                     }
-                    record.epoch = own.epoch;
-                    if is_outdated {
+                    if staleness == Staleness::OutdatedWithLoss {
                         self.actions.push_back(AgentAction::RecordLoss(id.clone()));
                     }
+                    record.epoch = own.epoch;
                     (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
                 }
                 record => {
                     // Only a placement that no earlier session of this boot can have seen starts a guest without flows.
                     let has_loss = match own.state {
-                        GrantState::Staged => vm.view.list_predecessors(own.epoch).next().is_none(),
+                        GrantState::Staged => !has_source(&vm.view, own),
                         _ if own.epoch <= Epoch::from_revision(self.previous_boot_revision) => false,
                         _ => {
                             may_have_connections(&vm.view, own, session_id)
@@ -332,6 +333,7 @@ impl<I: RuleIndex> Agent<I> {
                 }
             }
         }
+        departed_vms.iter().for_each(|id| self.edit_table_label(id, |label| *label.is_permitted = Some(false)));
         obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
         // The migration may have been aborted while this host had no session. Otherwise its source refuses the table.
         returns.into_iter().for_each(|(source, handoff)| self.start_delivery(source, handoff, era, now));
@@ -367,6 +369,7 @@ impl<I: RuleIndex> Agent<I> {
                 .relay
                 .clone()
                 .filter(|_| (is_same_epoch || is_undecided) && vm.grants.permitted_epoch.is_none()),
+            is_permitted: Extension::new(vm.grants.permitted_epoch == Some(record.epoch)),
         };
         self.edit_table_label(id, |old| *old = label);
     }

@@ -36,7 +36,9 @@ const RELEASED_MARKER_NAME: &str = "in-use";
 /// Of the directories in which release 0.3 recorded rule versions.
 const RELEASED_RULES_PREFIX: &str = "recent-rules-";
 /// Change it with the encoding of [`TableLabel`].
-const LABEL_EXTENSION: &str = "label3";
+const LABEL_EXTENSION: &str = "label4";
+/// Of the labels of release 0.3, which have no length and no extension fields.
+const RELEASED_LABEL_EXTENSION: &str = "label3";
 
 pub(crate) struct TableFiles {
     /// Absent if it is unusable, and after a stop.
@@ -81,8 +83,8 @@ impl TableFiles {
     pub fn list_table_files(&self) -> Vec<(Id, TableLabel, TableFile)> {
         let describe_file = |path: PathBuf| {
             let (vm, name_label, version) = parse_file_name(get_file_name(&path))?;
-            let label = read_label(&path)
-                .filter(|label| (label.history, label.epoch) == (name_label.history, name_label.epoch));
+            let label = if version == TABLE_FILE_VERSION { read_label(&path) } else { read_released_label(&path) };
+            let label = label.filter(|label| (label.history, label.epoch) == (name_label.history, name_label.epoch));
             let is_complete = match version {
                 TABLE_FILE_VERSION => label.is_some(),
                 // Release 0.2 wrote neither a label nor a marker.
@@ -158,12 +160,18 @@ fn parse_file_name(name: &str) -> Option<(Id, TableLabel, u32)> {
 }
 
 fn read_label(table_path: &Path) -> Option<TableLabel> {
-    postcard::from_bytes(&fs::read(table_path.with_extension(LABEL_EXTENSION)).ok()?).ok()
+    let bytes = fs::read(table_path.with_extension(LABEL_EXTENSION)).ok()?;
+    epochwall_encoding::decode(postcard::from_bytes(&bytes).ok()?).ok()
 }
 
-/// Overwrites the old label in one call, so that a crash leaves either. Decoding ignores the rest of a longer one.
+fn read_released_label(table_path: &Path) -> Option<TableLabel> {
+    let bytes = fs::read(table_path.with_extension(RELEASED_LABEL_EXTENSION)).ok()?;
+    epochwall_encoding::decode_prefix(&bytes).ok().map(|(label, _)| label)
+}
+
+/// Overwrites the old label in one call, so that a crash leaves either. The length prefix excludes the rest of a longer one.
 fn write_label(table_path: &Path, label: &TableLabel) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(label).expect("a label has no unserializable field");
+    let bytes = postcard::to_stdvec(&epochwall_encoding::encode(label)).expect("bytes can be serialized");
     create_private_file(&table_path.with_extension(LABEL_EXTENSION))?.write_all(&bytes)
 }
 

@@ -21,6 +21,7 @@ define_tags! {
     VM_ARRIVAL = 10,
     MIGRATION_REVERTED_EPOCH = 11,
     MIGRATION_ARRIVAL_EPOCH = 12,
+    TABLE_IS_PERMITTED = 13,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,

@@ -43,8 +43,8 @@ impl Vm {
         })
     }
 
-    /// Returns what has given `host` its newest grant.
-    pub fn get_arrival(&self, host: HostIndex) -> Arrival {
+    /// Like [`Tables::get_arrival`](super::Tables::get_arrival), but takes the grants that follow a restore for ordinary ones.
+    pub(super) fn get_arrival(&self, host: HostIndex) -> Arrival {
         let is_reverted = |migration: &Migration| *migration.reverted_epoch == Some(self.latest_epoch);
         match self.get_current_migration() {
             Some(migration) if host == migration.target => Arrival::Migration,

@@ -1,11 +1,12 @@
 //! What a restore needs from its operator. No survivor can show that nothing is lost; see journal/restores-fail-closed.md.
 
 use epochwall_policy::Id;
+use epochwall_protocol::messages::Arrival;
+use epochwall_protocol::{HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{State, Tables};
+use super::{State, Tables, Vm};
 use crate::command::{Outcome, Refusal};
-use epochwall_protocol::Revision;
 
 /// Unlike [`Tables::restore`], it is kept however many VMs are deleted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -13,13 +14,14 @@ pub struct RestoreReview {
     /// The last revision of the source, until an operator accepts the loss of the later changes.
     unaccepted_revision: Option<Revision>,
     are_sessions_held: bool,
+    /// The revision that released the held sessions, or 0.
+    release_revision: Revision,
 }
 
 impl Tables {
     /// Call this before the tables get their new history. The lost entries may have revoked any token.
     pub(super) fn begin_restore_review(&mut self) {
-        self.restore_review =
-            Some(RestoreReview { unaccepted_revision: Some(self.revision), are_sessions_held: false });
+        self.restore_review = Some(RestoreReview { unaccepted_revision: Some(self.revision), ..Default::default() });
         self.suspended_tokens.extend(std::mem::take(&mut self.tokens));
     }
 
@@ -30,6 +32,24 @@ impl Tables {
 
     pub fn are_sessions_held(&self) -> bool {
         self.restore_review.is_some_and(|review| review.are_sessions_held)
+    }
+
+    /// Returns what has given `host` its newest grant on the VM `id`.
+    pub fn get_arrival(&self, id: &Id, vm: &Vm, host: HostIndex) -> Arrival {
+        let arrival = vm.get_arrival(host);
+        let Some(review) = self.restore_review else { return arrival };
+        let Some(placement) = vm.get_placement().filter(|grant| grant.host == host) else { return arrival };
+        let is_reconciled = self.answers.reconciled_vms.get(id).is_some_and(|request_answers| {
+            let last_request = request_answers.placement.max(Revision(self.history));
+            self.answers.vms.get(id).is_some_and(|answers| answers.placement > last_request)
+        });
+        let precedes_sessions = review.are_sessions_held
+            || placement.epoch.to_revision() <= review.release_revision.max(Revision(self.history));
+        match arrival {
+            _ if is_reconciled => Arrival::Reconciliation,
+            Arrival::Placement if precedes_sessions => Arrival::Restore,
+            _ => arrival,
+        }
     }
 
     /// Returns the last revision of a restore's source, unless an operator has accepted the loss of the later changes.
@@ -59,7 +79,9 @@ impl State {
     }
 
     pub(super) fn release_sessions(&mut self) -> Result<Outcome, Refusal> {
-        self.tables.restore_review.iter_mut().for_each(|review| review.are_sessions_held = false);
+        if let Some(review) = self.tables.restore_review.as_mut().filter(|review| review.are_sessions_held) {
+            (review.are_sessions_held, review.release_revision) = (false, self.tables.revision);
+        }
         self.accept()
     }
 

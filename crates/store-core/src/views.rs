@@ -144,6 +144,6 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),
         revocations: vm.revocations.clone(),
-        arrival: epochwall_encoding::Extension::new(vm.get_arrival(host)),
+        arrival: epochwall_encoding::Extension::new(tables.get_arrival(id, vm, host)),
     }
 }

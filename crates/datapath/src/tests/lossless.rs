@@ -65,8 +65,37 @@ struct ReferenceFlow {
     is_provisional: bool,
     /// Whether a TCP connection has had each origin.
     had_origin: [bool; 2],
-    /// The TCP entry may be from a table that an ended migration has left.
-    may_be_outdated: bool,
+}
+
+/// What one table has for the TCP flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum TcpEntry {
+    #[default]
+    Absent,
+    /// It has the entry with one origin, or none.
+    Uncertain,
+    /// It has the entry with one origin.
+    Present,
+    /// It may have the entry of a table that an ended migration has left.
+    Outdated,
+}
+
+impl TcpEntry {
+    /// Returns the state after an import of a table with `other`.
+    fn merge(self, other: Self) -> Self {
+        let states = [Self::Present, Self::Outdated, Self::Uncertain];
+        match (self, other) {
+            // `other` may bring the removal of this entry.
+            (Self::Present, Self::Uncertain) => Self::Uncertain,
+            _ => states.into_iter().find(|state| [self, other].contains(state)).unwrap_or(Self::Absent),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Table {
+    connections: Arc<ConnectionTable>,
+    tcp_entry: TcpEntry,
 }
 
 /// The tables of the earlier hosts that have yet to deliver them.
@@ -74,14 +103,14 @@ struct LateTables {
     gap: LateGap,
     fence_tick: u32,
     /// Oldest first. Each passes its entries to the next.
-    tables: Vec<Arc<ConnectionTable>>,
+    tables: Vec<Table>,
     has_dead_host: bool,
 }
 
 type Step = fn(&mut World);
 
 struct Target {
-    table: Arc<ConnectionTable>,
+    table: Table,
     epoch: u64,
     has_link: bool,
 }
@@ -99,14 +128,16 @@ struct World {
     /// The version at the end of each earlier tick.
     versions: Vec<u64>,
     flows: [ReferenceFlow; FLOWS.len()],
+    /// Of the table that forwards.
+    tcp_entry: TcpEntry,
     /// The last tick of a loss or an eviction.
     loss_tick: Option<u32>,
     target: Option<Target>,
     /// The table that the last source has kept, for an abort.
-    previous_table: Option<Arc<ConnectionTable>>,
+    previous_table: Option<Table>,
     late: Option<LateTables>,
     /// The table of a revoked staging or of an undelivered handoff, whose host is the next target.
-    kept_table: Option<Arc<ConnectionTable>>,
+    kept_table: Option<Table>,
     trace: Vec<String>,
 }
 
@@ -147,6 +178,7 @@ impl World {
             allowed_ticks: Default::default(),
             versions: Vec::new(),
             flows: Default::default(),
+            tcp_entry: TcpEntry::Absent,
             loss_tick: None,
             target: None,
             previous_table: None,
@@ -246,11 +278,12 @@ impl World {
         let was_reverse_allowed = self.is_recent(self.allowed_ticks[index.min(3)][reverse as usize]);
         let may_be_reply = (has_late_gap || has_loss_gap) && (kind == Kind::Tcp || was_reverse_allowed);
         let is_ambiguous = flow.ambiguous_until.is_some_and(|tick| self.tick <= tick);
+        let is_outdated = kind == Kind::Tcp && self.tcp_entry == TcpEntry::Outdated;
         let outcome = match (is_forwarded, is_expected) {
             (true, true) => "forwarded",
             (false, false) => "dropped",
             (true, false) if kind != Kind::Udp && flow.is_lost && own_action.is_some() => "own rule after a loss",
-            (false, true) if flow.may_be_outdated && is_revoked && [own_action, reverse_action].contains(&None) => {
+            (false, true) if is_outdated && is_revoked && [own_action, reverse_action].contains(&None) => {
                 "outdated entry"
             }
             (false, true) if own_action.is_none() && (flow.is_lost || flow.is_late) => "missing entry",
@@ -291,11 +324,15 @@ impl World {
             self.flows[index].had_origin[reverse as usize] && (self.target.is_some() || self.previous_table.is_some());
         if may_be_pinned && verdict == Verdict::Drop(DropReason::OriginPinned) {
             // The SYN removes a revoked entry, as if it had replaced it.
-            self.flows[index].is_lost |= self.get_action(index, reverse).is_none();
+            let may_be_removed = self.get_action(index, reverse).is_none();
+            self.flows[index].is_lost |= may_be_removed;
+            if may_be_removed && self.tcp_entry == TcpEntry::Present {
+                self.tcp_entry = TcpEntry::Uncertain;
+            }
             return "pinned origin";
         }
-        let may_be_revoked = (self.flows[index].had_origin[reverse as usize] || self.flows[index].may_be_outdated)
-            && self.get_action(index, reverse).is_none();
+        let may_be_revoked =
+            self.flows[index].had_origin[reverse as usize] && self.get_action(index, reverse).is_none();
         let is_allowed = self.get_action(index, origin).is_some();
         assert!(is_forwarded == is_allowed || is_allowed && may_be_revoked, "{}", self.trace.join("\n"));
         if !is_forwarded {
@@ -306,7 +343,7 @@ impl World {
         }
         let flow = &mut self.flows[index];
         flow.had_origin[origin as usize] = true;
-        flow.may_be_outdated &= self.target.is_some() || self.previous_table.is_some() || self.late.is_some();
+        self.tcp_entry = TcpEntry::Present;
         (flow.entry, flow.is_uncopied, flow.is_lost, flow.is_late) = (Some((origin, self.tick)), true, false, false);
         "connection"
     }
@@ -359,7 +396,7 @@ impl World {
         if is_table_lost {
             table.record_loss();
             self.record_loss(0..FLOWS.len());
-            (self.late, self.previous_table) = (None, None);
+            (self.late, self.previous_table, self.tcp_entry) = (None, None, TcpEntry::Absent);
         }
         self.flows.iter_mut().for_each(|flow| flow.is_provisional &= self.loss_tick.is_none());
         self.target.iter_mut().for_each(|target| target.has_link = false);
@@ -369,16 +406,20 @@ impl World {
     /// The target of an abort is the last source, with the table that it has kept.
     fn take_target(&mut self) -> Target {
         self.target.take().unwrap_or_else(|| {
-            let mut table = self.previous_table.take().filter(|_| self.random.random()).unwrap_or_else(create_table);
+            let create_empty_table = || Table { connections: create_table(), tcp_entry: TcpEntry::Absent };
+            let mut table =
+                self.previous_table.take().filter(|_| self.random.random()).unwrap_or_else(create_empty_table);
             let epoch = self.vm.gate.epoch + 1;
             if let Some(kept_table) = self.kept_table.take() {
                 self.trace.push("stage on the kept table".to_owned());
                 table = kept_table;
-                table.mark_outdated(epoch);
-                self.flows.iter_mut().for_each(|flow| flow.may_be_outdated = true);
+                table.connections.mark_outdated(epoch);
+                if table.tcp_entry != TcpEntry::Absent {
+                    table.tcp_entry = TcpEntry::Outdated;
+                }
             }
-            table.set_epoch(epoch, Some(LateGap { fence_time: Duration::MAX, deadline: Duration::MAX }));
-            table.set_released(false);
+            table.connections.set_epoch(epoch, Some(LateGap { fence_time: Duration::MAX, deadline: Duration::MAX }));
+            table.connections.set_released(false);
             self.get_table().set_copy_holder(CopyHolder::Target, true);
             self.flows.iter_mut().for_each(|flow| flow.is_uncopied = true);
             Target { table, epoch, has_link: false }
@@ -391,7 +432,8 @@ impl World {
         table.record_gate_version(self.vm.gate.version);
         let has_link = std::mem::replace(&mut target.has_link, true);
         table.start_confirmation();
-        copy_chunks(if has_link { table.export_changes() } else { table.export_all() }, &target.table);
+        copy_chunks(if has_link { table.export_changes() } else { table.export_all() }, &target.table.connections);
+        target.table.tcp_entry = target.table.tcp_entry.merge(self.tcp_entry);
         table.finish_confirmation();
         self.flows.iter_mut().for_each(|flow| flow.is_uncopied = false);
         self.target = Some(target);
@@ -415,16 +457,20 @@ impl World {
         for flow in &mut self.flows {
             (flow.is_provisional, flow.cutover_tick) = (false, flow.entry.map(|(_, tick)| tick));
         }
+        let source = Table { connections: source, tcp_entry: self.tcp_entry };
+        self.tcp_entry = target.table.tcp_entry;
         self.previous_table = self.late.is_none().then(|| source.clone());
         self.late.iter_mut().for_each(|late| late.tables.push(source.clone()));
-        self.install_table(target.table, target.epoch);
+        self.install_table(target.table.connections, target.epoch);
     }
 
     fn deliver_late_tables(&mut self) {
         let Some(mut late) = self.late.take() else { return };
         self.trace.push("deliver".to_owned());
         let is_direct = late.tables.len() == 1 && !late.has_dead_host && self.tick <= late.fence_tick + 1;
-        let tables = Vec::from_iter(late.tables.drain(..).chain([self.get_table()]));
+        let late_entry = late.tables.iter().fold(TcpEntry::Absent, |earlier, table| table.tcp_entry.merge(earlier));
+        self.tcp_entry = self.tcp_entry.merge(late_entry);
+        let tables = Vec::from_iter(late.tables.drain(..).map(|table| table.connections).chain([self.get_table()]));
         for pair in tables.windows(2) {
             let source = if self.random.random() { self.restart_table(&pair[0], true).0 } else { pair[0].clone() };
             copy_chunks(source.export_all(), &pair[1]);

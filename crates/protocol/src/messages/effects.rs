@@ -124,6 +124,11 @@ pub enum Arrival {
     Return(Epoch),
     /// It starts there, and so has no connections.
     Placement,
+    /// A placement from before the first session of a restored store. It may have stayed there, and no other host has had a
+    /// gate for it since the restore.
+    Restore,
+    /// An operator has confirmed that it has stayed there since before a restore, whatever other host the backup named.
+    Reconciliation,
 }
 
 impl VmView {

@@ -7,7 +7,7 @@ use epochwall_policy::{Id, NicIdentity, RuleSet};
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{GrantState, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
-use epochwall_state::command::{BulkVm, Command, Outcome, Refusal, Request};
+use epochwall_state::command::{BulkVm, Command, LostWrite, Outcome, Refusal, Request};
 use epochwall_state::{Decision, NicEdit, Tables, UploadPlan, Uploadable, Write};
 
 use super::dependencies::{GateContents, GroupKey, Members};
@@ -233,6 +233,9 @@ impl Ledger {
                         "a placement of {id} with the stale expected_epoch {expected_epoch} was accepted"
                     ));
                 }
+                return self.place_vm(revision, id, host.clone(), outcome);
+            }
+            Command::ReconcileVm { id, write: LostWrite::Place { host } } => {
                 return self.place_vm(revision, id, host.clone(), outcome);
             }
             Command::FinishMigration { id, epoch, decision } => {

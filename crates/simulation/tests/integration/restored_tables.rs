@@ -1,10 +1,10 @@
 //! After a restore, a host keeps a connection table only for the VM that had it.
 
 use epochwall_protocol::Epoch;
-use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{parse_id, put_vm};
 use epochwall_state::Decision::Cutover;
-use epochwall_state::command::Command;
+use epochwall_state::command::{Command, LostWrite};
 
 use crate::scenario::*;
 use crate::table_gaps::has_gap;
@@ -130,6 +130,105 @@ fn incomplete_copy_has_a_gap_after_a_restore() {
             scenario.wait(LEASE * 2);
             scenario.wait_for_gate(TIMEOUT, source);
             assert!(has_gap(scenario, source), "is_cut_over={is_cut_over}");
+        });
+    }
+}
+
+fn is_source_table_outdated(scenario: &Scenario) -> bool {
+    scenario.has_outdated_table(scenario.source, "vm")
+}
+
+/// Restores `backup`, and checks that the source's table then has a loss and outdated TCP entries.
+fn assert_stale_after_restore(scenario: &mut Scenario, backup: Backup) {
+    let source = scenario.source;
+    scenario.restore_with_attestation(backup);
+    scenario.repair(Fault::Stopped(source, Exit::Crash));
+    scenario.list_relays().for_each(|relay| scenario.repair(Fault::Blocked(source, relay)));
+    wait_for_epoch(scenario);
+    assert_eq!((scenario.count_table_losses(source, "vm") > 0, is_source_table_outdated(scenario)), (true, true));
+}
+
+#[test]
+fn released_table_is_stale_after_a_restore() {
+    for is_restarted in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+            let epoch = scenario.stage(target);
+            scenario.release(source, epoch);
+            scenario.wait_for_gate(millis(5), target);
+            if is_restarted {
+                scenario.inject(Fault::Stopped(source, Exit::Crash));
+            }
+            assert_stale_after_restore(scenario, backup);
+        });
+    }
+}
+
+#[test]
+fn table_whose_grant_was_not_yet_retired_is_stale_after_a_restore() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+        let epoch = scenario.stage(target);
+        scenario.list_relays().for_each(|relay| scenario.inject(Fault::Blocked(source, relay)));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(millis(500), target);
+        scenario.wait(millis(20));
+        assert!(!scenario.get_table_label(source, "vm").may_deliver_table());
+        assert_stale_after_restore(scenario, backup);
+    });
+}
+
+#[test]
+fn undelivered_table_is_stale_after_a_restore() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(TIMEOUT, target);
+        assert_stale_after_restore(scenario, backup);
+    });
+}
+
+#[test]
+fn table_that_an_earlier_view_lacked_is_stale_after_a_restore() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Stopped(source, Exit::Crash));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(TIMEOUT, target);
+        scenario.repair_all();
+        scenario.wait(LEASE);
+        scenario.inject(Fault::Stopped(source, Exit::Crash));
+        assert_stale_after_restore(scenario, backup);
+    });
+}
+
+#[test]
+fn placement_after_a_restore_outdates_a_table_unless_the_guest_has_stayed() {
+    for (is_held, is_reconciled) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            scenario.migrate(source, target);
+            let backup = scenario.take_backup();
+            scenario.migrate(target, source);
+            let old_epoch = wait_for_epoch(scenario);
+            if is_held {
+                scenario.restore_with_held_sessions(backup);
+                scenario.run_until(TIMEOUT * 2, Cluster::is_log_verified).unwrap();
+            } else {
+                scenario.restore_with_attestation(backup);
+                scenario.wait_for_convergence();
+            }
+            let write = LostWrite::Place { host: scenario.get_identity(source).clone() };
+            match is_reconciled {
+                true => scenario.accept(Command::ReconcileVm { id: parse_id("vm"), write }),
+                false => scenario.place("vm", source),
+            };
+            scenario.accept(Command::ReleaseSessions);
+            assert_eq!(inspect_table(scenario, old_epoch), (true, false));
+            assert_eq!(is_source_table_outdated(scenario), !is_held && !is_reconciled);
         });
     }
 }

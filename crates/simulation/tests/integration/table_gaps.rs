@@ -112,6 +112,27 @@ fn undelivered_table_is_outdated_when_its_vm_is_staged_there_again() {
 }
 
 #[test]
+fn undelivered_table_has_a_gap_if_it_is_staged_without_a_source() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE * 3, target);
+        scenario.inject(Fault::Stopped(source, Exit::Shutdown));
+        let epoch = scenario.prepare(source);
+        scenario.wait(LEASE);
+        scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+        scenario.wait(LEASE);
+        scenario.repair(Fault::Stopped(source, Exit::Shutdown));
+        scenario.wait(LEASE);
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert!(has_gap(scenario, source));
+    });
+}
+
+#[test]
 fn placement_outdates_a_table_only_after_another_host() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);

@@ -1,0 +1,69 @@
+//! What a table may lack when its VM arrives at a new grant.
+
+use epochwall_protocol::messages::{Arrival, GrantState, GrantView, VmView};
+use epochwall_protocol::{Epoch, Revision, SessionId};
+
+/// How a kept table differs from the VM's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Staleness {
+    /// No other host has run the guest since, unless it has pinned the table's TCP entries.
+    Current,
+    /// Another host may have reversed a TCP connection. The table lacks no flow: a source sends them, or the guest has none.
+    Outdated,
+    /// The table is outdated, and may lack flows that no host will send.
+    OutdatedWithLoss,
+}
+
+/// What the agent knows of a table that passes to a grant.
+pub(super) struct KeptTable {
+    pub epoch: Epoch,
+    pub is_from_other_history: bool,
+    /// The host had the right to forward at `epoch`: in the last view before a restore, or else in the current session.
+    pub is_permitted: bool,
+}
+
+impl KeptTable {
+    pub fn compute_staleness(&self, view: &VmView, own: &GrantView) -> Staleness {
+        if self.epoch == own.epoch && !self.is_from_other_history {
+            return Staleness::Current;
+        }
+        if own.state == GrantState::Staged {
+            // The source has forwarded since any earlier epoch, and pins only what it exports.
+            return if has_source(view, own) { Staleness::Outdated } else { Staleness::OutdatedWithLoss };
+        }
+        match *view.arrival {
+            // The restored store does not know where the VM went after this host.
+            _ if self.is_from_other_history && !self.is_permitted => Staleness::OutdatedWithLoss,
+            // This host has missed the staging, or the source has forwarded since.
+            Some(Arrival::Migration) => Staleness::OutdatedWithLoss,
+            Some(Arrival::Return(arrival_epoch)) if self.epoch < arrival_epoch => Staleness::OutdatedWithLoss,
+            // No other host forwards at a later epoch while the table's own grant exists.
+            None if view.find_own_grant(self.epoch).is_none() => Staleness::OutdatedWithLoss,
+            // The backup's host may have run the guest.
+            Some(Arrival::Placement) if self.is_from_other_history => Staleness::Outdated,
+            Some(Arrival::Placement | Arrival::Restore | Arrival::Reconciliation) if !self.is_permitted => {
+                Staleness::Outdated
+            }
+            _ => Staleness::Current,
+        }
+    }
+}
+
+/// Whether another host holds a grant before `own`, and so sends its table.
+pub(super) fn has_source(view: &VmView, own: &GrantView) -> bool {
+    view.list_predecessors(own.epoch).next().is_some()
+}
+
+/// Returns a revision since which the VM has existed.
+pub(super) fn get_existence_revision(view: &VmView) -> Revision {
+    view.modified.min(view.spec_version)
+}
+
+/// Whether the guest may have run before the grant `own`. A store or a relay of release 0.3 does not say.
+pub(super) fn may_have_connections(view: &VmView, own: &GrantView, session_id: SessionId) -> bool {
+    match *view.arrival {
+        Some(arrival) => arrival != Arrival::Placement,
+        // A gap would drop the first queries of each new VM, so one that is newer than the session needs another host's grant.
+        None => get_existence_revision(view) < session_id.to_revision() || has_source(view, own),
+    }
+}
