@@ -91,10 +91,8 @@ The format is ready for them, and none of their behaviour is built.
 
 ## What remains
 
-- **The directory as `store init` left it** passes for a first start, and is served without a recovery. That run equals a new `store init` beside a cut-off part of the old cluster.
-  The first-start file could tell them apart, but is also missing after a reboot, or if `init` ran in another container, and every such start would then wait.
+[Other lineages](other-lineages.md) closes three gaps that this design left: the initial directory, a second lineage, and an uncommitted registration.
+
 - **A cluster without `--witness` that loses power before its first write** needs an attestation. Three cases did that, so their driver now passes `--witnesses 0`.
-- **Two lineages.** After a recovery has given up entries, an image with those entries may have other slots than the ones that are fixed afterwards. The model has one image, and does not cover that.
-- **An uncommitted registration** in a recovered tail can name one machine while a later leader admitted another. That takes two running candidates for one vacant slot.
 - **A block-level clone** has the same machine id. Voters keep the assumption of one process for each id and address, and still depend on `--stores`.
 - No spare replaces a dead witness, and a recovery needs a majority of the slots even if their set had been withdrawn.

@@ -19,6 +19,8 @@ class ImagedCluster(Cluster):
     def initialize_store(self, *flags, **options):
         super().initialize_store(*flags, **options)
         self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image", dirs_exist_ok=True)
+        # Without this mistaken confirmation, the image would not start.
+        (self.image / "confirm-first-start").touch()
 
 
 def list_violations():

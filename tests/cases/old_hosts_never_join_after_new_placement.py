@@ -22,6 +22,8 @@ class ImagedCluster(Cluster):
     def initialize_store(self, *flags, **options):
         super().initialize_store(*flags, **options)
         self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image")
+        # Without this mistaken confirmation, the image would not start.
+        (self.image / "confirm-first-start").touch()
 
 
 def list_violations():

@@ -27,6 +27,8 @@ class UpgradingCluster(OperatorCluster):
         binary, self.binary = self.binary, os.environ["EPOCHWALL_0_3_BINARY"]
         super().initialize_store(*flags)
         self.binary = binary
+        # The proof that release 0.3 leaves is empty, like a used one.
+        (self.get_data_directory("store-0") / "confirm-first-start").touch()
 
     def build_command(self, node):
         binary, *arguments = super().build_command(node)
@@ -53,7 +55,9 @@ def check_promise(_):
         # A log of release 0.3 has no witness slots, so the operator attests that no other witness runs.
         find_set = lambda: re.search(r"slots were fixed.*fence-witnesses (\d+)", str(cluster.get_status()))
         require(wait_until(find_set, 30) is not None, "the store asks for no attestation")
-        cluster.run_client("cluster", "fence-witnesses", find_set()[1], "--confirm-stopped")
+        cluster.run_client(
+            "cluster", "fence-witnesses", find_set()[1], "--confirm-stopped", "--confirm-images-destroyed"
+        )
         cluster.wait_until_ready(live_host_count=1)
         migration = cluster.call_api("GET", "/v1/vms/web")["migration"]
         require(migration, "the staging did not survive")

@@ -14,9 +14,9 @@ impl Client {
     }
 
     /// Asserts that a majority of the witness set is stopped, and waits one lease for the set to be dropped.
-    pub async fn fence_witness_set(&self, set: u64, registration: Option<String>) -> Result<Change, ClientError> {
+    pub async fn fence_witness_set(&self, set: u64, fence: &WitnessFence) -> Result<Change, ClientError> {
         let path = format!("/v1/cluster/witness-sets/{set}/fence");
-        self.write(Method::POST, &path, Some(&WitnessFence { registration }), &WriteOptions::default()).await
+        self.write(Method::POST, &path, Some(fence), &WriteOptions::default()).await
     }
 
     /// Asserts that no earlier image of a voter's disk will ever run, and replaces the witness slots.

@@ -36,7 +36,7 @@ pub use error::{MembershipError, ProposeError, QuorumError};
 pub use machine::{CommittedEntry, SnapshotWriter, StateMachine};
 pub use network::SERVICES;
 pub use status::{Member, Status};
-pub use storage::{LogChoice, choose_stopped_node, create_cluster, read_stopped_node};
+pub use storage::{FIRST_START_FILE_NAME, LogChoice, choose_stopped_node, create_cluster, read_stopped_node};
 
 /// The largest entry that [`Consensus::propose`] accepts: 64 MiB of content and 1 MiB for its envelope.
 pub const MAX_ENTRY_BYTES: usize = 65 << 20;

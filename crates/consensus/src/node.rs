@@ -145,7 +145,7 @@ impl Node {
             awaited_addresses: self.list_awaited_addresses(),
             vacated_addresses: self.vacated_addresses.lock().clone(),
             last_applied: *self.applier.last_applied.borrow(),
-            is_first_start: self.storage.is_first_start,
+            is_first_start: self.storage.first_start_proof.is_valid(),
             unused_log_tail: None,
         }
     }

@@ -30,7 +30,7 @@ pub use fencer::{
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use round_trip::PingMeter;
-pub use slots::{MachineId, SlotList, SlotListError, SlotState, WitnessRefusal, WitnessSlot};
+pub use slots::{MachineId, SlotCommandError, SlotList, SlotListError, SlotState, WitnessRefusal, WitnessSlot};
 pub use table::{
     ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE, SlotCommand,
     get_unlisted_set_id,

@@ -9,7 +9,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{Member, SetKind, SetStatus, WitnessSet};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 /// The sizes of a dedicated set, greatest first.
@@ -116,10 +116,10 @@ pub enum SlotState {
     Pending {
         slots: SlotList,
         revision: Revision,
-        /// They replace other slots, so no voter's disk may lack them.
+        /// An operator has chosen them. A voter's disk that lacks them may have other fixed slots, if only in an uncommitted entry.
         needs_every_voter: bool,
     },
-    /// Only with these does a recovery need no attestation.
+    /// Only with these, and once the sets of earlier slots are retired, does a recovery need no attestation.
     Fixed(SlotList),
 }
 
@@ -155,11 +155,23 @@ pub enum WitnessRefusal {
     )]
     OtherMachine(Id),
     #[error(
-        "the recovered log has never registered {0}, so lost entries may have registered it on another machine; it is \
-         registered once the recovery has ended; if the recovery waits for it, and no other machine has run it, run \
-         `epochwall cluster replace-witness {0} --confirm-stopped`"
+        "the recovered log has never registered {0}, so lost entries may have registered it on another machine; if every \
+         other machine that has run it is stopped for good, run `epochwall cluster replace-witness {0} --confirm-stopped`"
     )]
     UnknownInRecovery(Id),
+}
+
+/// Why an operator's command for the slots is void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SlotCommandError {
+    #[error("the witness slots cannot change while the store is suspended")]
+    UnverifiedHistory,
+    #[error("{0} has no witness slot")]
+    NoSlot(Id),
+    #[error(
+        "{0} has registered, or the store has recovered, since the request; check again which witnesses are stopped"
+    )]
+    RegistrationMismatch(Id),
 }
 
 /// How a process relates to the earlier ones with its id.
@@ -190,13 +202,19 @@ pub(crate) struct WitnessSlots {
     pub state: SlotState,
     /// Includes the witnesses of the store nodes.
     occupants: OrdMap<Id, Occupant>,
+    /// The fixed slots that a recovery found without a registration, and that still have none. An image with the lost entries
+    /// may name a machine for each, and would take that machine's answer to a fence for the slot's.
+    pub uncertain_ids: OrdSet<Id>,
+    /// The dedicated witnesses whose last registration has a new machine, and may be an uncommitted entry. A later leader may then
+    /// have admitted another machine.
+    pub provisional_ids: OrdSet<Id>,
 }
 
 /// What an admission depends on besides the slots.
 pub(crate) struct AdmissionContext<'a> {
     pub sets: &'a [WitnessSet],
     pub era: Era,
-    /// The log is recovered and not yet verified, and has no registration of the witness.
+    /// The log has no registration of the witness, and a recovery may have lost one.
     pub may_lack_registration: bool,
 }
 
@@ -204,7 +222,7 @@ impl WitnessSlots {
     /// Returns the slots of a restore, whose operator attests that every witness is stopped.
     pub fn start_history(&self) -> Self {
         let state = self.state.get_slots().cloned().map_or(SlotState::Open, SlotState::Fixed);
-        Self { state, occupants: OrdMap::new() }
+        Self { state, ..Self::default() }
     }
 
     /// Returns the address of the slot of `id`, or else that at which one of `sets` lists the dedicated witness.
@@ -263,6 +281,12 @@ impl WitnessSlots {
         sets: &[WitnessSet],
     ) {
         let Member { id, address, .. } = member;
+        self.uncertain_ids.remove(id);
+        // The leader has applied the registration that a process on the same machine replaces.
+        match kind == SetKind::Dedicated && machine.is_some() && succession != Succession::SameMachine {
+            true => self.provisional_ids.insert(id.clone()),
+            false => self.provisional_ids.remove(id),
+        };
         let predecessor = self.occupants.remove(id);
         let has_stopped = |other: &String| match succession {
             Succession::Unproven => false,
@@ -284,8 +308,9 @@ impl WitnessSlots {
         }
     }
 
-    /// Call this for a registration that states no machine.
+    /// Call this for a registration that states no machine, or that a recovery discards.
     pub fn remove_occupant(&mut self, id: &Id) {
+        self.provisional_ids.remove(id);
         self.occupants.remove(id);
     }
 

@@ -368,7 +368,8 @@ impl Witness {
     fn update_phase(&mut self, settings: &Settings) {
         let registration = settings.registrations.get(&self.member.id);
         let is_registered = registration.is_some_and(|registration| registration.nonce == self.nonce);
-        if matches!(self.phase, WitnessPhase::Active | WitnessPhase::Superseded) {
+        // A recovery discards the registration of a provisional machine, which then registers again.
+        if matches!(self.phase, WitnessPhase::Active | WitnessPhase::Superseded) && registration.is_some() {
             self.phase = if is_registered { self.phase } else { WitnessPhase::Superseded };
             return;
         }

@@ -26,11 +26,16 @@ pub enum Rule {
     OnlySlotsFormASet,
     RecoveryFencesSlotsWithoutASet,
     RecoveryWithOpenSlotsNeedsAttestation,
+    RecoveryWithFormerSetNeedsAttestation,
     SlotsArePendingUntilCommitted,
     ChangeNeedsImagesDestroyed,
     ChangeWaitsForEveryVoter,
+    ChangeOfPendingSlotsWaitsForEveryVoter,
+    OpenSlotsAttestationNeedsImagesDestroyed,
+    SlotVacantInRecoveryNeedsRelease,
     OtherMachineNeedsRelease,
     SuccessorWaitsOneLease,
+    MachineIsProvisionalUntilCommitted,
     RecoveryAdmitsNoUnknownMachine,
     ReleaseHoldsForOneEra,
     ReleaseNamesItsEra,
@@ -53,6 +58,8 @@ struct Log {
     sets: [bool; 2],
     /// The machine on which A is registered, or 0.
     occupant: Mask,
+    /// A recovery has found the slot of A fixed and vacant, and no machine has registered since.
+    was_vacant_in_recovery: bool,
     is_released: bool,
     is_recovered: bool,
     is_attested: bool,
@@ -64,6 +71,8 @@ pub struct SlotState {
     image: Option<Log>,
     /// The disk of a voter that has not stored the change of the slots.
     lagging_disk: Option<Log>,
+    /// Whether the changed slots form no set while there is a `lagging_disk`.
+    awaits_lagging_disk: bool,
     /// Whether a host may renew at each of [`SETS`].
     used_sets: [bool; 2],
     approving: Mask,
@@ -73,6 +82,7 @@ pub struct SlotState {
     /// The registration that a delayed retry of a release names.
     delayed_release: Mask,
     has_delayed_attestation: bool,
+    /// The last step has ended such a recovery.
     has_unattested_recovery: bool,
     is_violated: bool,
 }
@@ -92,6 +102,8 @@ pub enum Step {
         slots: Mask,
     },
     ChangeSlots,
+    /// Replaces adopted slots, whose confirmation is an uncommitted entry on a deposed leader's disk.
+    ChangePendingSlots,
     StoreChangeOnEveryVoter,
     ReleaseSlot,
     RetryRelease,
@@ -101,7 +113,13 @@ pub enum Step {
     TakeImageWithTail {
         slots: Mask,
     },
+    /// The same, with a last entry that registers A on `machine`.
+    TakeImageWithRegistration {
+        machine: Mask,
+    },
     RecoverFromImage,
+    /// The disks that the recovery gives up become the image, which then belongs to another lineage.
+    SwapWithImage,
     RecoverFromLaggingDisk,
     Attest,
     RetryAttestation,
@@ -141,23 +159,30 @@ impl SlotModel {
     }
 
     fn may_register(&self, state: &SlotState, process: Mask) -> bool {
-        let Log { occupant, is_released, is_recovered, .. } = state.log;
+        let Log { occupant, was_vacant_in_recovery, is_released, is_recovered, .. } = state.log;
         if state.released_machines & process != 0 && self.has_rule(Rule::ReleasedMachineStaysStopped) {
             return false;
         }
         match occupant {
             _ if process & MACHINES_OF_A == 0 || process == occupant => true,
-            0 => !is_recovered || !self.has_rule(Rule::RecoveryAdmitsNoUnknownMachine),
             _ if is_released => state.recently_stopped == 0 || !self.has_rule(Rule::SuccessorWaitsOneLease),
+            0 if is_recovered => !self.has_rule(Rule::RecoveryAdmitsNoUnknownMachine),
+            0 => !was_vacant_in_recovery || !self.has_rule(Rule::SlotVacantInRecoveryNeedsRelease),
             _ => !self.has_rule(Rule::OtherMachineNeedsRelease),
         }
     }
 
     fn may_install(&self, state: &SlotState, set: Mask) -> bool {
-        let is_stored = state.lagging_disk.is_none() || !self.has_rule(Rule::ChangeWaitsForEveryVoter);
+        let is_stored = !state.awaits_lagging_disk;
         let has_slots = state.log.slots.is_none_or(|slots| slots == set) || !self.has_rule(Rule::OnlySlotsFormASet);
         // No host gets a view before the recovery has ended.
         is_stored && has_slots && !state.log.is_recovered
+    }
+
+    /// Returns whether a recovery from `log` can do without an attestation.
+    fn are_slots_final(&self, log: &Log) -> bool {
+        let has_former_set = list_sets(log.sets).any(|set| Some(set) != log.slots);
+        log.slots.is_some() && !(has_former_set && self.has_rule(Rule::RecoveryWithFormerSetNeedsAttestation))
     }
 
     fn may_fence(&self, state: &SlotState, reached: Mask) -> bool {
@@ -166,21 +191,35 @@ impl SlotModel {
         let answering = reached & (!MACHINES_OF_A | occupant) & !stopped_machines;
         let are_slots_fenced = match slots {
             None => !self.has_rule(Rule::RecoveryWithOpenSlotsNeedsAttestation),
+            Some(_) if !self.are_slots_final(&state.log) => false,
             Some(0) => true,
             Some(slots) => has_majority(slots, answering) || !self.has_rule(Rule::RecoveryFencesSlotsWithoutASet),
         };
         is_attested || list_sets(sets).all(|set| has_majority(set, answering)) && (!is_recovered || are_slots_fenced)
     }
 
-    fn recover_log(&self, state: &mut SlotState, log: Log) {
+    /// Returns what a recovery keeps of `log`.
+    fn copy_disk(&self, log: Log) -> Log {
         let is_released = log.is_released && !self.has_rule(Rule::ReleaseHoldsForOneEra);
         let is_attested = log.is_attested && !self.has_rule(Rule::AttestationHoldsForOneEra);
-        state.log = Log { is_released, is_attested, is_recovered: true, ..log };
-        state.lagging_disk = None;
+        Log { was_vacant_in_recovery: false, is_released, is_attested, is_recovered: false, ..log }
+    }
+
+    fn recover_log(&self, state: &mut SlotState, log: Log) {
+        let was_vacant_in_recovery = log.occupant == 0 && log.slots.is_some();
+        state.log = Log { was_vacant_in_recovery, is_recovered: true, ..log };
+        (state.lagging_disk, state.awaits_lagging_disk) = (None, false);
         if self.has_rule(Rule::ReleaseNamesItsEra) {
             state.delayed_release = 0;
         }
         state.has_delayed_attestation &= !self.has_rule(Rule::AttestationNamesItsEra);
+    }
+
+    /// `wait_rule` is the rule by which this change waits for the voter with `lagging_disk`.
+    fn change_slots(&self, state: &mut SlotState, lagging_disk: Log, wait_rule: Rule) {
+        (state.lagging_disk, state.awaits_lagging_disk) = (Some(lagging_disk), self.has_rule(wait_rule));
+        state.log.slots = Some(SETS[1]);
+        state.image.take_if(|_| self.has_rule(Rule::ChangeNeedsImagesDestroyed));
     }
 }
 
@@ -206,13 +245,18 @@ impl Model for SlotModel {
         }
         if log.slots.is_none() && !log.is_recovered {
             steps.extend([0, SETS[0]].map(|slots| Step::FixSlots { slots }));
+            steps.push(Step::ChangePendingSlots);
         }
         steps.extend((log.slots == Some(SETS[0]) && !log.is_recovered).then_some(Step::ChangeSlots));
-        steps.extend((log.occupant != 0).then_some(Step::ReleaseSlot));
+        steps.extend((log.occupant != 0 || log.was_vacant_in_recovery).then_some(Step::ReleaseSlot));
         steps.extend((log.occupant != 0 && log.occupant == state.delayed_release).then_some(Step::RetryRelease));
         steps.extend(state.image.map_or(Some(Step::TakeImage), |_| Some(Step::RecoverFromImage)));
+        steps.extend(state.image.map(|_| Step::SwapWithImage));
         if state.image.is_none() && !log.is_recovered {
             steps.extend([0, SETS[1]].map(|slots| Step::TakeImageWithTail { slots }));
+            let machine = WITNESS_A;
+            let is_new_machine = log.occupant != machine && self.may_register(state, machine);
+            steps.extend(is_new_machine.then_some(Step::TakeImageWithRegistration { machine }));
         }
         steps.extend(
             state.lagging_disk.into_iter().flat_map(|_| [Step::RecoverFromLaggingDisk, Step::StoreChangeOnEveryVoter]),
@@ -228,7 +272,7 @@ impl Model for SlotModel {
     }
 
     fn next_state(&self, state: &SlotState, step: Step) -> Option<SlotState> {
-        let mut state = *state;
+        let mut state = SlotState { has_unattested_recovery: false, ..*state };
         match step {
             Step::Register { process } => {
                 // A successor on the same machine waits out its predecessor itself.
@@ -237,19 +281,25 @@ impl Model for SlotModel {
                 if process & MACHINES_OF_A != 0 {
                     (state.log.occupant, state.log.is_released, state.delayed_release) =
                         (process, false, state.delayed_release & !process);
+                    state.log.was_vacant_in_recovery = false;
                 }
             }
             Step::InstallSet { index } => (state.log.sets[index], state.used_sets[index]) = (true, true),
             Step::RetireSet { index } => (state.log.sets[index], state.used_sets[index]) = (false, false),
             Step::FixSlots { slots } => state.log.slots = Some(slots),
             Step::ChangeSlots => {
-                state.lagging_disk = Some(state.log);
-                state.log.slots = Some(SETS[1]);
-                state.image.take_if(|_| self.has_rule(Rule::ChangeNeedsImagesDestroyed));
+                let log = state.log;
+                self.change_slots(&mut state, log, Rule::ChangeWaitsForEveryVoter);
             }
-            Step::StoreChangeOnEveryVoter => state.lagging_disk = None,
+            Step::ChangePendingSlots => {
+                let log = Log { slots: Some(SETS[0]), ..state.log };
+                self.change_slots(&mut state, log, Rule::ChangeOfPendingSlotsWaitsForEveryVoter);
+            }
+            Step::StoreChangeOnEveryVoter => (state.lagging_disk, state.awaits_lagging_disk) = (None, false),
             Step::ReleaseSlot => {
-                let machines = state.approving & MACHINES_OF_A | state.log.occupant;
+                // The attestation covers every machine that has run the witness. Only these can matter later.
+                let logs = [Some(state.log), state.image, state.lagging_disk].into_iter().flatten();
+                let machines = logs.fold(state.approving & MACHINES_OF_A, |machines, log| machines | log.occupant);
                 state.recently_stopped |= state.approving & machines;
                 state.released_machines |= machines;
                 state.approving &= !machines;
@@ -263,8 +313,17 @@ impl Model for SlotModel {
                 let slots = Some(slots).filter(|_| !self.has_rule(Rule::SlotsArePendingUntilCommitted));
                 state.image = Some(Log { slots, ..state.log });
             }
+            Step::TakeImageWithRegistration { machine } => {
+                // A recovery takes the slot of a provisional machine for vacant.
+                let occupant = if self.has_rule(Rule::MachineIsProvisionalUntilCommitted) { 0 } else { machine };
+                state.image = Some(Log { occupant, is_released: false, ..state.log });
+            }
             Step::RecoverFromImage => {
                 let log = state.image?;
+                self.recover_log(&mut state, log);
+            }
+            Step::SwapWithImage => {
+                let log = state.image.replace(state.log)?;
                 self.recover_log(&mut state, log);
             }
             Step::RecoverFromLaggingDisk => {
@@ -275,6 +334,9 @@ impl Model for SlotModel {
             Step::Attest => {
                 (state.approving, state.recently_stopped, state.used_sets) = (0, 0, [false; 2]);
                 (state.log.is_attested, state.has_delayed_attestation) = (true, true);
+                if !self.are_slots_final(&state.log) && self.has_rule(Rule::OpenSlotsAttestationNeedsImagesDestroyed) {
+                    state.image = None;
+                }
             }
             Step::RetryAttestation => state.log.is_attested = true,
             Step::Fence { reached } => {
@@ -284,13 +346,15 @@ impl Model for SlotModel {
                 state.is_violated |= list_sets(state.used_sets).any(|set| has_majority(set, unfenced));
                 if std::mem::take(&mut state.log.is_recovered) {
                     let was_attested = std::mem::take(&mut state.log.is_attested);
-                    state.has_unattested_recovery |= !was_attested && state.used_sets != state.log.sets;
+                    state.has_unattested_recovery = !was_attested && state.used_sets != state.log.sets;
                     // A process that lacks the new era renews no host that has entered it.
                     (state.approving, state.recently_stopped) = (state.approving & reached, 0);
                     state.used_sets = state.log.sets;
                 }
             }
         }
+        [state.image, state.lagging_disk] =
+            [state.image, state.lagging_disk].map(|disk| disk.map(|log| self.copy_disk(log)));
         Some(state)
     }
 

@@ -4,7 +4,7 @@ pub use crate::refusal_code::RefusalCode;
 use bytes::Bytes;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_encoding::{Extension, decode, decode_prefix, encode_into, tags};
-use epochwall_lease::LeaseCommand;
+use epochwall_lease::{LeaseCommand, SlotCommandError};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
     Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_ADDRESSES_PER_SET, Reference, RuleError, RulePatch, RuleSet,
@@ -616,4 +616,6 @@ pub enum Refusal {
         "the request could leave {count} audit records, one for each tenant and each VM; the limit is {limit}. Split it"
     )]
     TooManyAuditRecords { count: u32, limit: u32 },
+    #[error("{0}")]
+    WitnessSlots(SlotCommandError),
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use epochwall_lease::SlotCommandError;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Refusal;
@@ -58,6 +59,9 @@ impl Refusal {
             HostCordoned(_) => (409, "host-cordoned"),
             TokenExists(_) => (409, "token-exists"),
             LastOperatorToken(_) => (409, "last-operator-token"),
+            WitnessSlots(SlotCommandError::UnverifiedHistory) => (409, "history-unverified"),
+            WitnessSlots(SlotCommandError::NoSlot(_)) => (404, "not-found"),
+            WitnessSlots(SlotCommandError::RegistrationMismatch(_)) => (409, "registration-mismatch"),
             NotRestored => (409, "not-restored"),
             WrittenSinceRestore { .. } | SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (409, "conflict"),
         };

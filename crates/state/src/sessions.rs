@@ -132,8 +132,11 @@ impl State {
         {
             return Err(Refusal::Void);
         }
-        if matches!(command, LeaseCommand::Slots(_)) && self.feature_level < LEVEL_4 {
-            return Err(Refusal::Void);
+        if let LeaseCommand::Slots(command) = command {
+            if self.feature_level < LEVEL_4 {
+                return Err(Refusal::Void);
+            }
+            self.leases.check_slot_command(command).map_err(Refusal::WitnessSlots)?;
         }
         let had_secret = self.leases.has_secret();
         self.tables.had_dedicated_set |=

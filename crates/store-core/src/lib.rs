@@ -208,7 +208,7 @@ impl StoreNode {
             }
             self.reach =
                 Reach { relay_count: self.relays.count_dedicated_relays(now), has_witnesses: self.has_witnesses(now) };
-            let relay_count = self.reach.encode(self.get_state());
+            let relay_count = self.reach.encode();
             self.relays.record_pings();
             let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
             self.actions.extend(self.relays.list_links().map(create_ping));

@@ -1,8 +1,5 @@
 //! What a store node reaches. Relays pass it between the store nodes, so that the leader can hand over to a better one.
 
-use epochwall_protocol::feature_level::LEVEL_3;
-use epochwall_state::State;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reach {
     /// The number of dedicated relays that answer the node.
@@ -25,20 +22,13 @@ impl Reach {
             || 2 * self.relay_count >= other.relay_count && self.has_witnesses >= other.has_witnesses
     }
 
-    /// Returns the `relay_count` of a ping. A relay names the higher ones. Below level 3, a store node may be of release 0.2,
-    /// which takes the value for the count.
-    pub fn encode(self, state: Option<&State>) -> u32 {
-        match state.is_some_and(|state| state.feature_level >= LEVEL_3) {
-            true => self.relay_count * 2 + u32::from(self.has_witnesses),
-            false => self.relay_count,
-        }
+    /// Returns the `relay_count` of a ping. A relay names the higher ones.
+    pub fn encode(self) -> u32 {
+        self.relay_count * 2 + u32::from(self.has_witnesses)
     }
 
-    pub fn decode(value: u32, state: &State) -> Self {
-        match state.feature_level >= LEVEL_3 {
-            true => Self { relay_count: value / 2, has_witnesses: value % 2 == 1 },
-            false => Self { relay_count: value, has_witnesses: false },
-        }
+    pub fn decode(value: u32) -> Self {
+        Self { relay_count: value / 2, has_witnesses: value % 2 == 1 }
     }
 }
 

@@ -11,7 +11,6 @@ use epochwall_protocol::timing::{
     RELAY_SUSPICION_TIMEOUT, WITNESS_HANDOVER_DELAY,
 };
 use epochwall_protocol::{LinkId, Time};
-use epochwall_state::State;
 
 use super::Reach;
 
@@ -103,15 +102,14 @@ impl RelayLinks {
 
     /// Returns the store nodes that reach more than twice as many dedicated relays as this one, whose reach is `own`, or as
     /// many and the witnesses that this one lacks, the best first. Also returns for how long that must hold before a handover.
-    pub(crate) fn list_better_stores(&self, state: &State, own: Reach, now: Time) -> Vec<(&Id, Duration)> {
+    pub(crate) fn list_better_stores(&self, own: Reach, now: Time) -> Vec<(&Id, Duration)> {
         let stores = self.list_connected(now).flat_map(|relay| &relay.named_stores);
         let get_delay = |reach: Reach| match reach.relay_count > 2 * own.relay_count {
             true => Some(HANDOVER_DELAY),
             false => (reach.has_witnesses && !own.has_witnesses && reach.relay_count >= own.relay_count)
                 .then_some(WITNESS_HANDOVER_DELAY),
         };
-        let candidates =
-            stores.filter_map(|(id, value)| Some((Reverse(value), id, get_delay(Reach::decode(*value, state))?)));
+        let candidates = stores.filter_map(|(id, value)| Some((Reverse(value), id, get_delay(Reach::decode(*value))?)));
         let (candidates, mut listed_ids) = (BTreeSet::from_iter(candidates), BTreeSet::new());
         candidates.into_iter().filter(|(_, id, _)| listed_ids.insert(*id)).map(|(_, id, delay)| (id, delay)).collect()
     }

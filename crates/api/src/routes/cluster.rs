@@ -11,6 +11,7 @@ use bytes::Bytes;
 use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
 use epochwall_state::State;
+use epochwall_store_core::leader::Suspension;
 use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::timeout_at;
 
@@ -22,7 +23,7 @@ use crate::error::{ApiError, Result};
 use crate::gateway::find_local_caller;
 use crate::parameters::{Paging, PathId};
 
-const CLUSTER_PATH: &str = "/v1/cluster";
+pub(super) const CLUSTER_PATH: &str = "/v1/cluster";
 /// The number of chunks that a backup may run ahead of its reader.
 const BACKUP_QUEUE_LENGTH: usize = 4;
 
@@ -33,6 +34,15 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
     let (store, status) = (call.api.store.clone(), get_status(&call));
     call.run_blocking(move || {
+        // The revocation of the caller's token may be lost, so it gets no more than a node without a leader tells.
+        let stopped_cluster = store.read_leader(|leader, state, _| {
+            let stop = leader.get_suspension().filter(|suspension| matches!(suspension, Suspension::Stopped(_)))?;
+            let (leader, suspension) = (Some(store.get_id().clone()), Some(stop.to_string()));
+            Some(Cluster { leader, suspension, ..describe_cluster(status.clone(), state) })
+        })?;
+        if let Some(cluster) = stopped_cluster {
+            return Ok(encode_json(&cluster));
+        }
         let mut cluster = store.read_leader(|leader, state, now| {
             let relays = leader.list_relays(now).into_iter().map(|relay| Relay {
                 id: relay.id,

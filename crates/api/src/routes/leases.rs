@@ -17,6 +17,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus};
 use epochwall_state::State;
 use epochwall_state::command::Command;
+use epochwall_store_core::leader::find_open_slots_id;
 
 use super::access::commit_setting;
 use super::hosts::wait_for_fence;
@@ -47,6 +48,9 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
 /// may go on forwarding under old rules. For a history's id or the `unlisted` set, the assertion is that every old store
 /// node is stopped and stays stopped, and that every witness has been stopped since.
 ///
+/// For the set that a recovery without fixed slots names, the caller also asserts that no other image of a voter's disk
+/// will ever run. Lost entries in such an image can fix other slots than this log does.
+///
 /// For the set that a stopped restore names, the caller also asserts that no newer
 /// restore has replaced this one, which then begins again under a later id.
 #[utoipa::path(post, path = "/v1/cluster/witness-sets/{id}/fence", tag = "cluster", params(("id" = u64, Path)),
@@ -59,10 +63,17 @@ pub async fn fence_witness_set(
     call.caller.require_operator()?;
     let Path(id) = id.map_err(ApiError::invalid)?;
     let has_body = !matches!(call.body.trim_ascii(), b"" | b"null");
-    let WitnessFence { registration } = if has_body { call.parse_body().await? } else { WitnessFence::default() };
+    let WitnessFence { registration, are_old_images_destroyed } =
+        if has_body { call.parse_body().await? } else { WitnessFence::default() };
     let idempotency = call.compute_idempotency().await?;
     let find_result = |state: &State| Ok(idempotency.and_then(|idempotency| state.find_repeated_result(idempotency)));
     let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
+    if !are_old_images_destroyed && call.read_local_state(|state| Ok(find_open_slots_id(state)))? == Some(id) {
+        return Err(ApiError::invalid(
+            "are_old_images_destroyed is false; destroy every other image of a voter's disk, and pass \
+             --confirm-images-destroyed",
+        ));
+    }
     let store = &call.api.store;
     let restarted_history = call.read_local_state(|state| Ok(state.find_attestable_history()))?;
     if let Some(history) = restarted_history.filter(|&history| epochwall_lease::get_unlisted_set_id(history) == id) {

@@ -11,12 +11,14 @@ use epochwall_protocol::lineage::Continuity;
 use epochwall_store_core::leader::Suspension;
 use tokio::time::{Instant, sleep};
 
+use super::cluster::CLUSTER_PATH;
 use crate::call::CallExtension;
 use crate::dispatch::describe_lost_attempt;
 use crate::error::{ApiError, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The operations with which an operator diagnoses and ends a suspension.
+/// The operations with which an operator diagnoses and ends a suspension. Only the status is served while the log is suspect,
+/// because the revocation of the caller's token may be among the lost entries.
 const EXEMPT_PATH_PREFIXES: [&str; 2] = ["/v1/cluster", "/v1/hosts"];
 /// An operator reviews a restored store's tokens and certificates while that store waits.
 const REVIEW_PATH_PREFIXES: [&str; 3] = ["/v1/tokens", "/v1/suspended-tokens", "/v1/revoked-certificates"];
@@ -30,10 +32,11 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let is_host_removal = request.method() == Method::DELETE && host.is_some_and(|host| !host.contains('/'));
     let is_exempt =
         !is_backup && !is_host_removal && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+    let is_status = call.uri.path() == CLUSTER_PATH;
     // Each check that admits the request follows a reading of these.
     let mut eras = call.api.store.get_eras();
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
-    if !is_exempt && !matches!(get_suspension(), Ok(None)) {
+    if !is_status && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
         let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;
         // A restored log lacks no entry of its own history. Its source may be older than the file that a backup replaces.
@@ -41,7 +44,11 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
         let is_safe = is_restored && (is_review || !is_backup && request.method() == Method::GET);
         loop {
             eras = call.api.store.get_eras();
-            let Some(suspension) = get_suspension()?.filter(|_| !is_safe) else { break };
+            let suspension = call.api.store.read_leader(|leader, state, now| {
+                let is_served = if is_exempt { !leader.is_log_suspect(state, now) } else { is_safe };
+                leader.get_suspension().filter(|_| !is_served).cloned()
+            });
+            let Some(suspension) = suspension? else { break };
             let (code, summary) = match suspension {
                 Suspension::Stopped(_) | Suspension::StoppedRestore { .. } => {
                     ("history-stopped", "the store has stopped, and needs its operator")
@@ -76,7 +83,7 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let response = next.run(request).await;
     // A read barrier or a proposal can outlast a recovery. The repeat of the request waits for the verification.
     // Even a write's timeout can name a revision.
-    if (is_write || !is_exempt && !response.status().is_server_error()) && call.api.store.get_eras() != eras {
+    if (is_write || !is_status && !response.status().is_server_error()) && call.api.store.get_eras() != eras {
         return Err(describe_lost_attempt(&call));
     }
     Ok(response)

@@ -8,7 +8,6 @@ use epochwall_client::types::{
 };
 use epochwall_lease::{LeaseCommand, SlotCommand, SlotList, SlotState, WitnessRefusal};
 use epochwall_protocol::feature_level::LEVEL_4;
-use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::Member;
 use epochwall_state::State;
 use epochwall_state::command::Command;
@@ -37,17 +36,7 @@ pub async fn set_witness_slots(Extension(call): CallExtension) -> Result<Respons
     );
     let witnesses = slots.into_iter().map(|slot| (slot.id, slot.address)).collect();
     let slots = SlotList::new(witnesses, &store_ids).map_err(ApiError::invalid)?;
-    call.read_state(|state| {
-        require_slot_support(state)?;
-        match state.lineage.continuity {
-            Continuity::Verified => Ok(()),
-            _ => Err(create_conflict(
-                "history-unverified",
-                "the witness slots cannot change while the store is suspended",
-            )),
-        }
-    })
-    .await?;
+    call.read_state(require_slot_support).await?;
     commit_slot_command(&call, SlotCommand::Change(slots)).await
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::Subcommand;
-use epochwall_client::types::{WitnessAddress, WitnessSlots, WitnessSlotsState};
+use epochwall_client::types::{WitnessAddress, WitnessFence, WitnessSlots, WitnessSlotsState};
 use epochwall_lease::MAX_RAISED_LEASE;
 use epochwall_policy::Id;
 
@@ -22,6 +22,10 @@ pub enum WitnessCommand {
         /// node is stopped and stays stopped, and that every witness has been stopped since. If not, a host could forward under old rules
         #[arg(long, required = true)]
         confirm_stopped: bool,
+        /// Assert that no other image or snapshot of a voter's disk will ever run. A recovery whose witness slots are not
+        /// fixed requires it. Backups are not affected
+        #[arg(long)]
+        confirm_images_destroyed: bool,
     },
     /// Let another machine take over a witness's slot
     ReplaceWitness {
@@ -50,13 +54,15 @@ impl WitnessCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::FenceWitnesses { set, .. } => {
+            Self::FenceWitnesses { set, confirm_images_destroyed, .. } => {
                 let lease = client.get_cluster().await?.lease;
                 let listed_set = lease.witness_sets.into_iter().find(|other| other.id == set);
                 // The call waits out the set's leases.
                 let client =
                     client.with_timeout(2 * Duration::from_millis(lease.max_duration_ms).max(MAX_RAISED_LEASE));
-                let change = client.fence_witness_set(set, listed_set.and_then(|set| set.registration)).await?;
+                let registration = listed_set.and_then(|set| set.registration);
+                let fence = WitnessFence { registration, are_old_images_destroyed: confirm_images_destroyed };
+                let change = client.fence_witness_set(set, &fence).await?;
                 context.print(&change, |change| format!("witness set {set}: fenced at revision {}", change.revision))
             }
             Self::ReplaceWitness { witness, .. } => {

@@ -28,7 +28,7 @@ pub fn power_off(cluster: &TestCluster, stores: &[&str]) {
 }
 
 /// Returns the suspension, once it contains `text`.
-fn wait_for_suspension(cluster: &TestCluster, text: &str) -> String {
+pub fn wait_for_suspension(cluster: &TestCluster, text: &str) -> String {
     let client = cluster.create_client().unwrap();
     let mut suspension = String::new();
     wait_until(&format!("the status says {text:?}"), || {
@@ -487,4 +487,28 @@ fn a_fence_does_not_call_a_pending_revision_enforced() {
     let fence = operator.send("POST /v1/hosts/host-1/fence", json!({"session": session})).expect(200);
     operator.send(&format!("GET /v1/changes/{}?wait=false", change["revision"]), Value::Null).expect(202);
     operator.send(&format!("GET /v1/changes/{}?wait=false", fence["revision"]), Value::Null).expect(200);
+}
+
+#[test]
+fn a_token_whose_revocation_is_lost_reaches_no_host_and_no_setting_before_or_after_the_proof() {
+    // The recovery waits a lease for the paused hosts.
+    let mut config = ClusterConfig::new(1, 1, 2).with_lease_ms(60_000);
+    config.options.witnesses = Some(0);
+    let cluster = TestCluster::start(&config);
+    let revoked = cluster.create_user(json!({"id": "leaver", "role": "operator"}));
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    cluster.get_operator().send("DELETE /v1/tokens/leaver", Value::Null).expect(200);
+    power_off(&cluster, &["store-0"]);
+    cluster.kill_node("relay-0").unwrap();
+    ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "after a recovery");
+    revoked.send("GET /v1/hosts?timeout_ms=2000", Value::Null).expect_problem(503, "recovery");
+
+    ["host-0", "host-1"].iter().for_each(|host| cluster.resume_node(host).unwrap());
+    wait_for_suspension(&cluster, "the store has stopped");
+    for (request, body) in [("GET /v1/hosts", Value::Null), ("PUT /v1/cluster/lease", json!({"duration_ms": 1000}))] {
+        revoked.send(request, body).expect_problem(503, "the store has stopped");
+    }
+    assert_eq!(revoked.get("/v1/cluster")["relays"], json!([]));
 }

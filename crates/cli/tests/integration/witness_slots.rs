@@ -4,6 +4,7 @@ use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::{Value, json};
 
 use crate::client::fixture::{TestCluster, assert_contains, wait_until};
+use crate::history::{STORES, power_off, wait_for_suspension};
 
 fn start_cluster() -> TestCluster {
     TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000))
@@ -119,4 +120,21 @@ fn a_restore_takes_the_slots_of_its_source_unless_others_are_named() {
         .expect(0, "Created history");
     assert_eq!(list_ids("other"), ["a", "b", "c"]);
     assert_contains(&restore("invalid", "--witness a=a.invalid:1").stderr, "a cluster has 0, 3 or 5");
+}
+
+#[test]
+fn a_recovery_with_open_slots_needs_the_attestation_that_other_images_are_destroyed() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let operator = cluster.get_operator().with_store("store-0");
+    // The change stays pending, because a voter lacks it.
+    cluster.stop_node("store-2").unwrap();
+    operator.run("cluster set-witnesses --none --confirm-images-destroyed").expect(0, "witness slots");
+    power_off(&cluster, &STORES[..2]);
+    cluster.clear_runtime_directory("store-2").unwrap();
+    STORES.iter().for_each(|store| cluster.restart_node(store, RestartDisk::Current).unwrap());
+    let suspension = wait_for_suspension(&cluster, "slots were fixed");
+    let command = suspension.split('`').find_map(|part| part.strip_prefix("epochwall ")).unwrap();
+    let refusal = operator.run(&command.replace(" --confirm-images-destroyed", ""));
+    assert_contains(&refusal.stderr, "are_old_images_destroyed is false");
+    operator.run(command).expect(0, "fenced");
 }

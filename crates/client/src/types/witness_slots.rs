@@ -71,4 +71,7 @@ pub struct WitnessFence {
     /// The set's `registration`. With it, a late request is refused if a member has registered since, or the store has recovered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registration: Option<String>,
+    /// Asserts that no other image of a voter's disk will ever run. A recovery whose witness slots are not fixed requires it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_old_images_destroyed: bool,
 }

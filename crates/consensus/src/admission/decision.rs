@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use crate::TERMS_PER_ERA;
 use crate::types::{LogId, Membership, NO_CANDIDATE, Peer, RaftId, Vote, find_voter_id, is_majority, list_voters};
+use crate::{FIRST_START_FILE_NAME, TERMS_PER_ERA};
 
 /// A recovery skips up to this many eras. Two recoveries from one old log choose the same era once in this many.
 const ERA_CHOICE_COUNT: u64 = 10_000_000;
@@ -69,6 +69,12 @@ pub enum WaitReason {
         .0.join(", ")
     )]
     MissingPeers(Vec<String>),
+    #[error(
+        "the data directory of {0} is as `store init` left it, and may be an old image of a cluster that has run since. If \
+         the cluster has never run, create the empty file {FIRST_START_FILE_NAME} in that directory. Otherwise return \
+         the voters' current disks, or restore a backup"
+    )]
+    UnprovenFirstStart(Id),
     #[error("this node is not a voter, and stays idle until an operator adds it")]
     NotVoter,
     #[error("there is no leader, and the voters' votes or logs are still changing")]
@@ -127,8 +133,8 @@ pub fn decide_admission(
     let has_proven_majority = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven));
     // Otherwise every surviving log may predate an added voter, which only `--stores` names. A new cluster of several
     // voters may list nodes that do not exist yet.
-    let is_new_cluster =
-        is_first_start && voter_names.len() > 1 && winner.last_log_id.is_some_and(|log_id| log_id.index == 0);
+    let is_initial_log = winner.last_log_id.is_some_and(|log_id| log_id.index == 0);
+    let is_new_cluster = is_first_start && voter_names.len() > 1 && is_initial_log;
     let is_former_address = |address: &String| list_voters(membership).any(|(_, peer)| peer.address == *address);
     let missing_peers: Vec<_> = (silent_addresses.iter())
         .filter(|(address, _)| !is_former_address(address))
@@ -152,6 +158,11 @@ pub fn decide_admission(
         && let Some(lost) = membership.voter_ids().filter_map(get_loss).min()
     {
         return Decision::RefuseLoss { lost, most_advanced: winner.peer.name.clone() };
+    }
+
+    // The state machine verifies no first election, so it would not fence the hosts of an earlier run.
+    if is_initial_log && !is_first_start && !has_proven_majority {
+        return Decision::Wait(WaitReason::UnprovenFirstStart(winner.peer.name.clone()));
     }
 
     // Nodes that recover together adopt the same vote instead of outbidding each other.

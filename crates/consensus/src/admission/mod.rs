@@ -5,7 +5,7 @@
 //! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
 //!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
 //!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)), once every address in any node's `--stores` answers too. Otherwise
-//!    that majority first gets time to elect a leader.
+//!    that majority first gets time to elect a leader. A log without entries needs the proof of its first start.
 
 mod decision;
 mod peer_query;
@@ -123,9 +123,11 @@ impl AdmissionTask {
             self.election_deadline.get_or_insert(Instant::now() + ELECTION_WAIT);
         }
         *node.recovery_obstacle.lock() = match &decision {
-            Decision::Wait(reason @ (WaitReason::MissingVoters { .. } | WaitReason::MissingPeers(_))) => {
-                Some(reason.to_string())
-            }
+            Decision::Wait(
+                reason @ (WaitReason::MissingVoters { .. }
+                | WaitReason::MissingPeers(_)
+                | WaitReason::UnprovenFirstStart(_)),
+            ) => Some(reason.to_string()),
             _ => None,
         };
         self.previous_reports = reports;

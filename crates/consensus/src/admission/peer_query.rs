@@ -46,7 +46,7 @@ impl PeerQuery {
         let mut silent_addresses: BTreeMap<_, _> =
             own_addresses.iter().map(|address| (address.clone(), node.own_peer.name.clone())).collect();
         let mut answered_addresses = BTreeSet::from([node.own_peer.address.clone()]);
-        let (mut has_leader, mut is_first_start) = (own_report.is_leader, node.storage.is_first_start);
+        let (mut has_leader, mut is_first_start) = (own_report.is_leader, node.storage.first_start_proof.is_valid());
         let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
 
         let mut calls = FuturesUnordered::new();

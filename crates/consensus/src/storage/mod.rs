@@ -27,6 +27,8 @@ use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 
 use self::file::{open_locked, sync_directory};
+pub use self::first_start::FIRST_START_FILE_NAME;
+use self::first_start::FirstStartProof;
 pub(crate) use self::log::{EntryReference, Log};
 use self::mark::{HighWaterMark, MarkFile};
 pub use self::offline::{LogChoice, choose_stopped_node, create_cluster, read_stopped_node};
@@ -98,8 +100,7 @@ pub(crate) struct Storage {
     pub snapshots: Arc<SnapshotStore>,
     /// The id for which the mark proves that the disk has lost nothing.
     pub proven_raft_id: Option<RaftId>,
-    /// This process is the first that has opened the directory since it was created.
-    pub is_first_start: bool,
+    pub first_start_proof: FirstStartProof,
     /// The mark that the node found, if the disk is older.
     newer_mark: Option<HighWaterMark>,
     lost_log_id: Option<LogId>,
@@ -145,7 +146,7 @@ impl Storage {
         }
         let voter_id = snapshot.as_ref().and_then(|it| find_voter_id(it.meta.last_membership.membership(), name));
         Ok(Self {
-            is_first_start: voter_id.is_some_and(first_start::consume_proof),
+            first_start_proof: FirstStartProof::new(&directory, voter_id),
             snapshots: Arc::new(SnapshotStore::new(&directory, snapshot)),
             directory,
             log,
@@ -188,6 +189,7 @@ impl Storage {
         let mut state = self.writer.lock();
         *state = match std::mem::replace(&mut *state, WriterState::Closed) {
             WriterState::Unstarted { replay, has_damaged_snapshot, mark_file, queue } => {
+                self.first_start_proof.consume()?;
                 if has_damaged_snapshot {
                     let path = self.directory.join(SNAPSHOT_NAME);
                     fs::rename(&path, path.with_extension("damaged"))?;

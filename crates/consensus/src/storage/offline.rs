@@ -13,7 +13,7 @@ use super::node_id::read_node_id;
 use super::replay::Replay;
 use super::segment::Segment;
 use super::snapshot::{SNAPSHOT_NAME, SnapshotFile, SnapshotStore};
-use super::{DiskContents, first_start, lock_data_directory};
+use super::{DiskContents, FIRST_START_FILE_NAME, first_start, lock_data_directory};
 use crate::StateMachine;
 use crate::machine::load_committed_entry;
 use crate::types::{
@@ -52,7 +52,7 @@ pub fn create_cluster(
     let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
     snapshots.build(meta, write_state).context("cannot write the first snapshot")?;
     if let Err(error) = first_start::create_proof(own_raft_id, data_directory) {
-        tracing::warn!(%error, "cannot write to /dev/shm, so the first start will wait for every address in --stores");
+        tracing::warn!(%error, "cannot write to /dev/shm, so create the file {FIRST_START_FILE_NAME} in the data directory");
     }
     Ok(())
 }

@@ -90,6 +90,40 @@ async fn only_the_first_start_of_an_initial_directory_ignores_a_silent_address()
 }
 
 #[tokio::test]
+async fn an_image_of_an_initial_directory_elects_no_leader_until_its_first_start_is_confirmed() {
+    check_concurrently([1, 3], async |voter_count| {
+        let mut cluster = Cluster::create(voter_count, voter_count).await;
+        let image = tempfile::tempdir().unwrap();
+        std::fs::copy(cluster.get_data_directory(0).join("snapshot"), image.path().join("snapshot")).unwrap();
+        cluster.start_stores(0..voter_count).await;
+        cluster.write_entries(1).await;
+        cluster.power_off_stores(0..voter_count).await;
+        cluster.restore_disk(0, image.path());
+        (1..voter_count).for_each(|index| cluster.erase_disk(index));
+        cluster.start_stores(0..voter_count).await;
+        let get_obstacle = |index| cluster.get_consensus(index).get_recovery_obstacle().unwrap_or_default();
+        let is_waiting = |index| get_obstacle(index).contains("confirm-first-start");
+        wait_until("each store waits for the confirmation", || (0..voter_count).all(is_waiting)).await;
+        assert!((0..voter_count).all(|index| cluster.get_raft_id(index).is_none()));
+
+        let confirmation_path = cluster.get_data_directory(0).join("confirm-first-start");
+        std::fs::write(&confirmation_path, "").unwrap();
+        cluster.wait_for_leader().await;
+        assert!(!confirmation_path.exists());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restart_before_the_other_voters_run_keeps_the_proof_of_the_first_start() {
+    let mut cluster = Cluster::create(3, 3).await;
+    cluster.start_stores([0]).await;
+    cluster.kill_stores([0]).await;
+    cluster.start_stores(0..3).await;
+    cluster.write_entries(1).await;
+}
+
+#[tokio::test]
 async fn a_node_is_added_only_once_every_running_voter_lists_it() {
     check_concurrently([1, 3], async |voter_count| {
         let mut cluster = Cluster::create(voter_count, voter_count + 1).await;

@@ -121,6 +121,8 @@ pub fn start_machine(
         if is_new_cluster && manifest.nodes[0].machine == machine {
             copy_directory(&plan_directory.join(INITIAL_DISK_DIRECTORY), &manifest.nodes[0].data_directory)
                 .context("cannot copy the first store's disk")?;
+            // `store init` ran on the machine that made the plan.
+            std::fs::write(manifest.nodes[0].data_directory.join("confirm-first-start"), "")?;
         }
         manifest.nodes.retain(|node| node.machine == machine);
         manifest.write(&directory)?;

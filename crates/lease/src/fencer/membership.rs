@@ -77,8 +77,10 @@ impl Membership {
             SlotState::Pending { revision, .. } => Some(SlotCommand::Confirm { revision }),
             SlotState::Fixed(_) => None,
         };
-        if let Some(command) = slot_command.filter(|_| table.get_settings().lineage.continuity == Continuity::Verified)
-        {
+        let slot_command = slot_command.filter(|_| table.get_settings().lineage.continuity == Continuity::Verified);
+        // An installation confirms the machines too.
+        let confirmation = table.plan_machine_confirmation().filter(|_| dedicated_plan.is_none());
+        if let Some(command) = slot_command.or(confirmation) {
             self.propose_slot_command(context, command);
         }
         let mut ready_plan = None;

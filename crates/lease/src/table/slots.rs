@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{LeaseTable, Registration};
 use crate::slots::{
-    AdmissionContext, MachineId, SlotList, SlotState, Succession, WitnessRefusal, WitnessSlot, WitnessSlots,
+    AdmissionContext, MachineId, SlotCommandError, SlotList, SlotState, Succession, WitnessRefusal, WitnessSlot,
+    WitnessSlots,
 };
 
 static OPEN_SLOTS: LazyLock<WitnessSlots> = LazyLock::new(WitnessSlots::default);
@@ -30,10 +31,33 @@ pub enum SlotCommand {
     /// An operator states that every machine that has run the witness is stopped for good. Void unless `era` is the
     /// current one, and `registration` is the revision of the witness's registration.
     Release { id: Id, era: Era, registration: Option<Revision> },
+    /// States that the registrations through `revision` are committed, so that a recovery can rely on their machines.
+    ConfirmMachines { revision: Revision },
 }
 
 impl LeaseTable {
+    /// Fails if `command` is an operator's, and would be void.
+    pub fn check_slot_command(&self, command: &SlotCommand) -> Result<(), SlotCommandError> {
+        let lineage = &self.settings.lineage;
+        match command {
+            SlotCommand::Change(_) if lineage.continuity != Continuity::Verified => {
+                Err(SlotCommandError::UnverifiedHistory)
+            }
+            SlotCommand::Release { id, era, registration } => {
+                if *era != lineage.get_era() || self.find_registration_revision(id) != *registration {
+                    return Err(SlotCommandError::RegistrationMismatch(id.clone()));
+                }
+                let address = self.get_witness_slots().find_expected_address(id, &self.settings.sets);
+                address.map(drop).ok_or_else(|| SlotCommandError::NoSlot(id.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn apply_slot_command(&mut self, revision: Revision, command: &SlotCommand) {
+        if self.check_slot_command(command).is_err() {
+            return;
+        }
         let is_verified = self.settings.lineage.continuity == Continuity::Verified;
         match *command {
             SlotCommand::Register { ref member, kind, nonce, machine, replaces } => {
@@ -50,12 +74,14 @@ impl LeaseTable {
                     && is_verified
                     && *self.get_slot_state() == SlotState::Open
                 {
-                    self.set_pending_slots(revision, self.list_slots());
+                    let slots = self.list_slots();
+                    self.set_slot_state(revision, SlotState::Pending { slots, revision, needs_every_voter: false });
                 }
             }
             SlotCommand::Change(ref slots) => {
-                if is_verified && self.get_slot_state().get_slots() != Some(slots) {
-                    self.set_pending_slots(revision, slots.clone());
+                if self.get_slot_state().get_slots() != Some(slots) {
+                    let slots = slots.clone();
+                    self.set_slot_state(revision, SlotState::Pending { slots, revision, needs_every_voter: true });
                 }
             }
             SlotCommand::Confirm { revision: expected } => match self.get_slot_state() {
@@ -64,11 +90,19 @@ impl LeaseTable {
                 }
                 _ => {}
             },
-            SlotCommand::Release { ref id, era, registration } => {
-                if era == self.settings.lineage.get_era() && self.find_registration_revision(id) == registration {
-                    self.slots.get_or_insert_default().release_slot(id, era, &self.settings.sets);
-                }
+            SlotCommand::ConfirmMachines { revision } => self.confirm_machines(revision),
+            SlotCommand::Release { ref id, era, .. } => {
+                self.slots.get_or_insert_default().release_slot(id, era, &self.settings.sets);
             }
+        }
+    }
+
+    /// Call this for an entry whose proposer had applied the log through `committed_revision`.
+    pub(super) fn confirm_machines(&mut self, committed_revision: Revision) {
+        let mut ids = Vec::from_iter(self.get_witness_slots().provisional_ids.iter().cloned());
+        ids.retain(|id| self.find_registration_revision(id) > Some(committed_revision));
+        if let Some(slots) = self.slots.as_mut() {
+            slots.provisional_ids = ids.into();
         }
     }
 
@@ -78,17 +112,37 @@ impl LeaseTable {
     }
 
     /// Call this for the first entry of a recovery. Its lost entries may have installed the slots as a set, and an
-    /// attestation of an earlier era says nothing about that set.
+    /// attestation of an earlier era says nothing about that set. They may also have given a slot without a confirmed machine
+    /// to another one.
     pub fn announce_slots(&mut self, revision: Revision) {
-        let SlotState::Fixed(slots) = self.get_slot_state() else { return };
-        let is_fenced_with_slots = |set: &WitnessSet| {
-            matches!(set.status, SetStatus::Current | SetStatus::Replaced { .. })
-                && slots.matches_members(&Vec::from_iter(set.members.iter().map(|member| self.resolve_member(member))))
-        };
+        let SlotState::Fixed(slots) = &self.get_slot_state().clone() else { return };
+        for id in self.get_witness_slots().provisional_ids.clone() {
+            self.edit_settings(revision).registrations.remove(&id);
+            self.slots.get_or_insert_default().remove_occupant(&id);
+        }
+        let is_fenced_with_slots = |set: &WitnessSet| can_renew(set) && self.has_slot_members(set, slots);
+        let vacant_ids = slots.iter().map(|slot| slot.id.clone());
+        let vacant_ids = vacant_ids.filter(|id| !self.settings.registrations.contains_key(id)).collect();
         if !slots.is_empty() && !self.settings.sets.iter().any(is_fenced_with_slots) {
             let members = slots.iter().map(WitnessSlot::create_member).collect();
             self.announce_set(revision, members);
         }
+        self.slots.get_or_insert_default().uncertain_ids = vacant_ids;
+    }
+
+    /// Returns whether the slots are fixed, and no other dedicated set can renew. Only then do all lineages that descend from this
+    /// table, and that no attestation has ruled out, use the same witnesses.
+    pub fn are_slots_final(&self) -> bool {
+        let SlotState::Fixed(slots) = self.get_slot_state() else { return false };
+        let is_usable = |set: &&WitnessSet| set.kind == SetKind::Dedicated && can_renew(set) && !set.is_announced();
+        self.settings.sets.iter().filter(is_usable).all(|set| self.has_slot_members(set, slots))
+    }
+
+    /// Returns the command that confirms every provisional machine of this committed table, if there is one.
+    pub(crate) fn plan_machine_confirmation(&self) -> Option<SlotCommand> {
+        let revisions =
+            self.get_witness_slots().provisional_ids.iter().filter_map(|id| self.find_registration_revision(id));
+        revisions.max().map(|revision| SlotCommand::ConfirmMachines { revision })
     }
 
     pub fn get_slot_state(&self) -> &SlotState {
@@ -143,8 +197,9 @@ impl LeaseTable {
         machine: Option<MachineId>,
     ) -> Result<Succession, WitnessRefusal> {
         let lineage = &self.settings.lineage;
-        let may_lack_registration =
-            lineage.continuity == Continuity::Recovered && !self.settings.registrations.contains_key(&member.id);
+        let is_uncertain = self.get_witness_slots().uncertain_ids.contains(&member.id);
+        let may_lack_registration = (lineage.continuity == Continuity::Recovered || is_uncertain)
+            && !self.settings.registrations.contains_key(&member.id);
         let context = AdmissionContext { sets: &self.settings.sets, era: lineage.get_era(), may_lack_registration };
         self.get_witness_slots().check_admission(member, kind, machine, &context)
     }
@@ -153,10 +208,8 @@ impl LeaseTable {
         self.slots.as_ref().unwrap_or(&OPEN_SLOTS)
     }
 
-    fn set_pending_slots(&mut self, revision: Revision, slots: SlotList) {
-        let needs_every_voter =
-            !matches!(self.get_slot_state(), SlotState::Open | SlotState::Pending { needs_every_voter: false, .. });
-        self.set_slot_state(revision, SlotState::Pending { slots, revision, needs_every_voter });
+    fn has_slot_members(&self, set: &WitnessSet, slots: &SlotList) -> bool {
+        slots.matches_members(&Vec::from_iter(set.members.iter().map(|member| self.resolve_member(member))))
     }
 
     /// The new revision voids every installation that was proposed for the earlier slots.
@@ -164,4 +217,8 @@ impl LeaseTable {
         self.edit_settings(revision);
         self.slots.get_or_insert_default().state = state;
     }
+}
+
+fn can_renew(set: &WitnessSet) -> bool {
+    matches!(set.status, SetStatus::Current | SetStatus::Replaced { .. })
 }

@@ -1,7 +1,8 @@
 //! Which processes get a witness's slot, and what a replacement costs.
 
 use epochwall_lease::*;
-use epochwall_protocol::messages::SetKind;
+use epochwall_protocol::Revision;
+use epochwall_protocol::messages::{Member, SetKind};
 
 use crate::world::{LEASE_MS, STORE_COUNT, World};
 
@@ -153,5 +154,45 @@ fn a_list_of_slots_is_validated() {
         ("a=x:1 b=x:2 c=0.0.0.0:3", "expected the HOST:PORT"),
     ] {
         assert!(check_list(text).unwrap_err().contains(expected), "{text}");
+    }
+}
+
+/// A deposed leader's disk may end with an uncommitted confirmation of the adopted slots.
+#[test]
+fn a_change_of_open_or_pending_slots_needs_every_voter() {
+    for is_adopted in [false, true] {
+        let mut table = LeaseTable::new(1, DEFAULT_LEASE);
+        if is_adopted {
+            table.apply(Revision(1), &LeaseCommand::Slots(SlotCommand::Adopt { settings_revision: Revision::ZERO }));
+            assert!(matches!(table.get_slot_state(), SlotState::Pending { needs_every_voter: false, .. }));
+        }
+        let slots = SlotList::from_witnesses(["a", "b", "c"].map(|id| (id.parse().unwrap(), format!("{id}:1"))));
+        table.apply(Revision(2), &LeaseCommand::Slots(SlotCommand::Change(slots.clone())));
+        let expected = SlotState::Pending { slots, revision: Revision(2), needs_every_voter: true };
+        assert_eq!(*table.get_slot_state(), expected);
+    }
+}
+
+/// The registration may be an uncommitted entry of a deposed leader, whose successor has admitted another machine.
+#[test]
+fn a_recovery_relies_only_on_a_confirmed_machine() {
+    for (confirmed_revision, is_expected) in [(1, false), (2, true)] {
+        let mut table = LeaseTable::new(1, DEFAULT_LEASE);
+        table.fix_slots(SlotList::from_witnesses(["a", "b", "c"].map(|id| (id.parse().unwrap(), format!("{id}:1")))));
+        let member = Member { id: "a".parse().unwrap(), address: "a:1".into(), failure_domain: String::new() };
+        let id = member.id.clone();
+        let registration = LeaseCommand::Slots(SlotCommand::Register {
+            member,
+            kind: SetKind::Dedicated,
+            nonce: 1,
+            machine: Some(1),
+            replaces: None,
+        });
+        table.apply(Revision(2), &registration);
+        let confirmation = SlotCommand::ConfirmMachines { revision: Revision(confirmed_revision) };
+        table.apply(Revision(3), &LeaseCommand::Slots(confirmation));
+        table.announce_slots(Revision(4));
+        table.apply(Revision(5), &registration);
+        assert_eq!(table.is_process_registered(&id, 1), is_expected);
     }
 }

@@ -4,6 +4,7 @@ mod lost_sessions;
 mod released_skips;
 mod restores;
 mod skips;
+mod slot_commands;
 mod strides;
 mod tails;
 

@@ -47,6 +47,9 @@ fn replaced_set_outlasts_a_recovery_and_is_retired_as_soon_as_it_ends() {
         scenario.wait(LEASE / 5);
         let backup = scenario.take_backup();
         scenario.lose_disks(backup);
+        // The replaced set has other members than the slots.
+        scenario.wait(LEASE / 2);
+        assert!(scenario.fence_unlisted_witnesses());
         scenario.run_until(TIMEOUT, Cluster::is_log_verified).unwrap();
         assert!(has_replaced_set(scenario));
         scenario.run_until(LEASE / 5, |cluster| !has_replaced_set(cluster)).unwrap();

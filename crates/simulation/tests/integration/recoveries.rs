@@ -167,6 +167,9 @@ fn recovery_admits_no_witness_that_its_log_has_never_registered() {
             scenario.wait(LEASE * 4);
             assert!(matches!(scenario.get_suspension(), Some(Suspension::Witnesses { .. })));
             assert!(scenario.release_refused_slots());
+            // The image still lists the set of the earlier slots.
+            scenario.wait(LEASE * 2);
+            assert!(scenario.fence_unlisted_witnesses());
         });
     }
 }
@@ -234,5 +237,57 @@ fn image_of_an_unused_restore_issues_no_revision_again() {
         scenario.lose_disks(disk);
         scenario.run_until(MAX_RAISED_LEASE + LEASE * 3, Cluster::is_log_verified).unwrap();
         assert!(scenario.get_state().is_skipped(lost_revision));
+    });
+}
+
+#[test]
+fn slot_that_was_vacant_in_a_recovery_admits_no_machine_until_its_release() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let members = scenario.list_witness_members();
+        let spares = Vec::from_iter(scenario.list_dedicated_witnesses().filter(|node| !members.contains(node)));
+        let (late_witness, id) = (spares[0], scenario.get_identity(spares[0]).clone());
+        scenario.stop_nodes([late_witness], Exit::Crash);
+        scenario.change_slots(spares);
+        scenario.wait(LEASE * 3);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        scenario.enforce_change("web", LEASE * 4);
+        scenario.repair_all();
+        scenario.wait(LEASE * 2);
+        let is_registered = |cluster: &Cluster| cluster.get_state().leases.find_registration_revision(&id).is_some();
+        assert!(!is_registered(scenario));
+        assert!(scenario.release_refused_slots());
+        scenario.run_until(LEASE * 2, is_registered).unwrap();
+    });
+}
+
+/// The recovered store would use the former set again, and an image from after its retirement would not fence it.
+#[test]
+fn recovery_with_a_set_of_earlier_slots_waits_for_an_attestation() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let former_slots = scenario.get_state().leases.list_slots();
+        scenario.give_slots_to_spares(3);
+        let has_new_slots = |cluster: &Cluster| matches!(cluster.get_state().leases.get_slot_state(), SlotState::Fixed(slots) if *slots != former_slots);
+        scenario.run_until(LEASE, has_new_slots).unwrap();
+        scenario.wait(LEASE / 2);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        scenario.wait(LEASE * 4);
+        assert!(matches!(scenario.get_suspension(), Some(Suspension::OpenSlots { .. })));
+        assert!(scenario.fence_unlisted_witnesses());
+        scenario.enforce_change("web", LEASE * 4);
+    });
+}
+
+#[test]
+fn recovery_after_the_replacement_of_machines_needs_no_operator() {
+    run_scenario(Config::default(), |scenario| {
+        scenario.list_dedicated_witnesses().for_each(|witness| scenario.move_witness(witness));
+        scenario.wait(LEASE / 5);
+        assert!(scenario.release_refused_slots());
+        scenario.wait(LEASE * 3 / 2);
+        let disk = scenario.take_backup();
+        scenario.lose_disks(disk);
+        scenario.enforce_change("web", LEASE * 4);
     });
 }

@@ -45,6 +45,7 @@ use self::redirection::Redirections;
 use self::reports::Reports;
 use self::routes::Routes;
 pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
+pub use self::unlisted_sets::find_open_slots_id;
 pub use self::verification::Suspension;
 use self::verification::Verification;
 use self::watches::Watches;
@@ -208,6 +209,11 @@ impl Leader {
         self.verification.attest_unlisted_set(state, set, now)
     }
 
+    /// Returns whether the log may have lost a token's revocation, and a node has shown that or may be about to.
+    pub fn is_log_suspect(&self, state: &State, now: Time) -> bool {
+        self.verification.is_log_suspect(state, now)
+    }
+
     /// Returns whether [`Self::attest_unlisted_set`] accepts `set`.
     pub fn is_attestable(&self, state: &State, set: SetId) -> bool {
         self.verification.is_attestable(state, set)
@@ -266,7 +272,7 @@ impl Leader {
                 self.directory.record_pause(gap, now);
             } else {
                 self.evaluate_relays(replica, relays, now);
-                self.plan_handover(&replica.state, relays, reach, now);
+                self.plan_handover(relays, reach, now);
             }
             self.verify_history(&replica.state, now);
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
@@ -398,8 +404,8 @@ impl Leader {
         self.directory.has_embedded_capacity
     }
 
-    fn plan_handover(&mut self, state: &State, relays: &RelayLinks, reach: Reach, now: Time) {
-        let candidates = relays.list_better_stores(state, reach, now);
+    fn plan_handover(&mut self, relays: &RelayLinks, reach: Reach, now: Time) {
+        let candidates = relays.list_better_stores(reach, now);
         self.handover_at = candidates.first().map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + *delay));
         if self.handover_at.take_if(|time| now >= *time).is_some() {
             let stores = candidates.into_iter().map(|(store, _)| store.clone()).collect();

@@ -4,12 +4,12 @@
 //! That attestation can be mistaken, so it overrides no evidence: a set in a node's record and the absence of hosts each
 //! need an attestation of their own. Those last for one term.
 //!
-//! A recovery needs an attestation only if its log has no fixed slots. Otherwise the log names every dedicated witness.
+//! A recovery needs an attestation only if its log has no fixed slots, or still lists a set of earlier ones. Otherwise the log
+//! names every dedicated witness, and so does every other image that can run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochwall_lease::SlotState;
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, TERMS_PER_ERA};
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
@@ -111,10 +111,9 @@ impl UnlistedSets {
 
 /// Returns the id that stands for the sets that a recovery without fixed slots may have lost. It is the era's first term, so
 /// an attestation holds for no other era.
-fn find_open_slots_id(state: &State) -> Option<SetId> {
+pub fn find_open_slots_id(state: &State) -> Option<SetId> {
     let is_recovered = state.lineage.continuity == Continuity::Recovered;
-    let are_slots_fixed = matches!(state.leases.get_slot_state(), SlotState::Fixed(_));
-    ((is_recovered && !are_slots_fixed).then(|| state.lineage.get_era() * TERMS_PER_ERA)).map(Revision)
+    ((is_recovered && !state.leases.are_slots_final()).then(|| state.lineage.get_era() * TERMS_PER_ERA)).map(Revision)
 }
 
 fn is_restoring(state: &State) -> bool {

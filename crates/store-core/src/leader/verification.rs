@@ -77,8 +77,8 @@ pub enum Suspension {
     Unattested { set: SetId },
     #[error(
         "after a recovery, the store cannot know every witness that may renew leases, because its disks are from before \
-         the witness slots were fixed; restart every dedicated witness, if there is any, and run `epochwall cluster \
-         fence-witnesses {set} --confirm-stopped`"
+         the witness slots were fixed and had replaced every other set; restart every dedicated witness, if there is any, destroy every other image of a \
+         voter's disk, and run `epochwall cluster fence-witnesses {set} --confirm-stopped --confirm-images-destroyed`"
     )]
     OpenSlots { set: SetId },
     #[error("the store waits out the leases that were granted before its recovery or restore")]
@@ -155,6 +155,13 @@ impl Verification {
             self.suspension,
             Some(Suspension::Stopping(_) | Suspension::Stopped(_) | Suspension::StoppedRestore { .. })
         )
+    }
+
+    /// Returns whether the log has lost entries, or has not yet waited as long for a proof of that as a recovery does.
+    pub fn is_log_suspect(&self, state: &State, now: Time) -> bool {
+        let awaits_proofs = now < self.started_at + add_drift_margin(state.leases.get_longest_lease());
+        matches!(self.suspension, Some(Suspension::Stopping(_) | Suspension::Stopped(_)))
+            || state.lineage.continuity == Continuity::Recovered && awaits_proofs
     }
 
     /// Takes what a relay or a witness holds.

@@ -160,6 +160,11 @@ pub(super) async fn contact_leader(
     Err(last_error)
 }
 
+/// The leader has answered, and gives no renewal.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct RenewalRefusal(String);
+
 /// A restore loses the revocations after its source. It opens no session for 30 s, which is [`SERVER_REPORT_INTERVAL`].
 async fn report_revocations(endpoint: &Endpoint, leader_address: &str) -> Result<()> {
     let serials = endpoint.list_revoked_serials();
@@ -188,7 +193,7 @@ async fn handle_reply(endpoint: &Endpoint, mut link: Link, mut reply: RenewalRep
     }
     match reply {
         RenewalReply::Recorded => Ok(()),
-        RenewalReply::Refused(reason) => bail!("{} refused: {reason}", link.peer),
+        RenewalReply::Refused(reason) => Err(RenewalRefusal(format!("{} refused: {reason}", link.peer)).into()),
         RenewalReply::Redirect(_) | RenewalReply::Renewed(_) => bail!("{} did not record the renewal", link.peer),
     }
 }

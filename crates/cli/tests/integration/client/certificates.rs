@@ -11,6 +11,7 @@ use serde_json::Value::Null;
 use serde_json::json;
 
 use super::fixture::{RUNTIME, TestCluster, assert_contains, create_rule, list_fields, run_command, wait_until};
+use crate::history::{STORES, power_off};
 
 const VALIDITY_SECONDS: u32 = 15;
 
@@ -78,6 +79,21 @@ fn lost_renewal_is_replaced_only_while_the_recorded_one_is_valid() {
     wait_until("the gate is open", || cluster.is_forwarded("host-0", "acme-vm", 80));
     let log_file = &cluster.get_manifest().find_node("host-1").unwrap().log_file;
     wait_until("host-1 is refused", || fs::read_to_string(log_file).unwrap().contains("has no valid renewal, or was"));
+}
+
+#[test]
+fn voter_replaces_its_lost_renewal_itself_if_the_election_needs_it() {
+    let cluster = start_cluster(3, 0);
+    let first_expiry = read_unix_time().as_secs() + u64::from(VALIDITY_SECONDS);
+    wait_until("the first certificates have expired", || read_unix_time().as_secs() > first_expiry + 1);
+    power_off(&cluster, &STORES);
+    // A renewal of the others could expire while they wait, so the test removes those too.
+    for store in STORES {
+        fs::remove_file(cluster.get_directory().join(format!("certificates/{store}.pem.renewed"))).unwrap();
+        cluster.restart_node(store, RestartDisk::Current).unwrap();
+    }
+    let operator = cluster.get_operator();
+    wait_until("the store serves", || operator.run("token whoami --timeout-ms 1000").stdout.contains("operator"));
 }
 
 #[test]
