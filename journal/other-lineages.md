@@ -31,7 +31,7 @@ Two further steps put a confirmation of the slots, or a registration, into a dep
 | `OpenSlotsAttestationNeedsImagesDestroyed` | Lost entries fixed slots. The recovery from open slots installs other witnesses, and the lost disks return. So that attestation now needs `--confirm-images-destroyed`, like `set-witnesses` |
 | `RecoveryWithFormerSetNeedsAttestation` | The image has the new slots and still the old set. Its recovery uses that set again, and disks from after the set's retirement do not fence it. Nobody had suspected this |
 | `SlotVacantInRecoveryNeedsRelease` | Lost entries registered one machine. After the recovery another takes the vacant slot, and the lost disks count the first one's answers. Nobody had suspected this |
-| `MachineIsProvisionalUntilCommitted` | An uncommitted entry registers one machine, and the next leader admits another. A later entry, an installation or else `ConfirmMachines`, now proves the commit; a recovery without it discards the registration |
+| `MachineIsProvisionalUntilCommitted` | An uncommitted entry registers one machine, and the next leader admits another. A second entry, `ConfirmMachines`, now proves the commit; a recovery without it discards the registration |
 | `ChangeOfPendingSlotsWaitsForEveryVoter` | A deposed leader's tail confirms the adopted slots, and the next leader changes them without waiting for that voter. Every change now waits |
 
 The attestation is the only fix for the first two: the returning disks cannot name witnesses that another lineage chose later, by the argument of [witness slots](witness-slots.md#why-no-fix-exists-without-slots).
@@ -39,12 +39,13 @@ The alternative, no dedicated set after such a recovery until `set-witnesses`, a
 
 A wrong guess: an image that needs an attestation of its own seemed harmless, so the model first kept it. But its recovery registers the old machine again before anyone attests, and that machine then answers for the slot.
 
-The cost is one log entry for each replaced machine, an attestation after a power loss between `set-witnesses` and the old set's end, and a `replace-witness` for a witness that first starts after a recovery.
+The cost is one log entry for each new machine, an attestation after a power loss between `set-witnesses` and the old set's end, and a `replace-witness` for a witness that first starts after a recovery.
 Two scenarios that recover in the middle of a change of slots now make that attestation.
 
-The first version sent `ConfirmMachines` at every start too. That shifted the simulation's phases, and `host_that_loses_every_relay_delays_changes_by_one_lease_in_all` failed with 2.77 s against its limit of 2.5 s.
-The slots play no part in it, and the cause is **not fixed**: a host that hears its relays but cannot send renews just before its first floor, and gets a full lease. It meets the next floor by closing its gates, and
-a third change then waits 400 ms for its floor and 500 ms for a provisional lease. An installation already proves the commit, so the start needs no further entry, and the scenario has its former phase again.
+The new entry shifted the simulation's phases, and `host_that_loses_every_relay_delays_changes_by_one_lease_in_all` failed with 2.77 s against its limit of 2.5 s. The slots play no part in that.
+A host that hears its relays but cannot send renewed just before its first floor, and got a full lease. It met the next floor by closing its gates, and the leader forgot it. A third change then waited
+200 ms until the leader had learned its claim again, 200 ms for the floor, and 500 ms for the provisional lease. The leader now remembers a host whose reports have not reached its floor, and raises the next one at once.
+Letting the set's installation confirm the machines, to save the entry, was tried first and changed nothing: the witnesses register before any installation is planned.
 
 ## Void commands
 

@@ -266,7 +266,6 @@ impl LeaseTable {
             // A witness at revision `id` approves for the set, and fences before this entry did not cover the set.
             // So no floor may lie between the two.
             LeaseCommand::InstallSet { id, kind, ref members } if id == self.revision => {
-                self.confirm_machines(id);
                 let sets = &mut self.edit_settings(revision).sets;
                 sets.retain(|set| !(set.is_announced() && set.members == *members));
                 for set in sets.iter_mut().filter(|set| set.status == SetStatus::Current) {

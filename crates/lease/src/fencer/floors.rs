@@ -72,6 +72,8 @@ struct HostTracker {
     is_late: bool,
     /// When it was last late, it lacked a change although its relays were prompt.
     is_at_fault: bool,
+    /// When it was last late, its reports had not reached its floor.
+    is_floor_unreported: bool,
     is_forced: bool,
     /// When the last floor or expiry was proposed.
     proposed_at: Option<Time>,
@@ -114,6 +116,11 @@ impl HostTracker {
 
     fn is_fenced(&self) -> bool {
         self.unmet.is_some_and(|unmet| unmet.is_fenced)
+    }
+
+    /// Returns whether only its claims show that the host has met its floor, so that its leases are provisional.
+    fn is_provisional(&self) -> bool {
+        self.is_floor_unreported && self.unmet.is_none()
     }
 
     /// Follows the table's floor, and announces what the answers prove. Returns whether the floor is new.
@@ -217,6 +224,10 @@ impl HostTracker {
         if silence >= silence_limit * 2 / 3 {
             return Some((floor, false));
         }
+        // No report is to be expected, and each delay of its floor would add to the lease that the host has already cost.
+        if self.is_provisional() && !awaited.has_received() && !is_congested {
+            return Some((floor, true));
+        }
         // A receipt shows that the host has replaced the revoked certificate.
         if late.is_revoked && !awaited.has_received() {
             return (heard_at >= since + FLOOR_DELAY).then_some((floor, false));
@@ -260,6 +271,8 @@ impl Floors {
             let tracker = self.track_session(late.host, late.session);
             tracker.is_late = true;
             tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
+            tracker.is_floor_unreported =
+                context.table.get_floor(late.host) > Floor { session: late.session, revision: late.reported_revision };
             tracker.record_progress(late.reported_revision);
             if let Some(awaited) = late.awaited.filter(|awaited| awaited.received > tracker.received.0) {
                 tracker.received = (awaited.received, context.now);
@@ -282,7 +295,7 @@ impl Floors {
             if tracker.is_forced && !is_barred && claim_proposal(&mut tracker.proposed_at, context.now) {
                 bars.push((host, Floor::from_barred_session(tracker.session)));
             }
-            tracker.is_late || tracker.is_forced || is_barred || tracker.is_fenced()
+            tracker.is_late || tracker.is_forced || is_barred || tracker.is_fenced() || tracker.is_provisional()
         });
         if !bars.is_empty() {
             context.propose(LeaseCommand::RaiseFloors(bars));
@@ -347,7 +360,7 @@ impl Floors {
         if now >= self.query_at {
             // Only its claims show for how long a host on probation stays below a floor that nothing waits for any more.
             let is_open = |&(&host, tracker): &(&HostIndex, &HostTracker)| {
-                tracker.is_late || !tracker.is_fenced() || table.is_on_probation(host)
+                tracker.is_late || !tracker.is_fenced() && !tracker.is_provisional() || table.is_on_probation(host)
             };
             hosts = self.hosts.iter().filter(is_open).map(|(&host, _)| host).collect();
             if !hosts.is_empty() {
@@ -399,8 +412,12 @@ impl Floors {
         self.hosts.get(&host).filter(|tracker| tracker.is_at_fault)?.stuck_since
     }
 
-    pub fn list_hosts_below_floor(&self) -> impl Iterator<Item = HostIndex> {
-        self.hosts.iter().filter(|(_, tracker)| tracker.unmet.is_some()).map(|(&host, _)| host)
+    /// Returns the hosts that are below their floors, or have not reported that they meet them.
+    pub fn list_watched_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        self.hosts
+            .iter()
+            .filter(|(_, tracker)| tracker.unmet.is_some() || tracker.is_provisional())
+            .map(|(&host, _)| host)
     }
 
     pub fn get_status(

@@ -78,9 +78,7 @@ impl Membership {
             SlotState::Fixed(_) => None,
         };
         let slot_command = slot_command.filter(|_| table.get_settings().lineage.continuity == Continuity::Verified);
-        // An installation confirms the machines too.
-        let confirmation = table.plan_machine_confirmation().filter(|_| dedicated_plan.is_none());
-        if let Some(command) = slot_command.or(confirmation) {
+        if let Some(command) = table.plan_machine_confirmation().or(slot_command) {
             self.propose_slot_command(context, command);
         }
         let mut ready_plan = None;

@@ -325,7 +325,7 @@ impl Fencer {
 
     /// Returns the hosts whose floors rise before [`LISTING_DELAY`](super::LISTING_DELAY): those on probation, and those below a floor.
     pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
-        table.list_probation_hosts().chain(self.floors.list_hosts_below_floor()).collect()
+        table.list_probation_hosts().chain(self.floors.list_watched_hosts()).collect()
     }
 
     pub fn poll_action(&mut self) -> Option<FencerAction> {

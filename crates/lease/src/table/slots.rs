@@ -98,12 +98,10 @@ impl LeaseTable {
     }
 
     /// Call this for an entry whose proposer had applied the log through `committed_revision`.
-    pub(super) fn confirm_machines(&mut self, committed_revision: Revision) {
+    fn confirm_machines(&mut self, committed_revision: Revision) {
         let mut ids = Vec::from_iter(self.get_witness_slots().provisional_ids.iter().cloned());
         ids.retain(|id| self.find_registration_revision(id) > Some(committed_revision));
-        if let Some(slots) = self.slots.as_mut() {
-            slots.provisional_ids = ids.into();
-        }
+        self.slots.get_or_insert_default().provisional_ids = ids.into();
     }
 
     /// Call this only before the history's first entry.
