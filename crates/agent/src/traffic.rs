@@ -117,10 +117,8 @@ impl TrafficHistories {
         self.vms.get(vm).and_then(|history| history.baseline.as_ref()?.owned_epoch) >= Some(epoch)
     }
 
-    /// `version` is that of the previous host's gate at its release. It is `None` for a host of release 0.2, whose figures
-    /// do not restart at a change of tenant, and so may be another tenant's.
-    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic, version: Option<Revision>) {
-        let Some(version) = version else { return };
+    /// `version` is that of the previous host's gate at its release.
+    pub fn inherit_traffic(&mut self, vm: Id, traffic: VmTraffic, version: Revision) {
         let history = self.vms.entry(vm).or_default();
         if !history.is_handed_off && history.baseline.as_ref().is_none_or(|baseline| baseline.spec_version <= version) {
             history.inherited = Some(Arc::new(traffic));
@@ -221,8 +219,6 @@ mod tests {
             ports: None,
         };
         let mut histories = TrafficHistories::default();
-        histories.inherit_traffic(vm.clone(), traffic.clone(), None);
-        assert!(histories.vms.values().all(|history| history.inherited.is_none()));
         let baseline = Some(Baseline {
             counters: VmCounters::default(),
             drop_sequence: 0,
@@ -231,7 +227,7 @@ mod tests {
         });
         histories.vms.insert(vm.clone(), TrafficHistory { baseline, ..TrafficHistory::default() });
         for (version, is_inherited) in [(6, false), (7, true)] {
-            histories.inherit_traffic(vm.clone(), traffic.clone(), Some(Revision(version)));
+            histories.inherit_traffic(vm.clone(), traffic.clone(), Revision(version));
             assert_eq!(histories.vms[&vm].inherited.is_some(), is_inherited);
         }
     }

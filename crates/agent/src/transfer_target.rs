@@ -84,8 +84,10 @@ impl AgentNode {
                 // The source's grant may be removed by now, so its handoff admits this.
                 SourceMessage::Traffic(traffic) if handoff_version.is_some() => {
                     let mut core = self.core.lock();
-                    if core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch) {
-                        core.traffic.inherit_traffic(vm.clone(), *traffic, handoff_version);
+                    let has_epoch =
+                        core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch);
+                    if let Some(version) = handoff_version.filter(|_| has_epoch) {
+                        core.traffic.inherit_traffic(vm.clone(), *traffic, version);
                     }
                     continue;
                 }

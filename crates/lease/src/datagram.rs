@@ -22,12 +22,9 @@ pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
 
 /// The kinds of datagram. A change to the layout needs new values.
 const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
-/// Release 0.2 ignores it.
 const ROUND_TRIP_NOTICE: u32 = u32::from_le_bytes(*b"EW1T");
-/// Release 0.2 ignores it.
 const SERIAL_NOTICE: u32 = u32::from_le_bytes(*b"EW1S");
 const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
-/// Release 0.2 ignores it.
 const EXTENSION: u32 = u32::from_le_bytes(*b"EW1E");
 const REFUSAL: u32 = u32::from_le_bytes(*b"EW1R");
 
@@ -45,7 +42,7 @@ impl SerialDigest {
 pub(super) struct Request {
     pub history: HistoryId,
     pub era: Era,
-    /// As in a [`Position`](epochwall_protocol::lineage::Position). A reply omits it, and release 0.2 sends 0.
+    /// As in a [`Position`](epochwall_protocol::lineage::Position). A reply omits it.
     pub term: Term,
     pub host: HostIndex,
     pub claim: Floor,

@@ -6,8 +6,7 @@
 //! ones of a later leader of the same era. So an entry is lost if its revision or its term is beyond its era's end.
 //! A node holds one [`Position`], and moves only to a log that contains it.
 //!
-//! Terms are recorded from feature level 3 on. They travel in the encodings of release 0.2, as an [`EraField`], so that its
-//! relays pass them on and its agents and witnesses ignore them.
+//! Terms are recorded from feature level 3 on. They are encoded as an [`EraField`], where the stored data of release 0.2 has an era.
 
 use std::fmt;
 
@@ -128,7 +127,7 @@ struct EraEnds {
     terms: Vec<Term>,
 }
 
-/// The terms come first, each with revision 0. Release 0.2 takes them for eras without entries.
+/// The terms come first, each with revision 0.
 type EncodedEraEnds = Vec<(EraField, Revision)>;
 
 impl From<EncodedEraEnds> for EraEnds {

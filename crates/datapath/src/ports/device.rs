@@ -20,7 +20,7 @@ pub enum PortDevice {
     VhostUser(Box<VhostUserDevice>),
 }
 
-/// A [`PortDevice`] without its descriptors. Release 0.1 sends the first two variants.
+/// A [`PortDevice`] without its descriptors.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SavedDevice {
     PacketSocket,

@@ -65,8 +65,8 @@ impl WitnessSet {
         self.members.len() / 2 + 1
     }
 
-    /// Returns whether no agent knows the set, which only stands for one that a later entry may install. Release 0.2's
-    /// witnesses take it for a replaced set. A real one is replaced after its id.
+    /// Returns whether no agent knows the set, which only stands for one that a later entry may install. A set that was
+    /// installed is replaced after its id.
     pub fn is_announced(&self) -> bool {
         self.kind == SetKind::Dedicated && self.status == SetStatus::Replaced { revision: self.id }
     }

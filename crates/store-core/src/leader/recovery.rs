@@ -82,7 +82,7 @@ impl Recoveries {
     }
 }
 
-/// A source that has lost its table, or is of release 0.2, reports no status, and may have released the VM.
+/// A source that has lost its table reports no status, and may have released the VM.
 fn is_unreleased(state: &State, reports: &Reports, id: &Id, migration: &Migration) -> bool {
     let status = reports.find_live_report(state, migration.source).and_then(|report| report.find_status(id));
     status.is_some_and(|status| status.epoch < migration.epoch)

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backend::{Backend, RECEIVE_QUEUE, SavedBackend, TRANSMIT_QUEUE};
 use self::connection::Connection;
-use self::descriptors::{FrontEndDescriptors, check_descriptor};
+use self::descriptors::FrontEndDescriptors;
 use super::offloads::Offloads;
 use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
@@ -101,14 +101,7 @@ impl VhostUserDevice {
         let Some(saved) = backend else { return Ok(device) };
         let descriptors: Vec<_> =
             (0..saved.count_descriptors()).map(|_| take_descriptor()).collect::<io::Result<_>>()?;
-        let mut socket = FrontEndDescriptors::new(take_descriptor()?);
-        // Release 0.2 keeps any kind of descriptor as a kick or a call.
-        if let Err(error) = descriptors.iter().try_for_each(check_descriptor) {
-            socket.add_refused_descriptors(descriptors);
-            device.closing_descriptors = Some(socket);
-            device.disconnect(Duration::ZERO, &error);
-            return Ok(device);
-        }
+        let socket = FrontEndDescriptors::new(take_descriptor()?);
         interrupt::get_context()?;
         match Backend::restore(saved, descriptors).and_then(|backend| Connection::new(socket, backend)) {
             Ok(connection) => device.connection = Some(connection),
