@@ -85,6 +85,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Which entries a full table gives up](connection-eviction.md)
 - [Keeping connections through an agent's crash](crash-tables.md)
 - [Gaps instead of rule histories](table-gaps.md)
+- [When every relay is suspect](suspect-relays.md)
 - [Revocation records](revocation-records.md)
 - [What passes without a rule](control-exemptions.md)
 - [Several NICs per VM](several-nics.md)

@@ -1,6 +1,7 @@
 //! Keeps links to the host's two best relays. The leader chooses between them for each effect, so no change waits for
 //! the agent to notice a failure. This only restores the redundancy afterwards.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,9 +56,18 @@ impl Uplink {
     /// A link that is not working stays open until two others are, because its relay may be only slow, and a new
     /// handshake would add to its load.
     fn is_working(&self, now: Time) -> bool {
-        self.heard_at.is_some()
-            && now >= self.suspect_until
-            && self.pinged_at.is_none_or(|time| now < time + AGENT_PING_TIMEOUT)
+        self.heard_at.is_some() && now >= self.suspect_until && !self.is_ping_overdue(AGENT_PING_TIMEOUT, now)
+    }
+
+    fn is_ping_overdue(&self, timeout: Duration, now: Time) -> bool {
+        self.pinged_at.is_some_and(|time| now >= time + timeout)
+    }
+
+    /// A slow host suspects its healthy relays too, which must still rank before one that is also silent.
+    fn count_symptoms(&self, now: Time) -> usize {
+        let overdue_pings =
+            [FETCH_CHECK_INTERVAL, AGENT_PING_TIMEOUT].map(|timeout| self.is_ping_overdue(timeout, now));
+        overdue_pings.into_iter().chain([now < self.suspect_until]).map(usize::from).sum()
     }
 }
 
@@ -309,15 +319,9 @@ impl Uplinks {
     }
 
     /// Returns a lower value for a link that is likelier to answer a fetch.
-    pub fn rank_link(&self, id: LinkId, now: Time) -> (bool, bool) {
-        (self.is_stalled(id, now), self.links.iter().any(|link| link.id == id && now < link.avoided_until))
-    }
-
-    /// Returns whether the link is closed or suspect, or has left a ping unanswered.
-    fn is_stalled(&self, id: LinkId, now: Time) -> bool {
-        self.links.iter().find(|link| link.id == id).is_none_or(|link| {
-            now < link.suspect_until || link.pinged_at.is_some_and(|time| now >= time + FETCH_CHECK_INTERVAL)
-        })
+    pub fn rank_link(&self, id: LinkId, now: Time) -> (usize, bool) {
+        let link = self.links.iter().find(|link| link.id == id);
+        link.map_or((usize::MAX, false), |link| (link.count_symptoms(now), now < link.avoided_until))
     }
 
     /// Returns `None` if a ping is already unanswered.
@@ -403,7 +407,9 @@ impl Uplinks {
     fn close_surplus_links<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
         let get_rank =
             |link: &Uplink| self.ranking.iter().position(|other| *other == link.address).unwrap_or(usize::MAX);
-        self.links.sort_by_key(|link| (!link.is_working(now), get_rank(link)));
+        // Without a working link, the one that was suspected last stays the primary, which the leader tries first.
+        let get_failure = |link: &Uplink| (link.is_ping_overdue(AGENT_PING_TIMEOUT, now), Reverse(link.suspect_until));
+        self.links.sort_by_key(|link| ((!link.is_working(now)).then(|| get_failure(link)), get_rank(link)));
         let Some(best_links) = self.links.first_chunk::<LINK_COUNT>() else { return };
         if !best_links.iter().all(|link| link.is_working(now) && link.is_admitted) {
             return;
@@ -550,3 +556,6 @@ impl Uplinks {
         compute_score(&self.host, &now.as_nanos().to_string())
     }
 }
+
+#[cfg(test)]
+mod tests;
