@@ -138,6 +138,19 @@ No live connection meets that table. The guest returns with its connections only
 A second reader checked that a permitted SYN may replace an outdated entry at once. A remote SYN can thereby revive a revoked connection whose port an ingress rule allows, as it can for any revoked entry after 60 s, and for a lost one at once.
 `lossless.rs` had hidden the bug behind that change: it excused refused SYNs, and every protocol, for ever after a staging on a kept table. It now follows the TCP entry through each table.
 
+## A needless loss, and what the record check excuses
+
+`history_load.py --seed 7115 --restore` failed in 2 of 6 runs, with 59 and 64 drops. Both times a VM was placed on a stopped host, half a minute before the restore. The next session found a placement older than itself and no table,
+so it recorded a loss: an earlier session might have run the guest. That loss followed the VM and cost nothing, until the restore made every reverse flow possible. The first guess, from an earlier failure, was a migration that was staged in the backup.
+
+| Option | Result |
+|---|---|
+| Trust the position file, or a marker of a graceful stop | Not built. The file lags, and an old disk can hide a session |
+| The store records where each host's last session ended, and offers that with the next | Built. A placement after it has reached no session. It counts only within one era |
+
+The check had excused every later drop of a VM once any host of any of its moves had had a long fault, even a stutter. `restore_gap_driver.py` now follows the table from its first placement, with the causes that the manual names and the sessions in the agents' logs.
+In the same six records it still reports both failures, now with 29 and 174 drops, and of 370 new flows that were forwarded after the restore it would have excused the drop of 1. P6 now also names the late gap of a source that crashed before the restore: its checkpoint is as unknown as a loss's start.
+
 ## Not done, and why
 
 | Idea | Why not |

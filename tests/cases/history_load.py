@@ -14,7 +14,6 @@ import argparse
 import asyncio
 import bisect
 import collections
-import functools
 import itertools
 import json
 import pickle
@@ -36,6 +35,7 @@ from history_driver import (
     run_case,
     wait_until,
 )
+from restore_gap_driver import UDP_STREAM_TIMEOUT, GapTracker, read_sessions
 
 TENANTS = ["t0", "t1", "t2"]
 OPERATOR_POLICIES, OPERATOR_SETS = ["op0", "op1", "op2"], ["os0", "os1"]
@@ -1008,22 +1008,8 @@ def apply_write(old, write, revision):
 
 RESTORE_STEP_PATHS = ("/v1/cluster/witness-sets/", "/v1/suspended-tokens/")
 CONNECTION_REVOKED = 5
-UDP_STREAM_TIMEOUT = 180
 # A suspension lasts one maximum lease, which is at least this long.
 MIN_SUSPENSION_DURATION = 5
-
-
-def apply_move(placement, move):
-    """Returns the VM's (host, staged target) after `move`, from those in `placement`."""
-    host, target = placement
-    return {
-        "place": (move["host"], None),
-        "bulk": (move["host"], target if move["host"] == host else None),
-        "migration": (host, move["host"]),
-        "cutover": (target or host, None),
-        "abort": (host, None),
-        "delete": (None, None),
-    }[move["kind"]]
 
 
 class Judge:
@@ -1541,45 +1527,12 @@ class Judge:
                     return True
         return False
 
-    def may_lack_session(self, hosts, start, end):
-        """Whether a fault has stopped one of `hosts`, or has lasted half a lease, and still excuses it."""
-        return any(
-            fault["kind"].endswith((":host", ":rack"))
-            and (fault["kind"].startswith(("kill", "stop")) or fault["end"] - fault["start"] > self.record["lease"] / 2)
-            and fault["start"] <= end
-            and start <= fault["end"] + 5 * self.record["lease"]
-            and self.is_excused(hosts & set(fault["nodes"]), start, end)
-            for fault in self.record["faults"]
-            if hosts & set(fault["nodes"])
-        )
-
     def list_restore_gaps(self, vm, restore):
-        """Lists (call time, epoch, whether the table has a loss) for the restored grant of `vm` and for each later move."""
-        history, backup_revision = restore["history"], restore["backup_revision"]
-        moves = sorted(
-            (move for move in self.moves.get(vm, []) if "revision" in move), key=lambda move: move["revision"]
-        )
+        def get_identity(revision):
+            spec = self.get_state(revision).get(("vm", vm))
+            return (spec.created, spec.tenant) if spec else None
 
-        def get_placement(revision):
-            return functools.reduce(apply_move, (move for move in moves if move["revision"] <= revision), (None, None))
-
-        def is_last_vm(revision):
-            old, new = (self.get_state(item).get(("vm", vm)) for item in (history - 1, revision))
-            return bool(old and new) and (old.created, old.tenant) == (new.created, new.tenant)
-
-        placement, last_placement = get_placement(backup_revision), get_placement(history - 1)
-        has_loss = placement[0] is not None and not (placement[0] == last_placement[0] and is_last_vm(history))
-        gaps = [(restore["start"], 0, has_loss)]
-        for move in (move for move in moves if move["revision"] > history):
-            old_placement, placement = placement, apply_move(placement, move)
-            if move["kind"] in ("place", "bulk") and placement[0] in last_placement:
-                # The host may still have another VM's table from before the restore.
-                has_loss = has_loss or not is_last_vm(move["revision"])
-            # Even a cold move hands the table on. A host without a session misses the staging or the placement.
-            hosts, end = {*placement, old_placement[0]}, min(move["opened"], move["sent"] + 1)
-            has_loss = move["kind"] != "delete" and (has_loss or self.may_lack_session(hosts, move["sent"], end))
-            gaps.append((move["sent"], move["epoch"], has_loss))
-        return gaps
+        return GapTracker(self.record, vm, restore, get_identity).list_gaps(self.moves.get(vm, []))
 
     def is_dropped_by_restore(self, vm, epoch, sent, received, reverse_action):
         """Within one timeout of a restore, a table with a loss drops each new flow whose reverse the rules deny."""
@@ -1590,7 +1543,8 @@ class Judge:
             if restore["start"] < received and sent < fault["end"] + UDP_STREAM_TIMEOUT:
                 if (key := (vm, restore["history"])) not in self.restore_gaps:
                     self.restore_gaps[key] = self.list_restore_gaps(vm, restore)
-                if [gap for gap in self.restore_gaps[key] if gap[0] < received and gap[1] <= epoch][-1][2]:
+                gaps = [gap for gap in self.restore_gaps[key] if gap.sent < received and gap.epoch <= epoch]
+                if sent < gaps[-1].expiry:
                     return True
         return False
 
@@ -1671,7 +1625,7 @@ class Judge:
         restore_times = [(restore["start"], restore["history"]) for restore in self.record["restores"]]
         for vm, probes in by_vm.items():
             vm_moves, epoch_hosts, flows, episodes = moves.get(vm, []), {}, {}, collections.defaultdict(list)
-            move_times = [move["sent"] for move in vm_moves]
+            move_times, tracked_flows = [move["sent"] for move in vm_moves], {}
             epoch_hosts.update(
                 {move["epoch"]: move["host"] for move in vm_moves if move["kind"] in ("place", "migration")}
             )
@@ -1784,6 +1738,8 @@ class Judge:
                     else select_action(state, vm, "ingress", remote, local_port)
                 )
                 is_own_address = local in state["vm", vm].addresses or not state["vm", vm].addresses
+                if verdict == 0 and action == "allow":
+                    tracked_flows[epoch, local, *flow_key] = received
                 if is_reply:
                     self.counts["connection_replies"] += 1
                     opening = flows.get(flow_key)
@@ -1835,8 +1791,12 @@ class Judge:
                         ("ingress", remote, local_port) if direction == EGRESS else ("egress", remote, remote_port)
                     )
                     kind = "P5 wrongly forwarded" if verdict == 0 else "P2 wrongly dropped"
-                    if verdict == CONNECTION_REVOKED and self.is_dropped_by_restore(
-                        vm, epoch, sent, received, select_action(state, vm, *reverse)
+                    # A gap affects only a packet without an entry.
+                    has_entry = 0 < sent - tracked_flows.get((epoch, local, *flow_key), -INFINITY) < 20
+                    if (
+                        verdict == CONNECTION_REVOKED
+                        and not has_entry
+                        and self.is_dropped_by_restore(vm, epoch, sent, received, select_action(state, vm, *reverse))
                     ):
                         kind = "note dropped by a loss after a restore"
                     self.report(kind, sent, f"{probe} action={action}")
@@ -1987,6 +1947,7 @@ def find_violation(is_control):
     ) as cluster:
         load = Load(cluster, options)
         asyncio.run(load.run_load())
+        load.record["sessions"] = {host: read_sessions(cluster.directory / f"{host}.log") for host in cluster.hosts}
         if options.directory:
             with open(cluster.directory / "history.pickle", "wb") as history_file:
                 pickle.dump(load.record, history_file)

@@ -33,6 +33,9 @@ pub(super) struct Session {
     /// As in a [`Position`].
     #[serde(skip)]
     pub term: Term,
+    /// As in the [`SessionOffer`].
+    #[serde(skip)]
+    pub previous_end: Option<Revision>,
     pub report: Option<Report>,
     /// Effects that have overtaken their predecessor, by its revision.
     #[serde(skip)]
@@ -48,6 +51,7 @@ impl Session {
             received,
             era: 0,
             term: Term::ZERO,
+            previous_end: None,
             report: None,
             early_effects: BTreeMap::new(),
         }
@@ -201,6 +205,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
         self.cache.enter_history(history);
         let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, Revision::ZERO));
+        session.previous_end = *offer.previous_end;
         let deadline = session.lease_deadline;
         session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
         self.set_witness_view(&offer.witnesses);

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::{KeptTable, Staleness, get_existence_revision, has_source, may_have_connections};
 use super::predecessors::Predecessors;
+use super::session::Session;
 use super::{Agent, AgentAction, RuleIndex};
 
 /// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
@@ -236,8 +237,8 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when a view has changed.
     pub(super) fn update_table_records(&mut self, now: Time) {
-        let Some((SessionKey { history, id: session_id }, era)) =
-            self.session.as_ref().map(|session| (session.key, session.era))
+        let Some(&Session { key: SessionKey { history, id: session_id }, era, previous_end, .. }) =
+            self.session.as_ref()
         else {
             return;
         };
@@ -310,7 +311,7 @@ impl<I: RuleIndex> Agent<I> {
                         _ if own.epoch <= Epoch::from_revision(self.previous_boot_revision) => false,
                         _ => {
                             may_have_connections(&vm.view, own, session_id)
-                                || own.epoch.to_revision() < session_id.to_revision()
+                                || own.epoch.to_revision() < previous_end.unwrap_or(session_id.to_revision())
                                 || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
                         }
                     };

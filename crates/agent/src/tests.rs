@@ -26,7 +26,10 @@ fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
         revocations: Default::default(),
     };
     let vms = (0..vm_count).map(|index| (format!("vm-{index}").parse().unwrap(), view.clone())).collect();
-    let (session, rules) = (Some(SessionOffer { nonce, terms, witnesses }), RuleChanges { vms, ..Default::default() });
+    let (session, rules) = (
+        Some(SessionOffer { nonce, terms, witnesses, previous_end: Default::default() }),
+        RuleChanges { vms, ..Default::default() },
+    );
     let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));
     let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(3), kind });
     RelayToAgent::Update(vec![ChainedEffect { previous: Revision::ZERO, effect }])

@@ -22,6 +22,8 @@ define_tags! {
     MIGRATION_REVERTED_EPOCH = 11,
     MIGRATION_ARRIVAL_EPOCH = 12,
     TABLE_IS_PERMITTED = 13,
+    HOST_SESSION_END = 14,
+    PREVIOUS_SESSION_END = 15,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,

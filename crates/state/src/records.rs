@@ -99,6 +99,8 @@ pub struct Host {
     /// The record stays, so that no index changes. A host that joins again with this id gets it back.
     pub is_removed: bool,
     pub feature_level: AgentLevel,
+    /// The revision that ended the host's last ended session, if that was at feature level 4 or above.
+    pub session_end: Extension<Revision, { tags::HOST_SESSION_END }>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

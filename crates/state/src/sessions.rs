@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use az::Az;
+use epochwall_encoding::Extension;
 use epochwall_lease::{Floor, LeaseCommand, LeaseTable};
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
@@ -52,9 +53,11 @@ impl State {
         let session = Session { id: SessionId::from_revision(self.revision), nonce: request.nonce };
         let SessionRequest { failure_domain, handoff_address, feature_level, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
+        let (session, session_end) =
+            (Some(session), known_host.map(|host| self.get_host(host).session_end).unwrap_or_default());
         self.store_host(
             host,
-            Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false, feature_level },
+            Host { id, failure_domain, handoff_address, session, is_removed: false, feature_level, session_end },
         );
         self.tables.lineage.record_session(host);
         if known_host.is_none() && (LEVEL_3..LEVEL_4).contains(&self.feature_level) {
@@ -70,7 +73,8 @@ impl State {
     pub(super) fn end_sessions(&mut self, sessions: &[(HostIndex, SessionId)]) -> Result<Outcome, Refusal> {
         for &(host, session) in sessions {
             if self.get_session_id(host) == Some(session) {
-                self.store_host(host, Host { session: None, ..self.get_host(host).clone() });
+                let session_end = Extension((self.feature_level >= LEVEL_4).then_some(self.revision));
+                self.store_host(host, Host { session: None, session_end, ..self.get_host(host).clone() });
                 self.fence_host(host);
                 // Nothing waits for this floor. It stops a process that still uses the session at its next renewal.
                 if self.feature_level >= LEVEL_3 {

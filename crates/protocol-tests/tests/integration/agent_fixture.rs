@@ -163,7 +163,7 @@ impl AgentFixture {
     pub fn create_state(&self, rules: RuleChanges) -> ChainedEffect {
         let (terms, witnesses) =
             (self.table.get_session_terms(0, SessionId(4)).unwrap(), self.table.get_witness_view());
-        let session = Some(SessionOffer { nonce: self.nonce, terms, witnesses });
+        let session = Some(SessionOffer { nonce: self.nonce, terms, witnesses, previous_end: Default::default() });
         let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));
         ChainedEffect {
             previous: Revision::ZERO,

@@ -55,7 +55,12 @@ fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
             AgentAction::Send(_, AgentToRelay::Open(request)) => {
                 let mut terms = table.get_session_terms(0, SessionId(1)).unwrap();
                 terms.lease = offered_lease;
-                let session = Some(SessionOffer { nonce: request.nonce, terms, witnesses: table.get_witness_view() });
+                let session = Some(SessionOffer {
+                    nonce: request.nonce,
+                    terms,
+                    witnesses: table.get_witness_view(),
+                    previous_end: Default::default(),
+                });
                 send_effect(
                     &mut agent,
                     1,

@@ -136,6 +136,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
         nonce: [5; 32],
         terms: table.get_session_terms(29, SessionId(30)).unwrap(),
         witnesses: table.get_witness_view(),
+        previous_end: Default::default(),
     };
     [
         EffectKind::Rules(rules.clone()),

@@ -94,6 +94,8 @@ pub struct SessionOffer {
     pub nonce: [u8; 32],
     pub terms: SessionTerms,
     pub witnesses: WitnessView,
+    /// No earlier session of the host has held a grant from this revision or a later one.
+    pub previous_end: Extension<Revision, { tags::PREVIOUS_SESSION_END }>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,6 +38,23 @@ fn vm_of_an_earlier_session_without_a_table_has_a_gap() {
 }
 
 #[test]
+fn placement_on_a_stopped_host_leaves_no_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let target = scenario.target;
+        scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+        scenario.wait(millis(100));
+        scenario.place("vm", target);
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(!has_gap(scenario, target));
+        // That session has had the placement.
+        scenario.restart_node(target, Exit::PowerLoss);
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
 fn recovered_source_without_a_table_has_a_gap() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);

@@ -89,6 +89,7 @@ impl From<Host> for crate::Host {
             session: session.map(Into::into),
             is_removed: false,
             feature_level: Default::default(),
+            session_end: Default::default(),
         }
     }
 }
