@@ -30,6 +30,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [The path of an API request](api-requests.md)
 - [3,000 changes per second](api-pipelining.md)
+- [HTTP/2](http2.md)
+- [The allocator](allocator.md)
 - [Keeping one tenant from evicting another's idempotency keys](api-idempotency.md)
 - [Isolating tenants, and listing a large fleet](api-limits.md)
 - [Refusals that hide a change](true-refusals.md)

@@ -163,9 +163,11 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
     }
     let forwarded = builder.body(Full::new(call.body.clone())).map_err(|_| ApiError::no_leader())?;
     let exchange = async {
-        let response = call.api.peers.get_client().request(forwarded).await.map_err(|error| {
+        let client = call.api.peers.get_leader_pools(term).select_pool(&forwarded);
+        let response = client.request(forwarded).await.map_err(|error| {
             tracing::debug!(?error, leader_url, "cannot forward a request");
             if error.is_connect() {
+                call.api.peers.reload_pools();
                 describe_connect_error(leader_url, error.into())
             } else {
                 describe_lost_attempt(call)

@@ -19,13 +19,13 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Api;
 use crate::access::{Caller, has_expired, read_token_digest};
 use crate::call::Call;
+use crate::connections::Connection;
 use crate::dispatch::{self, dispatch_call};
 use crate::error::{ApiError, Result};
 use crate::limits::MIN_REQUEST_BYTES;
 use crate::openapi::Operation;
 use crate::parameters::CommonParameters;
 use crate::responses::charge_response;
-use crate::server::Connection;
 
 /// How long a client may take to send a body, and to send each part of it.
 const BODY_TIMEOUT: Duration = Duration::from_secs(300);

@@ -60,7 +60,8 @@ pub async fn check_leaders(api: Arc<Api>) {
 
 async fn check_leader(api: &Api, term: u64, url: &str) -> anyhow::Result<()> {
     let request = Request::get(format!("{}/healthz", url.trim_end_matches('/'))).header(FORWARDED_TERM_HEADER, term);
-    let response = timeout(CHECK_TIMEOUT, api.peers.get_client().request(request.body(Full::default())?)).await;
+    let response =
+        timeout(CHECK_TIMEOUT, api.peers.reload_pools().get_exclusive().request(request.body(Full::default())?)).await;
     let status = response.ok().with_context(|| format!("no answer within {CHECK_TIMEOUT:?}"))??.status();
     ensure!(status.is_success(), "the server there answers {status}, so it is not the leader");
     Ok(())
@@ -80,7 +81,8 @@ pub fn format_reach(reach: Reach) -> String {
 pub async fn fetch_reach(api: Arc<Api>, url: String) -> Option<Reach> {
     let request = Request::get(format!("{}/healthz", url.trim_end_matches('/')));
     let request = request.header(REACH_HEADER, compute_reach_key(&api)?).body(Full::default()).ok()?;
-    let response = timeout(CHECK_TIMEOUT, api.peers.get_client().request(request)).await.ok()?.ok()?;
+    let response =
+        timeout(CHECK_TIMEOUT, api.peers.reload_pools().get_exclusive().request(request)).await.ok()?.ok()?;
     let (relay_count, has_witnesses) = response.headers().get(REACH_HEADER)?.to_str().ok()?.split_once(',')?;
     Some(Reach { relay_count: relay_count.parse().ok()?, has_witnesses: has_witnesses.parse().ok()? })
 }

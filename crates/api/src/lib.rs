@@ -11,6 +11,7 @@
 mod access;
 mod audit;
 mod call;
+mod connections;
 mod cpu_budget;
 mod cutover_attempts;
 mod dispatch;

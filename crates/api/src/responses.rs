@@ -50,16 +50,21 @@ pub fn charge_response(call: Arc<Call>, mut response: Response) -> Result<Respon
         response.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
     // The HTTP layer drops a body as soon as it has queued the last frame, so each frame holds the call too.
-    let attach_call = move |bytes| Bytes::from_owner(ChargedBytes { bytes, _call: call.clone() });
+    let attach_call = move |bytes| attach_guard(bytes, call.clone());
     Ok(response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach_call)))))
 }
 
-struct ChargedBytes {
-    bytes: Bytes,
-    _call: Arc<Call>,
+/// Returns `bytes`, which keep `guard` alive until they are sent or discarded.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(GuardedBytes { bytes, _guard: guard })
 }
 
-impl AsRef<[u8]> for ChargedBytes {
+struct GuardedBytes<G> {
+    bytes: Bytes,
+    _guard: G,
+}
+
+impl<G> AsRef<[u8]> for GuardedBytes<G> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

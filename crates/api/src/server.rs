@@ -1,23 +1,30 @@
 //! Accepts connections, and bounds what an idle, slow or anonymous one, or one tenant, can hold.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, OnceLock};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use epochwall_policy::Id;
-use hyper::server::conn::http1;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::server::TlsStream;
+
+use crate::connections::{Connection, Connections};
+use crate::responses::attach_guard;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may take to send the next request's complete header.
@@ -28,57 +35,18 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_CONNECTION_COUNT: u64 = 32_768;
 /// Bounds both the request header and the read buffer.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
-/// The connections that one tenant can protect from eviction are the limit divided by this.
-const TENANT_SHARE_DIVISOR: u64 = 16;
-
-#[derive(Default)]
-struct Connections {
-    /// The connections that no token protects, oldest first.
-    evictable: BTreeMap<u64, AbortHandle>,
-    /// The number of connections that each tenant's tokens protect.
-    tenant_counts: HashMap<Id, u64>,
-}
-
-/// A request extension that identifies the request's connection.
-pub struct Connection {
-    id: u64,
-    /// Set once the connection is protected, with the tenant whose share it uses.
-    protector: OnceLock<Option<Id>>,
-    connections: Arc<Mutex<Connections>>,
-    tenant_limit: u64,
-    gauge: Gauge,
-}
-
-impl Connection {
-    /// Protects a connection that has presented a valid token from eviction, unless `tenant` has used up its share.
-    pub fn protect_from_eviction(&self, tenant: Option<&Id>) {
-        if self.protector.get().is_some() {
-            return;
-        }
-        let mut connections = self.connections.lock();
-        if let Some(tenant) = tenant {
-            let count = connections.tenant_counts.entry(tenant.clone()).or_default();
-            if *count >= self.tenant_limit {
-                return;
-            }
-            *count += 1;
-        }
-        connections.evictable.remove(&self.id);
-        // HTTP/1.1 serves one request of a connection at a time, so no other call has set it meanwhile.
-        self.protector.get_or_init(|| tenant.cloned());
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        let mut connections = self.connections.lock();
-        connections.evictable.remove(&self.id);
-        if let Some(tenant) = self.protector.take().flatten() {
-            connections.tenant_counts.entry(tenant).and_modify(|count| *count -= 1);
-        }
-        self.gauge.dec();
-    }
-}
+const HTTP2_PROTOCOL: &[u8] = b"h2";
+/// The HTTP/2 requests of all connections: 10,000 writes per second that wait for a lease of 5 s, with a margin.
+const MAX_STREAM_COUNT: usize = 1 << 17;
+/// Those of one connection. Its client queues further requests.
+const MAX_CONNECTION_STREAM_COUNT: u32 = 1 << 16;
+const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A client that gives up on a backlog cancels many requests that the server has not read yet.
+const MAX_CANCELLED_STREAM_COUNT: usize = 1 << 14;
+/// The flow control windows, which allow an upload 80 MB/s at a round trip of 50 ms.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const IDLE_CHECK_COUNT: u32 = 12;
 
 /// Each connection can add one to the leader, and leave an idle one to the previous leader. A quarter of the unused
 /// descriptors stays free for the log, snapshots, peers and hosts.
@@ -95,36 +63,38 @@ pub async fn accept_connections(
     gauge: Gauge,
 ) -> anyhow::Result<()> {
     let limit = compute_connection_limit();
-    let acceptor = TlsAcceptor::from(tls_config);
-    let connections = Arc::new(Mutex::new(Connections::default()));
-    let mut tasks = JoinSet::new();
+    let mut tls_config = Arc::unwrap_or_clone(tls_config);
+    tls_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+    let acceptor = TlsAcceptor::from(Arc::new(tls_config));
+    let (connections, mut tasks) = (Connections::new(limit, gauge), JoinSet::new());
+    let mut stream_checks = tokio::time::interval(STREAM_CHECK_INTERVAL);
+    stream_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     for id in 0.. {
-        let stream = match listener.accept().await {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            _ = stream_checks.tick() => {
+                connections.enforce_stream_limit(MAX_STREAM_COUNT);
+                continue;
+            }
+        };
+        let stream = match accepted {
             Ok((stream, _)) => stream,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
         };
         while tasks.try_join_next().is_some() {}
         if tasks.len() as u64 >= limit {
-            let Some((_, oldest)) = connections.lock().evictable.pop_first() else { continue };
-            oldest.abort();
+            if !connections.evict_oldest() {
+                continue;
+            }
             tasks.join_next().await;
         }
-        gauge.inc();
-        let connection = Connection {
-            id,
-            protector: OnceLock::new(),
-            connections: connections.clone(),
-            tenant_limit: limit / TENANT_SHARE_DIVISOR,
-            gauge: gauge.clone(),
-        };
-        let task = serve_connection(stream, acceptor.clone(), router.clone(), Arc::new(connection));
-        // Locked before the spawn, so that the task cannot remove its entry before it exists.
-        let mut connections = connections.lock();
-        connections.evictable.insert(id, tasks.spawn(task));
+        connections.add_connection(id, |connection| {
+            tasks.spawn(serve_connection(stream, acceptor.clone(), router.clone(), connection))
+        });
     }
     Ok(())
 }
@@ -135,17 +105,57 @@ async fn serve_connection(stream: TcpStream, acceptor: TlsAcceptor, router: Rout
         let socket = SockRef::from(&stream);
         socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(STALL_TIMEOUT))?;
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-        let router = TowerToHyperService::new(router);
-        let service = service_fn(move |mut request: hyper::Request<_>| {
-            request.extensions_mut().insert(connection.clone());
-            router.call(request)
-        });
-        let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-        anyhow::Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        match stream.get_ref().1.alpn_protocol() {
+            Some(HTTP2_PROTOCOL) => Box::pin(serve_http2(stream, router, connection)).await,
+            _ => serve_http1(stream, router, connection).await,
+        }
     };
     if let Err(error) = serve.await {
         tracing::debug!(%error, "an API connection failed");
     }
+}
+
+async fn serve_http1(stream: TlsStream<TcpStream>, router: Router, connection: Arc<Connection>) -> anyhow::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
+    Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+}
+
+async fn serve_http2(stream: TlsStream<TcpStream>, router: Router, connection: Arc<Connection>) -> anyhow::Result<()> {
+    let (router, idle_check_count) = (TowerToHyperService::new(router), AtomicU32::new(0));
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        idle_check_count.store(0, Ordering::Relaxed);
+        request.extensions_mut().insert(connection.clone());
+        let (stream, response) = (Arc::new(connection.open_stream()), router.call(request));
+        // The stream counts until its response is sent, which a client can prevent through flow control.
+        let attach_stream = move |bytes: Bytes| attach_guard(bytes, stream.clone());
+        async move {
+            Ok::<_, Infallible>(response.await?.map(|body| body.map_frame(move |frame| frame.map_data(&attach_stream))))
+        }
+    });
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    builder.max_concurrent_streams(MAX_CONNECTION_STREAM_COUNT);
+    builder.max_pending_accept_reset_streams(MAX_CANCELLED_STREAM_COUNT);
+    builder.initial_stream_window_size(STREAM_WINDOW_BYTES).initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let wait_until_idle = async {
+        while idle_check_count.fetch_add(1, Ordering::Relaxed) < IDLE_CHECK_COUNT {
+            sleep(IDLE_TIMEOUT / IDLE_CHECK_COUNT).await;
+            if connection.has_streams() {
+                idle_check_count.store(0, Ordering::Relaxed);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = &mut serving => return Ok(result?),
+        () = wait_until_idle => serving.as_mut().graceful_shutdown(),
+    }
+    Ok(timeout(STALL_TIMEOUT, serving).await??)
 }

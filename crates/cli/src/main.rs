@@ -15,6 +15,10 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use epochwall_allocator::SubcommandAllocator;
+
+#[global_allocator]
+static ALLOCATOR: SubcommandAllocator = SubcommandAllocator::new();
 
 /// A distributed per-VM firewall with confirmed rule changes and fenced live migration.
 #[derive(Parser)]

@@ -11,11 +11,13 @@ mod leases;
 pub mod local;
 mod nodes;
 mod pipeline;
+mod pools;
 mod request;
 pub mod types;
 
 pub use self::error::ClientError;
-pub use self::nodes::{HttpClient, create_http_client, load_tls_config, parse_health_uri};
+pub use self::nodes::{load_tls_config, parse_health_uri};
+pub use self::pools::{ConnectionPools, HttpClient, create_http_client};
 pub use self::request::{Client, WriteOptions};
 
 /// The response header that holds the API URL of the current leader.

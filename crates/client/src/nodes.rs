@@ -13,21 +13,16 @@ use bytes::Bytes;
 use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::{HttpConnector, capture_connection};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::client::legacy::connect::capture_connection;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connector::LimitedConnector;
+use crate::pools::ConnectionPools;
 use crate::{ClientError, ISOLATED_HEADER};
 
-/// Shorter than the server's idle timeout, so that the client closes an idle connection first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node may be quiet while a request is outstanding before it is probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time for a probe that needs a new connection, in round trips.
@@ -45,9 +40,6 @@ const OUTPACING_PROBE_COUNT: usize = 8;
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 /// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::wait_for_pool`].
 const MAX_POOL_WAITER_COUNT: usize = 32;
-
-/// A pool of HTTP/1.1 connections over TLS.
-pub type HttpClient = hyper_util::client::legacy::Client<LimitedConnector<HttpsConnector<HttpConnector>>, Full<Bytes>>;
 
 /// Returns a TLS configuration that trusts only the certificates in `ca_file`.
 pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientError> {
@@ -78,22 +70,11 @@ pub fn parse_health_uri(url: &str) -> Result<Uri, ClientError> {
         .ok_or_else(|| ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT")))
 }
 
-pub fn create_http_client(tls_config: rustls::ClientConfig) -> HttpClient {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    let https = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_only().enable_http1();
-    hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_TIMEOUT)
-        .build(LimitedConnector::new(https.wrap_connector(tcp)))
-}
-
 pub(crate) struct Node {
     /// Has no trailing slash.
     pub url: String,
     health_uri: Uri,
+    pools: ConnectionPools,
     last_response: Mutex<Option<Instant>>,
     /// An upper bound of the round trip.
     shortest_exchange: Mutex<Duration>,
@@ -103,24 +84,27 @@ pub(crate) struct Node {
     /// Lets them share its timeout too.
     silence: Notify,
     last_silence: Mutex<Option<Instant>>,
+    last_retirement: Mutex<Option<Instant>>,
     /// When the node was last outpaced. Holding the lock lets all outstanding requests share one comparison.
     last_outpaced: tokio::sync::Mutex<Option<Instant>>,
     pool_waiters: Semaphore,
 }
 
 impl Node {
-    fn new(url: &str) -> Result<Self, ClientError> {
+    fn new(url: &str, tls_config: rustls::ClientConfig) -> Result<Self, ClientError> {
         let url = url.trim_end_matches('/');
         let health_uri = parse_health_uri(url)?;
         Ok(Self {
             url: url.to_owned(),
             health_uri,
+            pools: ConnectionPools::new(tls_config),
             last_response: Mutex::default(),
             shortest_exchange: Mutex::new(MAX_PROBE_TIMEOUT),
             last_failure: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
             silence: Notify::new(),
             last_silence: Mutex::default(),
+            last_retirement: Mutex::default(),
             last_outpaced: tokio::sync::Mutex::default(),
             pool_waiters: Semaphore::new(MAX_POOL_WAITER_COUNT),
         })
@@ -144,12 +128,12 @@ impl Node {
 
     /// Releases `permit`, which is from [`Self::wait_for_pool`], once the request has a connection.
     pub async fn send_request(
-        http: &HttpClient,
+        &self,
         mut request: Request<Full<Bytes>>,
         permit: SemaphorePermit<'_>,
     ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
         let mut connection = capture_connection(&mut request);
-        let mut response = pin!(http.request(request));
+        let mut response = pin!(self.pools.select_pool(&request).request(request));
         tokio::select! {
             biased;
             result = &mut response => return result,
@@ -174,9 +158,10 @@ impl Node {
 
     /// Returns once the node has been silent, or has led without a majority, for `timeout_factor` probe
     /// timeouts. A write may rightly wait for many seconds, so its own duration says nothing.
-    async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
+    async fn wait_until_silent(&self, timeout_factor: u32) {
         tokio::select! {
-            () = self.probe_until_timeout(http, timeout_factor) => {
+            () = self.probe_until_timeout(timeout_factor) => {
+                self.retire_silent_connection();
                 if self.last_silence.lock().replace(Instant::now()).is_none_or(|time| time.elapsed() >= HEDGE_INTERVAL) {
                     self.silence.notify_waiters();
                 }
@@ -185,10 +170,19 @@ impl Node {
         }
     }
 
+    /// If the node was cut off, TCP's backoff would keep its shared connection silent long after a probe has succeeded.
+    fn retire_silent_connection(&self) {
+        let mut last_retirement = self.last_retirement.lock();
+        if last_retirement.is_none_or(|time| time.elapsed() >= MAX_PROBE_TIMEOUT) {
+            *last_retirement = Some(Instant::now());
+            self.pools.retire_shared_connections();
+        }
+    }
+
     /// Returns whether the node has answered, and is not a leader without a majority.
-    async fn send_probe(&self, http: &HttpClient) -> bool {
+    async fn send_probe(&self) -> bool {
         let sent_at = Instant::now();
-        let Ok(response) = http.get(self.health_uri.clone()).await else { return false };
+        let Ok(response) = self.pools.get_exclusive().get(self.health_uri.clone()).await else { return false };
         let is_healthy = !response.headers().contains_key(ISOLATED_HEADER);
         // Reading the body returns the connection to the pool.
         let _ = response.into_body().collect().await;
@@ -198,23 +192,22 @@ impl Node {
         is_healthy
     }
 
-    async fn wait_until_responsive(&self, http: &HttpClient) {
+    async fn wait_until_responsive(&self) {
         let _guard = self.probe_lock.lock().await;
-        while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
-            && !self.send_probe(http).await
+        while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) && !self.send_probe().await
         {
             sleep(PROBE_INTERVAL).await;
         }
     }
 
-    async fn probe_until_timeout(&self, http: &HttpClient, timeout_factor: u32) {
+    async fn probe_until_timeout(&self, timeout_factor: u32) {
         loop {
             sleep(PROBE_INTERVAL).await;
             let probe_timeout = match *self.last_silence.lock() {
                 Some(time) if time.elapsed() < HEDGE_INTERVAL => MAX_PROBE_TIMEOUT,
                 _ => MAX_PROBE_TIMEOUT.min(PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT),
             };
-            if timeout(probe_timeout.saturating_mul(timeout_factor), self.wait_until_responsive(http)).await.is_err() {
+            if timeout(probe_timeout.saturating_mul(timeout_factor), self.wait_until_responsive()).await.is_err() {
                 return;
             }
         }
@@ -222,7 +215,6 @@ impl Node {
 }
 
 pub(crate) struct Nodes {
-    pub http: HttpClient,
     pub nodes: Vec<Node>,
     preferred_index: AtomicUsize,
     /// Moves the requests that wait for the previous node's pool. They do not probe it themselves.
@@ -234,13 +226,10 @@ impl Nodes {
         if urls.is_empty() {
             return Err(ClientError::Configuration("at least one API URL is required".into()));
         }
-        let nodes = urls.iter().map(|url| Node::new(url.as_ref())).collect::<Result<_, _>>()?;
-        Ok(Self {
-            http: create_http_client(load_tls_config(ca_file)?),
-            nodes,
-            preferred_index: AtomicUsize::new(0),
-            preference_changed: Notify::new(),
-        })
+        urls.iter().try_for_each(|url| parse_health_uri(url.as_ref().trim_end_matches('/')).map(drop))?;
+        let tls_config = load_tls_config(ca_file)?;
+        let nodes = urls.iter().map(|url| Node::new(url.as_ref(), tls_config.clone())).collect::<Result<_, _>>()?;
+        Ok(Self { nodes, preferred_index: AtomicUsize::new(0), preference_changed: Notify::new() })
     }
 
     /// Returns the preferred node's index and a permit from its [`Node::wait_for_pool`], or `None` at `deadline`.
@@ -261,9 +250,9 @@ impl Nodes {
         let node = &self.nodes[index];
         // Probes queue behind a bulk transfer, and repeating the transfer would only halve its share of the link.
         let wait_for_timeout = async {
-            node.wait_until_silent(&self.http, timeout_factor).await;
+            node.wait_until_silent(timeout_factor).await;
             while is_bulk() && !self.is_outpaced(index).await {
-                node.wait_until_silent(&self.http, timeout_factor).await;
+                node.wait_until_silent(timeout_factor).await;
             }
         };
         // The timeout of a node that has never answered must allow for a long round trip, and a comparison need not.
@@ -285,7 +274,7 @@ impl Nodes {
             let mut answer_count = 0;
             while answer_count < OUTPACING_PROBE_COUNT {
                 answer_count += 1;
-                if !self.nodes[other_index].send_probe(&self.http).await {
+                if !self.nodes[other_index].send_probe().await {
                     answer_count = 0;
                     sleep(PROBE_INTERVAL).await;
                 }
@@ -305,7 +294,7 @@ impl Nodes {
         };
         tokio::select! {
             biased;
-            () = node.wait_until_responsive(&self.http) => false,
+            () = node.wait_until_responsive() => false,
             () = wait_for_others => true,
         }
     }

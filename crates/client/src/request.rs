@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes, wait_for_first};
 use crate::pipeline::{Pipeline, PipelinedWrite};
+use crate::pools::BULK_BODY_BYTES;
 use crate::types::Problem;
 use crate::{
     ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER, PREDECESSOR_HEADER,
@@ -33,8 +34,6 @@ const OVERDUE_ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
 /// How long each node has to answer [`Client::read_from_each_node`].
 const NODE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Sending or receiving a larger body can fill the queues of a slow link, and delay the health probes.
-const BULK_BODY_BYTES: usize = 64 << 10;
 const QUEUE_TIMEOUT_MESSAGE: &str = "the request timed out while it waited for a connection";
 
 /// How a write is applied and awaited.
@@ -162,14 +161,12 @@ impl Client {
         Self { connect_timeout, ..self.clone() }
     }
 
-    /// Opens about `count` connections to the leader, so that later concurrent calls need no TLS handshake.
-    pub async fn open_connections(&self, count: usize) -> Result<(), ClientError> {
+    /// Opens the connection to the leader that writes share, so that the first of them needs no TLS handshake.
+    pub async fn open_connection(&self) -> Result<(), ClientError> {
         self.get_identity().await?;
-        let mut calls = JoinSet::new();
-        for client in std::iter::repeat_n(self.clone(), count) {
-            calls.spawn(async move { client.get_identity().await.map(drop) });
-        }
-        calls.join_all().await.into_iter().collect()
+        // The answer is irrelevant. This read uses the writes' connection.
+        let call = Call::new(Method::GET, "/v1/changes/1?wait=false&".to_owned(), self.timeout);
+        self.send(call).await.map(drop).or_else(|error| error.get_status().map(drop).ok_or(error))
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, ClientError> {
@@ -360,9 +357,8 @@ impl Client {
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
         request.headers_mut().insert(crate::UNKNOWN_STATE_HEADER, HeaderValue::from_static("true"));
         let sent_at = Instant::now();
-        let response = Node::send_request(&self.nodes.http, request, permit)
-            .await
-            .map_err(|error| Failure::from_http_error(node, &error))?;
+        let response =
+            node.send_request(request, permit).await.map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response(sent_at);
         if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
             self.nodes.record_leader(leader);

@@ -79,7 +79,7 @@ impl<'a> Demo<'a> {
         };
         let (resolver, dns_client) = (([192, 0, 2, 53], 53), (VM_ADDRESS, 40_000));
         let client = cluster.create_client()?;
-        client.open_connections(1).await?;
+        client.open_connection().await?;
         Ok(Self {
             cluster,
             client,

@@ -50,10 +50,6 @@ use crate::workload::{Host, Workload, get_tenant};
 /// The driver needs about one core at 3,000 events per second. More threads than these would only add wake-ups.
 const EVENTS_PER_SECOND_PER_THREAD: usize = 1000;
 const MIN_THREAD_COUNT: usize = 4;
-/// Each outstanding call needs a connection. The driver opens enough for the calls of its busiest such interval.
-const CONNECTION_WINDOW_MS: u64 = 50;
-const MIN_CONNECTION_COUNT: usize = 64;
-const MAX_CONNECTION_COUNT: usize = 512;
 /// Bounds the reads after the replay, so that a store that has collapsed is still reported.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(120);
 const READ_BACK_POLICY_COUNT: usize = 200;
@@ -150,8 +146,6 @@ pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig
     let thread_count = workload.count_peak_events(1000).div_ceil(EVENTS_PER_SECOND_PER_THREAD);
     let runtime = create_runtime(thread_count.min(std::thread::available_parallelism()?.get()).max(MIN_THREAD_COUNT))?;
     let background_runtime = create_runtime(MIN_THREAD_COUNT)?;
-    let connection_count =
-        workload.count_peak_events(CONNECTION_WINDOW_MS).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
     let mut report = runtime.block_on(async {
         let client = manifest.create_client()?;
         wait_for_renewals(&client).await?;
@@ -159,7 +153,7 @@ pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig
         let load_drops = Drops::from_counters(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
         let load_dropped_seconds = load_drops.get_total_seconds();
         let probation_monitor = ProbationMonitor::start(&client);
-        client.open_connections(connection_count).await?;
+        client.open_connection().await?;
         let tenant_clients = create_tenant_clients(&manifest, &workload, &client, &tokens)?;
         let prober = Prober::new(&manifest).await?;
         eprintln!(

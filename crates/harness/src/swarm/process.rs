@@ -75,11 +75,6 @@ impl SwarmProcess {
         }
         let mut command = std::process::Command::new(binary);
         command.args(["bench", "swarm"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        // The hosts' state is gigabytes in small allocations, and each event finds its part cold.
-        command.env(
-            "GLIBC_TUNABLES",
-            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=256",
-        );
         let mut child = command.spawn().with_context(|| format!("cannot run {}", binary.display()))?;
         let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         writeln!(input, "{}", serde_json::to_string(&plan)?).context("cannot send the swarm its plan")?;
