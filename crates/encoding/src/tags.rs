@@ -45,4 +45,9 @@ define_tags! {
     // Restores and credentials, from 80.
 
     // Ports and migrations, from 100.
+
+    // Batches and prerequisites, from 110.
+    CHANGE_FIRST_REVISION = 110,
+    CHANGE_HOST_PREREQUISITES = 111,
+    EXPECTED_SPEC_VERSION = 112,
 }

@@ -11,7 +11,8 @@ use epochwall_policy::{
 };
 use epochwall_protocol::content::Difference;
 use epochwall_protocol::messages::VmSpec;
-use epochwall_state::command::{BulkVm, Command};
+use epochwall_state::BatchItem;
+use epochwall_state::command::{BulkVm, Command, Request};
 
 /// A policy of this size is fetched whole.
 pub const LARGE_RULE_COUNT: usize = MAX_PATCHED_RULES + 1;
@@ -124,6 +125,12 @@ pub fn put_large_set(id: &str) -> Command {
         addresses
     });
     Command::PutAddressSet { id: parse_id(id), addresses: LARGE_SET.clone() }
+}
+
+/// Each request must write one VM's specification.
+pub fn write_batch(requests: impl IntoIterator<Item = impl Into<Request>>) -> Command {
+    let convert_request = |request| BatchItem::from_request(request).expect("the request writes a VM");
+    Command::WriteVms(requests.into_iter().map(Into::into).map(convert_request).collect())
 }
 
 /// Combines `PutPolicy` and `PutVm` commands. Each VM is placed on `host` if that is given.

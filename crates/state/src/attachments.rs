@@ -1,6 +1,8 @@
 //! The indexes from a policy or a tenant to its VMs' hosts.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::LazyLock;
 
 use az::Az;
 use epochwall_policy::Id;
@@ -9,44 +11,42 @@ use epochwall_protocol::messages::VmSpec;
 
 use super::groups::GroupSize;
 use super::indexes::Indexes;
-use super::{State, Tables, Vm};
+use super::{HostSet, State, Tables, Vm};
+
+static NO_HOSTS: LazyLock<HostSet> = LazyLock::new(HostSet::default);
 
 /// The number of grants that each host holds on some VMs.
-///
-/// Sorted and contiguous, because every change to a policy reads all of it before any host is told.
 #[derive(Clone, Debug, Default)]
-pub(super) struct GrantCounts(Vec<(HostIndex, u32)>);
+pub(super) struct GrantCounts {
+    hosts: HostSet,
+    /// The number of further grants of each host that has more than one.
+    extra_counts: BTreeMap<HostIndex, u32>,
+}
 
 impl GrantCounts {
     /// Sorts the hosts once, where [`Self::add_grants`] would search them for every VM.
     fn from_hosts(mut hosts: Vec<HostIndex>) -> Self {
         hosts.sort_unstable();
-        Self(hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len().az::<u32>())).collect())
-    }
-
-    fn find_host(&self, host: HostIndex) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&host, |&(other, _)| other)
-    }
-
-    fn list_hosts(&self) -> impl Iterator<Item = HostIndex> {
-        self.0.iter().map(|&(host, _)| host)
+        let list_runs = || hosts.chunk_by(PartialEq::eq);
+        let repeats = list_runs().filter(|run| run.len() > 1);
+        Self {
+            hosts: list_runs().map(|run| run[0]).collect(),
+            extra_counts: repeats.map(|run| (run[0], run.len().az::<u32>() - 1)).collect(),
+        }
     }
 
     fn add_grants(&mut self, vm: &Vm) {
-        for grant in &vm.grants {
-            match self.find_host(grant.host) {
-                Ok(position) => self.0[position].1 += 1,
-                Err(position) => self.0.insert(position, (grant.host, 1)),
-            }
+        for grant in vm.grants.iter().filter(|grant| !self.hosts.insert(grant.host)) {
+            *self.extra_counts.entry(grant.host).or_default() += 1;
         }
     }
 
     fn remove_grants(&mut self, vm: &Vm) {
         for grant in &vm.grants {
-            let position = self.find_host(grant.host).expect("add_attachments indexed every grant");
-            self.0[position].1 -= 1;
-            if self.0[position].1 == 0 {
-                self.0.remove(position);
+            match self.extra_counts.get_mut(&grant.host) {
+                Some(1) => _ = self.extra_counts.remove(&grant.host),
+                Some(count) => *count -= 1,
+                None => assert!(self.hosts.remove(grant.host), "add_attachments indexed every grant"),
             }
         }
     }
@@ -137,7 +137,7 @@ impl Indexes {
         }
         if let Some(grant_counts) = self.tenant_hosts.get_mut(&vm.spec.tenant) {
             grant_counts.remove_grants(vm);
-            if grant_counts.0.is_empty() {
+            if grant_counts.hosts.is_empty() {
                 self.tenant_hosts.remove(&vm.spec.tenant);
             }
         }
@@ -165,30 +165,32 @@ impl State {
         self.fleet.policies.iter().any(|other| other.as_str() == policy)
     }
 
-    /// Returns the hosts that hold any grant, in order.
+    /// Returns the hosts that hold any grant.
+    pub fn get_occupied_hosts(&self) -> &HostSet {
+        &self.indexes.occupied_hosts
+    }
+
+    /// Returns [`Self::get_occupied_hosts`] in order.
     pub fn list_occupied_hosts(&self) -> impl Iterator<Item = HostIndex> {
-        (0..).zip(&self.indexes.host_vms).filter(|(_, vms)| !vms.is_empty()).map(|(host, _)| host)
+        self.get_occupied_hosts().iter()
     }
 
-    pub(super) fn list_attachment_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
-        let grant_counts = self.indexes.attachments.get(policy).map_or(&[][..], |entry| &entry.grant_counts.0);
-        grant_counts.iter().map(|&(host, _)| host)
+    pub(super) fn get_attachment_hosts(&self, policy: &str) -> &HostSet {
+        self.indexes.attachments.get(policy).map_or(&NO_HOSTS, |entry| &entry.grant_counts.hosts)
     }
 
-    /// Returns the hosts that hold a grant on a VM that the policy applies to, in order.
+    /// Returns the hosts that hold a grant on a VM that the policy applies to.
+    pub fn get_policy_hosts(&self, policy: &str) -> &HostSet {
+        if self.is_fleet_policy(policy) { self.get_occupied_hosts() } else { self.get_attachment_hosts(policy) }
+    }
+
+    /// Returns [`Self::get_policy_hosts`] in order.
     pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
-        let fleet_hosts = self.is_fleet_policy(policy).then(|| self.list_occupied_hosts());
-        let attachment_hosts = fleet_hosts.is_none().then(|| self.list_attachment_hosts(policy));
-        fleet_hosts.into_iter().flatten().chain(attachment_hosts.into_iter().flatten())
+        self.get_policy_hosts(policy).iter()
     }
 
     pub fn is_policy_on_host(&self, policy: &Id, host: HostIndex) -> bool {
-        match self.is_fleet_policy(policy.as_str()) {
-            true => !self.get_host_vms(host).is_empty(),
-            false => {
-                self.indexes.attachments.get(policy).is_some_and(|entry| entry.grant_counts.find_host(host).is_ok())
-            }
-        }
+        self.get_policy_hosts(policy.as_str()).contains(host)
     }
 
     /// Returns, in order, the tenants that may have a placed VM which the policy applies to.
@@ -201,20 +203,22 @@ impl State {
         tenants
     }
 
-    /// Returns, in order, the hosts that have both `policy` and a VM of `tenant`, if the policy applies to any such VM.
-    pub fn list_tenant_policy_hosts(&self, policy: &Id, tenant: &Id) -> Vec<HostIndex> {
-        let Some(tenant_hosts) = self.indexes.tenant_hosts.get(tenant) else { return Vec::new() };
+    /// Returns the hosts that have both `policy` and a VM of `tenant`, if the policy applies to any such VM.
+    pub fn get_tenant_policy_hosts(&self, policy: &Id, tenant: &Id) -> Cow<'_, HostSet> {
+        let get_tenant_hosts = || self.indexes.tenant_hosts.get(tenant).map_or(&*NO_HOSTS, |counts| &counts.hosts);
         if self.is_fleet_policy(policy.as_str()) {
-            return tenant_hosts.list_hosts().collect();
+            return Cow::Borrowed(get_tenant_hosts());
         }
-        let attachments = self.indexes.attachments.get(policy).filter(|entry| entry.find_tenant(tenant).is_ok());
-        let Some(Attachments { grant_counts, group_sizes, .. }) = attachments else { return Vec::new() };
-        if group_sizes.len() == 1 {
-            return grant_counts.list_hosts().collect();
+        match self.indexes.attachments.get(policy).filter(|entry| entry.find_tenant(tenant).is_ok()) {
+            None => Cow::Borrowed(&NO_HOSTS),
+            Some(entry) if entry.group_sizes.len() == 1 => Cow::Borrowed(&entry.grant_counts.hosts),
+            Some(entry) => Cow::Owned(HostSet(&*entry.grant_counts.hosts & &**get_tenant_hosts())),
         }
-        let mut lists = [grant_counts, tenant_hosts];
-        lists.sort_by_key(|list| list.0.len());
-        lists[0].list_hosts().filter(|&host| lists[1].find_host(host).is_ok()).collect()
+    }
+
+    /// Returns [`Self::get_tenant_policy_hosts`] in order.
+    pub fn list_tenant_policy_hosts(&self, policy: &Id, tenant: &Id) -> Vec<HostIndex> {
+        self.get_tenant_policy_hosts(policy, tenant).to_vec()
     }
 
     pub(super) fn list_group_sizes(&self, policy: &Id) -> &[(Id, GroupSize)] {

@@ -2,43 +2,67 @@
 
 use std::sync::Arc;
 
-use az::Az;
+use epochwall_encoding::Extension;
+use epochwall_policy::Id;
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::GrantState;
 use epochwall_protocol::{HostIndex, Revision};
 
 use super::indexes::Indexes;
-use super::{Change, Detachment, State};
+use super::{Change, Detachment, HostSet, State};
 use crate::command::{Command, Outcome, Refusal};
+
+/// Changes that the log does not record as acknowledged, and without which a host that is no holder may still use a
+/// dependency. Each list is sorted.
+#[derive(Default)]
+pub(super) struct PendingDetachments {
+    /// Any host may, until these are acknowledged.
+    pub revisions: Vec<Revision>,
+    /// Each host may, until it has confirmed its change.
+    pub host_revisions: Vec<(Revision, HostIndex)>,
+}
 
 impl State {
     /// Records the holders of the current entry. A later leader could not derive them from later attachments.
     pub(super) fn record_change(&mut self) {
-        let mut holders: Vec<_> = self.effects.vms.iter().map(|&(host, _)| host).collect();
+        let mut holders: HostSet = self.effects.vms.iter().map(|&(host, _)| host).collect();
         let mut prerequisites = std::mem::take(&mut self.effects.prerequisites);
+        let mut host_prerequisites = std::mem::take(&mut self.effects.host_prerequisites);
+        prerequisites.iter_mut().for_each(|revision| *revision = self.get_change_revision(*revision));
         prerequisites.retain(|revision| self.unacknowledged.contains_key(revision));
         for id in &self.effects.changed {
-            holders.extend(self.list_hosts(id));
-            prerequisites.extend(self.list_detachments(id));
+            *holders |= self.get_host_set(id).0;
+            let detachments = self.list_detachments(id);
+            prerequisites.extend(detachments.revisions);
+            host_prerequisites.extend(detachments.host_revisions);
         }
         if self.effects.added_fleet_policies.is_some() {
-            holders.extend(self.list_occupied_hosts());
+            *holders |= &**self.get_occupied_hosts();
         }
         if self.effects.has_new_witnesses || self.effects.has_new_era {
-            holders.extend(0..self.hosts.len().az::<HostIndex>());
+            holders = self.get_live_hosts().clone();
         }
-        holders.retain(|&host| self.get_session_id(host).is_some());
-        if holders.is_empty() && prerequisites.is_empty() {
+        *holders &= &**self.get_live_hosts();
+        if holders.is_empty() && prerequisites.is_empty() && host_prerequisites.is_empty() {
             return;
         }
         let mut detachments = std::mem::take(&mut self.effects.detachments);
-        sort_distinct(&mut holders);
         sort_distinct(&mut prerequisites);
+        sort_distinct(&mut host_prerequisites);
         sort_distinct(&mut detachments);
         self.indexes.add_detachments(self.tables.revision, &detachments);
-        let change = Arc::new(Change { holders, prerequisites, detachments });
+        self.insert_change(Change {
+            holders,
+            prerequisites,
+            detachments,
+            host_prerequisites: Extension((!host_prerequisites.is_empty()).then_some(host_prerequisites)),
+            first_revision: Extension(self.effects.batch_start.filter(|first| *first < self.revision)),
+        });
+    }
+
+    fn insert_change(&mut self, change: Change) {
+        let change = Arc::new(change);
         self.tables.unacknowledged.insert(self.tables.revision, change.clone());
         self.effects.change = Some(change);
     }
@@ -54,38 +78,42 @@ impl State {
                 (grant.host, grant.since) == (*host, self.revision) && !is_open && self.get_session_id(*host).is_some()
             })
         };
-        let mut holders: Vec<_> = self.effects.vms.iter().filter(is_activated).map(|&(host, _)| host).collect();
+        let holders: HostSet = self.effects.vms.iter().filter(is_activated).map(|&(host, _)| host).collect();
         if !holders.is_empty() {
-            sort_distinct(&mut holders);
-            let change = Arc::new(Change { holders, prerequisites: Vec::new(), detachments: Vec::new() });
-            self.tables.unacknowledged.insert(self.tables.revision, change.clone());
-            self.effects.change = Some(change);
+            self.insert_change(Change { holders, ..Change::default() });
         }
     }
 
-    /// Returns, oldest first, the changes that the log does not record as acknowledged, and without which a host that is
-    /// no holder may still use `id`.
-    pub fn list_detachments(&self, id: &DependencyId) -> Vec<Revision> {
+    pub(super) fn list_detachments(&self, id: &DependencyId) -> PendingDetachments {
         let get_detachments = |detachment| self.indexes.get_detachments(&detachment);
-        let (reference, tenant_changes) = match id {
-            DependencyId::Policy(id) => return get_detachments(Detachment::Policy(id.clone())).to_vec(),
-            DependencyId::Set(id) => (Reference::Set(id.clone()), None),
-            DependencyId::Group { policy, tenant } => {
-                (Reference::Group(policy.clone()), Some(get_detachments(Detachment::Tenant(tenant.clone()))))
+        let mut pending = PendingDetachments::default();
+        let mut add_policy = |policy: &Id, is_relevant: &dyn Fn(&Revision) -> bool| {
+            let revisions = get_detachments(Detachment::Policy(policy.clone()));
+            pending.revisions.extend(revisions.iter().copied().filter(is_relevant));
+            let host_revisions = self.indexes.list_host_detachments(policy);
+            pending.host_revisions.extend(host_revisions.filter(|(revision, _)| is_relevant(revision)));
+        };
+        if let DependencyId::Policy(policy) = id {
+            add_policy(policy, &|_| true);
+        } else if let Some(reference) = id.to_reference() {
+            let tenant_changes = match id {
+                DependencyId::Group { tenant, .. } => Some(get_detachments(Detachment::Tenant(tenant.clone()))),
+                _ => None,
+            };
+            // Detaching a policy from another tenant's VM says nothing of a group. Removing it from the fleet's list does.
+            let is_relevant = |revision: &Revision| {
+                let is_listed = |revisions: &[Revision]| revisions.binary_search(revision).is_ok();
+                tenant_changes.is_none_or(is_listed) || is_listed(get_detachments(Detachment::Fleet))
+            };
+            for policy in self.list_referrers(&reference) {
+                add_policy(policy, &is_relevant);
             }
-        };
-        // A policy's edit that removed the reference has that policy's earlier detachments as its own prerequisites.
-        let mut revisions = get_detachments(Detachment::Reference(reference.clone())).to_vec();
-        // Detaching a policy from another tenant's VM says nothing of a group. Removing it from the fleet's list does.
-        let is_relevant = |revision: &&Revision| {
-            let is_listed = |revisions: &[Revision]| revisions.binary_search(revision).is_ok();
-            tenant_changes.is_none_or(is_listed) || is_listed(get_detachments(Detachment::Fleet))
-        };
-        for policy in self.list_referrers(&reference) {
-            revisions.extend(get_detachments(Detachment::Policy(policy.clone())).iter().filter(is_relevant));
+            // A policy's edit that removed the reference has that policy's earlier detachments as its own prerequisites.
+            pending.revisions.extend(get_detachments(Detachment::Reference(reference)));
         }
-        sort_distinct(&mut revisions);
-        revisions
+        sort_distinct(&mut pending.revisions);
+        sort_distinct(&mut pending.host_revisions);
+        pending
     }
 
     /// If `command` deletes what is already deleted, returns a change that the log does not record as acknowledged, and
@@ -104,13 +132,16 @@ impl State {
         if self.get_version(&id) != Revision::ZERO {
             return None;
         }
-        let detachments = self.list_detachments(&id);
-        let last_detachment = *detachments.last()?;
-        if detachments.len() == 1 {
+        let PendingDetachments { revisions, host_revisions } = self.list_detachments(&id);
+        let list_revisions = || revisions.iter().chain(host_revisions.iter().map(|(revision, _)| revision));
+        let last_detachment = *list_revisions().max()?;
+        if list_revisions().all(|revision| *revision == last_detachment) {
             return Some(last_detachment);
         }
         let covers_detachments = |change: &Change| {
-            change.holders.is_empty() && detachments.iter().all(|item| change.prerequisites.binary_search(item).is_ok())
+            change.holders.is_empty()
+                && revisions.iter().all(|item| change.prerequisites.binary_search(item).is_ok())
+                && host_revisions.iter().all(|item| change.get_host_prerequisites().binary_search(item).is_ok())
         };
         let mut changes = self.unacknowledged.range(last_detachment..);
         changes.find(|(_, change)| covers_detachments(change)).map(|(&revision, _)| revision)
@@ -131,6 +162,15 @@ impl Indexes {
     /// Returns the revisions in order.
     pub fn get_detachments(&self, detachment: &Detachment) -> &[Revision] {
         self.detachments.get(detachment).map_or(&[], Vec::as_slice)
+    }
+
+    /// Lists each unacknowledged change that detached `policy` from a VM, with each host of that VM.
+    fn list_host_detachments(&self, policy: &Id) -> impl Iterator<Item = (Revision, HostIndex)> + use<'_> {
+        let [first, last] = [0, HostIndex::MAX].map(|host| Detachment::HostPolicy(policy.clone(), host));
+        self.detachments.range(first..=last).flat_map(|(detachment, revisions)| {
+            let &Detachment::HostPolicy(_, host) = detachment else { unreachable!("the range has one variant") };
+            revisions.iter().map(move |&revision| (revision, host))
+        })
     }
 
     /// Returns the unacknowledged changes that removed a prefix which overlaps `address` from a group.

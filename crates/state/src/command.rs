@@ -17,8 +17,8 @@ use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditNote, BulkEdit, Decision, Dependent, NicEdit, NodeCertificate, Quota, QuotaEdit, Token, UploadChunk, UploadId,
-    VmEdit, released,
+    AuditNote, BatchItem, BulkEdit, Decision, Dependent, NicEdit, NodeCertificate, Quota, QuotaEdit, Token,
+    UploadChunk, UploadId, VmEdit, released,
 };
 
 /// Starts an entry of format 2. No entry of format 1 starts with a byte above 0x7f.
@@ -57,6 +57,8 @@ pub struct Request {
     pub required_level: Extension<FeatureLevel, { tags::REQUIRED_LEVEL }>,
     /// Marks a rollback, which is an upload if it is large.
     pub is_rollback: Extension<bool, { tags::IS_ROLLBACK }>,
+    /// The request is refused unless the VM that it names has this [`spec_version`](crate::Vm::spec_version).
+    pub expected_spec_version: Extension<Revision, { tags::EXPECTED_SPEC_VERSION }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -126,6 +128,7 @@ impl From<Command> for Request {
             origin: None,
             required_level: Extension::NONE,
             is_rollback: Extension::NONE,
+            expected_spec_version: Extension::NONE,
         }
     }
 }
@@ -429,6 +432,8 @@ pub enum Command {
     },
     /// Proposed once the entry that raised the level to 4 is applied, so a log that has it proves that entry committed.
     ConfirmStrides,
+    /// A batch, which takes one revision for each item. Its items' results are in [`Effects`](crate::Effects).
+    WriteVms(Vec<BatchItem>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -516,6 +521,8 @@ pub enum Refusal {
     UnknownVersion { id: DependencyId, version: Revision },
     #[error("expected version {expected}, but the current version is {actual} (0 means that it does not exist)")]
     VersionMismatch { expected: Revision, actual: Revision },
+    #[error("expected spec_version {expected}, but the VM has spec_version {actual} (0 means that it does not exist)")]
+    SpecVersionMismatch { expected: Revision, actual: Revision },
     #[error("policy {policy} is attached to {vm_count} VM{}; detach it first", if *vm_count == 1 { "" } else { "s" })]
     PolicyAttached { policy: Id, vm_count: usize },
     #[error("a deleted VM with id {0} is not yet fenced on its host; retry shortly")]

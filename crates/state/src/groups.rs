@@ -4,7 +4,7 @@
 //! *tracked*: each entry that changes a VM also edits them. They stay tracked without a reference, because finding the
 //! members again would take time in proportion to the group for every rule that a tenant adds and removes.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -29,6 +29,17 @@ const LEVEL_3_MAX_VMS_PER_GROUP: usize = 50_000;
 pub type GroupKey = (Id, Id);
 /// By how much the number of VMs with each address changes, in each group.
 pub(super) type MemberChanges = BTreeMap<GroupKey, BTreeMap<IpNet, i64>>;
+pub(super) type GroupEdits = BTreeMap<GroupKey, GroupEdit>;
+
+/// What the current entry has changed in one group, and has yet to make a version of.
+#[derive(Clone, Debug, Default)]
+pub(super) struct GroupEdit {
+    /// An address that one item of a batch frees and a later one takes is in both sets, so its removal is recorded.
+    removed: BTreeSet<IpNet>,
+    added: BTreeSet<IpNet>,
+    /// The revision of the last write that changed the members.
+    version: Option<Revision>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
@@ -51,11 +62,11 @@ impl Group {
         Self { members: Arc::new(Versioned::new(members, version, None, revocations)), shared_counts }
     }
 
-    /// Returns the edit of the members that `changes` amount to.
-    fn count_uses(&mut self, changes: &BTreeMap<IpNet, i64>) -> AddressDelta {
-        let mut delta = AddressDelta::default();
+    /// Adds to `edit` what the `changes` of the write at `revision` amount to.
+    fn count_uses(&mut self, changes: &BTreeMap<IpNet, i64>, edit: &mut GroupEdit, revision: Revision) {
         for (&address, change) in changes {
-            let is_member = self.members.content.contains_prefix(address);
+            let is_member = edit.added.contains(&address)
+                || !edit.removed.contains(&address) && self.members.content.contains_prefix(address);
             let old_count = self.shared_counts.get(&address).copied().unwrap_or(is_member.into());
             let new_count = old_count + change;
             if new_count > 1 {
@@ -64,12 +75,15 @@ impl Group {
                 self.shared_counts.remove(&address);
             }
             match (is_member, new_count > 0) {
-                (true, false) => delta.removed.push(address),
-                (false, true) => delta.added.push(address),
-                _ => {}
+                (true, false) => {
+                    edit.added.remove(&address);
+                    edit.removed.insert(address);
+                }
+                (false, true) => _ = edit.added.insert(address),
+                _ => continue,
             }
+            edit.version = Some(revision);
         }
-        delta
     }
 }
 
@@ -117,7 +131,7 @@ impl Tables {
 }
 
 impl State {
-    /// Collects what a new specification of a VM changes in groups. [`Self::update_groups`] applies that.
+    /// Collects what a new specification of a VM changes in groups. [`Self::count_member_changes`] applies that.
     pub(super) fn collect_member_changes(&mut self, old: Option<&VmSpec>, new: &Vm) {
         // Whoever gets an address must not inherit its previous owner's access. A deletion frees all of the VM's.
         let has_same_addresses = old.is_some_and(|old| old.list_addresses().eq(new.spec.list_addresses()));
@@ -146,8 +160,8 @@ impl State {
         }
     }
 
-    /// Gives each group that the current entry changes one new version.
-    pub(super) fn update_groups(&mut self) {
+    /// Adds the member changes of the current write to the entry's edits of groups.
+    pub(super) fn count_member_changes(&mut self) {
         for ((policy, tenant), mut changes) in std::mem::take(&mut self.effects.member_changes) {
             changes.retain(|_, change| *change != 0);
             if changes.is_empty() {
@@ -159,7 +173,20 @@ impl State {
             if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant, self.feature_level).is_err() {
                 self.stop_tracking_groups(&policy);
             }
-            self.edit_group(policy, tenant, &changes);
+            let members = self.find_group(&policy, &tenant);
+            let edit = self.effects.group_edits.entry((policy.clone(), tenant.clone())).or_default();
+            if let Some(members) = members {
+                let create_group = move || Group { members, shared_counts: OrdMap::new() };
+                let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
+                group.count_uses(&changes, edit, self.tables.revision);
+            }
+        }
+    }
+
+    /// Gives each group that the current entry changes one new version.
+    pub(super) fn update_groups(&mut self) {
+        for (key, edit) in std::mem::take(&mut self.effects.group_edits) {
+            self.edit_group(&key, edit);
         }
         let references = self.effects.added_references.values().flatten();
         let groups = references.filter(|reference| matches!(reference, Reference::Group(_))).map(Reference::get_id);
@@ -179,16 +206,14 @@ impl State {
         }
     }
 
-    fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
-        let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
-        if let Some(members) = self.find_group(&policy, &tenant) {
-            let expired_revision = self.get_expired_revision();
-            let create_group = move || Group { members, shared_counts: OrdMap::new() };
-            let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
-            let delta = group.count_uses(changes);
-            if !delta.is_empty() {
+    fn edit_group(&mut self, key: &GroupKey, edit: GroupEdit) {
+        let id = DependencyId::Group { policy: key.0.clone(), tenant: key.1.clone() };
+        let expired_revision = self.get_expired_revision();
+        if let Some(group) = self.tables.groups.get_mut(key) {
+            if let Some(version) = edit.version {
+                let delta = AddressDelta { removed: Vec::from_iter(edit.removed), added: Vec::from_iter(edit.added) };
                 let versioned = Arc::make_mut(&mut group.members);
-                let Ok(_dropped) = versioned.add_version(revision, None, false, |members| {
+                let Ok(_dropped) = versioned.add_version(version, None, false, |members| {
                     *members = members.apply_delta(&delta);
                     Ok::<_, Infallible>(delta)
                 });
@@ -198,7 +223,9 @@ impl State {
             // Another VM brought the same address, and that change may be unacknowledged.
             self.effects.prerequisites.push(group.members.get_version());
         }
-        self.effects.prerequisites.extend(self.list_detachments(&id));
+        let detachments = self.list_detachments(&id);
+        self.effects.prerequisites.extend(detachments.revisions);
+        self.effects.host_prerequisites.extend(detachments.host_revisions);
     }
 
     /// Returns each VM that has `policy` and an address once, among others: the VMs of the policy's tenants or, if those are
@@ -206,7 +233,7 @@ impl State {
     fn list_member_candidates(&self, policy: &Id) -> Vec<&Arc<Vm>> {
         let tenants = self.list_group_sizes(policy).iter().map(|(tenant, _)| tenant);
         let tenant_vms = tenants.clone().map(|tenant| &self.indexes.tenant_vms[tenant]);
-        let list_hosts = || self.list_attachment_hosts(policy.as_str());
+        let list_hosts = || self.get_attachment_hosts(policy.as_str()).iter();
         let hosted_count: usize = list_hosts().map(|host| self.get_host_vms(host).len()).sum();
         if tenant_vms.clone().map(|vms| vms.len()).sum::<usize>() < hosted_count {
             return tenant_vms.flatten().map(|id| &self.vms[id]).collect();

@@ -12,7 +12,7 @@ use imbl::OrdSet;
 use super::attachments::{Attachments, GrantCounts, build_attachments, build_tenant_hosts};
 use super::host_sizes::{compute_vm_bytes, list_distinct_hosts};
 use super::requests::RequestIndex;
-use super::{Collection, Detachment, State, Tables, Usage, Vm};
+use super::{Collection, Detachment, HostSet, State, Tables, Usage, Vm};
 
 /// From this many VMs and requests on, the indexes are built on several threads.
 const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
@@ -24,9 +24,11 @@ pub(super) struct Indexes {
     pub removed_hosts: HashMap<Id, HostIndex>,
     /// The live session of each host.
     sessions: Vec<Option<SessionId>>,
-    session_count: usize,
+    live_hosts: HostSet,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
+    /// The hosts whose `host_vms` are not empty.
+    pub occupied_hosts: HostSet,
     /// The sum of [`compute_vm_bytes`] over each host's `host_vms`.
     pub host_vm_bytes: Vec<usize>,
     /// The number of VMs that are placed on each host.
@@ -139,8 +141,8 @@ impl Indexes {
     }
 
     pub fn set_session(&mut self, host: HostIndex, session: Option<SessionId>) {
-        let previous = std::mem::replace(&mut self.sessions[host as usize], session);
-        self.session_count = self.session_count + usize::from(session.is_some()) - usize::from(previous.is_some());
+        self.sessions[host as usize] = session;
+        self.live_hosts.set_membership(host, session.is_some());
     }
 
     /// `old` and `new` are the usage of `id` alone, which is zero while it does not exist.
@@ -176,6 +178,7 @@ impl Indexes {
         }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
+            self.occupied_hosts.insert(grant.host);
             let epoch_bound = &mut self.epoch_bounds[grant.host as usize];
             *epoch_bound = grant.epoch.max(*epoch_bound);
             if grant.state == GrantState::Revoked {
@@ -196,6 +199,7 @@ impl Indexes {
         }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].remove(id);
+            self.occupied_hosts.set_membership(grant.host, !self.host_vms[grant.host as usize].is_empty());
             if let Some(vms) = self.revoked_grants.get_mut(&grant.host)
                 && vms.remove(id)
                 && vms.is_empty()
@@ -251,7 +255,12 @@ impl State {
     }
 
     pub fn count_sessions(&self) -> usize {
-        self.indexes.session_count
+        self.indexes.live_hosts.len()
+    }
+
+    /// Returns the hosts that have a session.
+    pub fn get_live_hosts(&self) -> &HostSet {
+        &self.indexes.live_hosts
     }
 
     /// Returns the VMs on which the host holds a grant in any state.

@@ -7,14 +7,17 @@ mod address_sets;
 mod answers;
 mod attachments;
 mod audit;
+mod batches;
 mod changes;
 pub mod command;
+mod conditions;
 mod content;
 mod continuity;
 mod evicted_keys;
 mod groups;
 mod history;
 mod host_levels;
+mod host_set;
 mod host_sizes;
 mod indexes;
 mod key_map;
@@ -62,7 +65,9 @@ use serde::{Deserialize, Serialize};
 pub use self::access::{NodeCertificate, QuotaEdit};
 pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
+pub use self::batches::{BatchItem, ItemResults};
 pub use self::content::{Collection, Table};
+pub use self::host_set::HostSet;
 pub use self::nic_edits::{NicAnswers, NicEdit};
 pub use self::placement::PlacementWrite;
 pub use self::placement_outcomes::{PlacementOutcome, PlacementOutcomes, PlacementRecord};
@@ -293,12 +298,19 @@ pub struct Effects {
     pub preparation: Option<Preparation>,
     /// The revision that prepared the content which this entry put in force.
     pub prepared_at: Option<Revision>,
+    /// Empty unless the entry is a batch.
+    pub item_results: ItemResults,
+    /// The revision of a batch's first item.
+    batch_start: Option<Revision>,
     detachments: Vec<Detachment>,
     /// Each written VM, after each tenant that it had before or after the entry.
     tenant_vms: Vec<(Id, Id)>,
     /// Earlier changes that the entry repeats or relies on. They may be acknowledged.
     prerequisites: Vec<Revision>,
+    /// See [`Change::host_prerequisites`].
+    host_prerequisites: Vec<(Revision, HostIndex)>,
     member_changes: groups::MemberChanges,
+    group_edits: groups::GroupEdits,
 }
 
 impl Effects {
@@ -374,12 +386,7 @@ impl State {
         {
             return Ok(Outcome { revision, epoch: None });
         }
-        if let Some(expected) = request.expected_version
-            && let Some(actual) = self.get_subject_version(&request.command)
-            && actual != expected
-        {
-            return Err(Refusal::VersionMismatch { expected, actual });
-        }
+        self.check_conditions(&request)?;
         let author = request.author.as_ref();
         if let Some(id) = request.command.get_dependency_id() {
             self.check_author(&id, author)?;
@@ -425,6 +432,7 @@ impl State {
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             Command::Lease(command) => self.apply_lease_command(&command),
             Command::RevokeCertificate { serial } => self.revoke_certificate(serial),
+            Command::WriteVms(items) => return self.apply_batch(term, items),
             // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
             Command::BeginUpload { id, base, item_count } => {
                 return self.begin_upload(term, id, base, item_count, author);
@@ -492,35 +500,12 @@ impl State {
         if let Some(id) = written_id {
             self.track_rollback(id, author.filter(|_| *request.is_rollback == Some(true)).map(|author| &author.name));
         }
-        self.update_groups();
-        self.record_change();
-        Ok(outcome)
-    }
-
-    /// Returns the version that `expected_version` is compared with.
-    fn get_subject_version(&self, command: &Command) -> Option<Revision> {
-        match command {
-            // A tenant must not learn the version of another tenant's VM.
-            Command::SetVmPolicies { id, tenant, .. } | Command::EditVm { id, tenant: Some(tenant), .. } => {
-                self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == *tenant).map(|vm| self.get_vm_version(vm))
-            }
-            Command::PutVm { id, .. }
-            | Command::EditVm { id, .. }
-            | Command::EditNics { id, .. }
-            | Command::DeleteVm { id }
-            | Command::PlaceVm { id, .. }
-            | Command::PrepareMigration { id, .. }
-            | Command::PrepareMigrationAtEpoch { id, .. }
-            | Command::RestageMigration { id, .. }
-            | Command::RepeatStaging { id, .. }
-            | Command::RevertMigration { id, .. }
-            | Command::CutOverAtVersion { id, .. }
-            | Command::FinishMigration { id, .. } => {
-                Some(self.get_vm(id.as_str()).map_or(Revision::ZERO, |vm| self.get_vm_version(vm)))
-            }
-            Command::SetFleetPolicies { .. } => Some(self.fleet.version),
-            _ => command.get_dependency_id().map(|id| self.get_version(&id)),
+        self.count_member_changes();
+        if self.effects.batch_start.is_none() {
+            self.update_groups();
+            self.record_change();
         }
+        Ok(outcome)
     }
 
     /// Returns the outcome of a request that took effect in the current entry.

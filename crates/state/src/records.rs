@@ -10,6 +10,8 @@ use epochwall_protocol::messages::{GrantState, HandoffResult, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
 use serde::{Deserialize, Serialize};
 
+use crate::HostSet;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vm {
     pub spec: VmSpec,
@@ -110,19 +112,29 @@ pub struct Session {
 }
 
 /// A committed change that the log does not yet record as acknowledged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Change {
-    /// The hosts whose session, live at the change's revision, held a grant on an affected VM. Sorted.
-    pub holders: Vec<HostIndex>,
-    /// Earlier changes that made a relevant detachment, or that this change repeats.
+    /// The hosts whose session, live at the change's revision, held a grant on an affected VM.
+    pub holders: HostSet,
+    /// Earlier changes that made a relevant detachment, or that this change repeats. Each must be acknowledged.
     pub prerequisites: Vec<Revision>,
     pub detachments: Vec<Detachment>,
+    /// Earlier changes of which only one holder matters, because it has lost a relevant policy in them. Sorted.
+    pub host_prerequisites: Extension<Vec<(Revision, HostIndex)>, { tags::CHANGE_HOST_PREREQUISITES }>,
+    /// For a batch of several items: the revision of the first. The change has that of the last, and its versions lie between.
+    pub first_revision: Extension<Revision, { tags::CHANGE_FIRST_REVISION }>,
+}
+
+impl Change {
+    pub fn get_host_prerequisites(&self) -> &[(Revision, HostIndex)] {
+        self.host_prerequisites.as_deref().unwrap_or_default()
+    }
 }
 
 /// Something that a change has removed, and that a host may use until the change is acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Detachment {
-    /// From a VM, or from the fleet's list.
+    /// From the fleet's list or, below feature level 4, from a VM.
     Policy(Id),
     /// The change has detached a policy that has references from a VM of this tenant.
     Tenant(Id),
@@ -134,6 +146,8 @@ pub enum Detachment {
     Address(IpNet),
     /// The VM's previous specification, which hosts other than its own may use through a group.
     Vm(Id),
+    /// A policy, from a VM on which this host held a grant.
+    HostPolicy(Id, HostIndex),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

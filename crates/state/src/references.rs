@@ -8,12 +8,11 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, Tier};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::{HostIndex, Revision};
 
-use super::changes::sort_distinct;
-use super::{Detachment, State, Tables, Versioned, Vm};
+use super::{Detachment, HostSet, State, Tables, Versioned, Vm};
 
-/// The newest version among a policy and its sets and groups, by policy and tenant.
+/// The newest version among a policy and its sets and groups, by policy and tenant. Without a tenant it omits the groups.
 #[derive(Debug, Default)]
-pub struct VersionCache<'a>(BTreeMap<(&'a Id, &'a Id), Revision>);
+pub struct VersionCache<'a>(BTreeMap<(&'a Id, Option<&'a Id>), Revision>);
 
 impl Tables {
     /// Returns the VM's policies in evaluation order.
@@ -34,14 +33,25 @@ impl Tables {
 
     /// `cache` must only be used with these tables, unchanged.
     pub fn get_cached_vm_version<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
+        self.find_newest_version(vm, true, cache)
+    }
+
+    /// Like [`Self::get_cached_vm_version`], without the changes of groups' members.
+    pub(super) fn get_version_without_groups<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
+        self.find_newest_version(vm, false, cache)
+    }
+
+    fn find_newest_version<'a>(&'a self, vm: &'a Vm, has_groups: bool, cache: &mut VersionCache<'a>) -> Revision {
         let get_version = |id: &'a Id| {
             let (policy, tenant) = (&self.policies[id], &vm.spec.tenant);
             let references = policy.content.get_references();
             if references.is_empty() {
                 return policy.get_version();
             }
-            *cache.0.entry((id, tenant)).or_insert_with(|| {
-                let dependencies = references.iter().map(|(_, reference)| DependencyId::resolve(reference, tenant));
+            *cache.0.entry((id, has_groups.then_some(tenant))).or_insert_with(|| {
+                let references = references.iter().map(|(_, reference)| reference);
+                let references = references.filter(|reference| has_groups || matches!(reference, Reference::Set(_)));
+                let dependencies = references.map(|reference| DependencyId::resolve(reference, tenant));
                 dependencies.map(|id| self.get_version(&id)).fold(policy.get_version(), Revision::max)
             })
         };
@@ -86,19 +96,23 @@ impl State {
         self.indexes.referrers.get(reference).is_some_and(|policies| policies.contains(policy))
     }
 
-    /// Returns, in order, the hosts that hold a grant on a VM which depends on `id`. For a group that a policy of several
-    /// tenants names, it also returns those that have the policy and the tenant on different VMs.
-    pub fn list_hosts(&self, id: &DependencyId) -> Vec<HostIndex> {
-        let mut hosts = Vec::new();
+    /// Returns the hosts that hold a grant on a VM which depends on `id`. For a group that a policy of several tenants names,
+    /// it also returns those that have the policy and the tenant on different VMs.
+    pub fn get_host_set(&self, id: &DependencyId) -> HostSet {
+        let mut hosts = HostSet::default();
         match id {
-            DependencyId::Policy(id) => hosts.extend(self.list_policy_hosts(id.as_str())),
+            DependencyId::Policy(id) => return self.get_policy_hosts(id.as_str()).clone(),
             DependencyId::Set(id) => (self.list_referrers(&Reference::Set(id.clone())))
-                .for_each(|policy| hosts.extend(self.list_policy_hosts(policy.as_str()))),
+                .for_each(|policy| *hosts |= &**self.get_policy_hosts(policy.as_str())),
             DependencyId::Group { policy, tenant } => (self.list_referrers(&Reference::Group(policy.clone())))
-                .for_each(|policy| hosts.extend(self.list_tenant_policy_hosts(policy, tenant))),
+                .for_each(|policy| *hosts |= &**self.get_tenant_policy_hosts(policy, tenant)),
         }
-        sort_distinct(&mut hosts);
         hosts
+    }
+
+    /// Returns [`Self::get_host_set`] in order.
+    pub fn list_hosts(&self, id: &DependencyId) -> Vec<HostIndex> {
+        self.get_host_set(id).to_vec()
     }
 
     /// Updates the indexes if the current entry has changed the policy.

@@ -30,7 +30,9 @@ impl Refusal {
             RepeatedPolicy { .. } | TooManyPolicies { .. } | TooManyNics(_) | RepeatedId(_) => (400, "invalid-request"),
             TooLarge { .. } | TooManyAuditRecords { .. } => (413, "body-too-large"),
             SkipPending => (503, "history-unverified"),
-            VersionMismatch { .. } | ItemVersionMismatch { .. } => (412, "version-mismatch"),
+            VersionMismatch { .. } | SpecVersionMismatch { .. } | ItemVersionMismatch { .. } => {
+                (412, "version-mismatch")
+            }
             UnknownHost(_) => (422, "unknown-host"),
             UnknownNic { .. } => (422, "unknown-nic"),
             UnknownPolicy { .. } => (422, "unknown-policy"),

@@ -43,6 +43,10 @@ impl Tables {
             Command::EditNics { id, edit } => is_relevant_edit(id, &edit.fields),
             Command::SetVmPolicies { id, policies, .. } => affects_vm(id, None, [None, Some(policies)]),
             Command::DeleteVm { id } => affects_vm(id, None, [None; 2]),
+            Command::WriteVms(items) => items.iter().any(|item| {
+                let (tenant, policies) = item.get_new_lists();
+                affects_vm(item.get_vm(), tenant, policies)
+            }),
             Command::BulkLoad { policies, vms } => {
                 policies.iter().any(|(id, _)| has_policy(id)) || vms.iter().any(|vm| is_relevant_spec(&vm.id, &vm.spec))
             }

@@ -96,6 +96,7 @@ impl Request {
     /// Returns an upper bound of the number of revisions, and of audit sequences, that this entry takes.
     pub fn compute_weight(&self) -> u32 {
         match (self.audit.as_ref().map(|note| &note.scope), &self.command) {
+            (_, Command::WriteVms(items)) => SINGLE_WRITE_WEIGHT.saturating_mul(items.len().max(1).saturating_as()),
             (None | Some(AuditScope::Tenant(_)), _) => 1,
             (Some(_), Command::EditBulk(bulk)) => count_audit_trails(bulk).saturating_as(),
             (Some(_), _) => SINGLE_WRITE_WEIGHT,

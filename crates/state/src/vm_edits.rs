@@ -128,10 +128,9 @@ impl State {
             check_version("policy", item, self.get_policy_version(&item.0))?;
         }
         let mut cache = VersionCache::default();
-        for item in &bulk.expected_vm_versions {
-            let version =
-                self.get_vm(item.0.as_str()).map_or(Revision::ZERO, |vm| self.get_cached_vm_version(vm, &mut cache));
-            check_version("VM", item, version)?;
+        for item @ (id, expected) in &bulk.expected_vm_versions {
+            let vm = self.get_vm(id.as_str()).map(|vm| &**vm);
+            check_version("VM", item, self.find_vm_version_mismatch(vm, *expected, &mut cache).unwrap_or(*expected))?;
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
         let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 use epochwall_protocol::content::get_policy_owner;
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{Epoch, Revision};
 
@@ -168,7 +168,7 @@ impl State {
             self.follow_previous_spec(&id);
             self.collect_member_changes(old.as_ref().map(|old| &old.spec), &vm);
             if let Some(old) = &old {
-                self.collect_detachments(&old.spec, &vm.spec);
+                self.collect_detachments(old, &vm.spec);
             }
         }
         self.indexes.update_vm_lists(&id, old.as_deref(), &vm);
@@ -213,13 +213,20 @@ impl State {
         }
     }
 
-    fn collect_detachments(&mut self, old: &VmSpec, new: &VmSpec) {
+    fn collect_detachments(&mut self, old_vm: &Vm, new: &VmSpec) {
+        let old = &old_vm.spec;
         // With another tenant, every policy that stays names other groups.
         let has_new_tenant = old.tenant != new.tenant;
         let is_detached = |policy: &&Id| has_new_tenant || !new.list_policies().any(|other| other == *policy);
         let fleet_policies = self.tables.fleet.policies.iter().filter(|_| has_new_tenant);
         for policy in old.list_policies().filter(is_detached).chain(fleet_policies) {
-            self.effects.detachments.push(Detachment::Policy(policy.clone()));
+            if self.tables.feature_level >= LEVEL_4 {
+                // A revoked or staged grant may forward too.
+                let hosts = old_vm.grants.iter().map(|grant| grant.host);
+                self.effects.detachments.extend(hosts.map(|host| Detachment::HostPolicy(policy.clone(), host)));
+            } else {
+                self.effects.detachments.push(Detachment::Policy(policy.clone()));
+            }
             if !self.policies[policy].content.get_references().is_empty() {
                 self.effects.detachments.push(Detachment::Tenant(old.tenant.clone()));
             }

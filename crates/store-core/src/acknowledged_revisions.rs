@@ -23,9 +23,7 @@ impl AcknowledgedRevisions {
     pub fn record_entry(&mut self, state: &State, now: Time) {
         // Until the verification, hosts may enforce entries that this log has lost.
         if state.lineage.continuity == Continuity::Verified {
-            let first_pending = state.unacknowledged.get_min().map(|(revision, _)| *revision);
-            let revision: Revision = first_pending.map_or(state.revision, |first| first.saturating_sub(1));
-            self.0.add_checkpoint(to_milliseconds(now), revision.0);
+            self.0.add_checkpoint(to_milliseconds(now), state.get_acknowledged_revision().0);
         }
     }
 

@@ -31,7 +31,7 @@ use epochwall_protocol::messages::{BodyKey, Member, RelayToStore, SetKind, SetSt
 use epochwall_protocol::timing::{APPLY_WAIT_TIMEOUT, RELAY_PING_INTERVAL};
 use epochwall_protocol::{HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
-use epochwall_state::{Garbage, State};
+use epochwall_state::{Garbage, ItemResults, State};
 
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 
@@ -253,7 +253,7 @@ impl StoreNode {
     }
 
     /// Applies the next committed entry, which was appended in `term`. Raft's own entries have no `request`.
-    /// Also returns the large values that the entry removed, for the caller to drop outside its lock.
+    /// Also returns the results of a batch's items, and the large values that the entry removed, for the caller to drop outside its lock.
     ///
     /// # Panics
     /// If no state has been restored.
@@ -262,7 +262,7 @@ impl StoreNode {
         term: Term,
         request: Option<Request>,
         now: Time,
-    ) -> (Result<Outcome, Refusal>, Garbage) {
+    ) -> (Result<Outcome, Refusal>, ItemResults, Garbage) {
         if self.leader.as_ref().is_some_and(|leader| leader.get_term() != term) {
             self.stop_leading();
         }
@@ -302,7 +302,7 @@ impl StoreNode {
         }
         self.applied_term = term;
         self.start_leading(now);
-        (result, changed.garbage)
+        (result, changed.item_results, changed.garbage)
     }
 
     /// `elected_term` is set while Raft has elected this node.

@@ -105,7 +105,8 @@ pub fn announce_prepared_body(tables: &Tables, announcement: &mut Announcement, 
 fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revision, ContentSource) {
     let version = record.get_version();
     // A skip only renumbers a version, so hosts are beyond the base of its edit.
-    let is_edited = version == tables.revision && !tables.is_skipped(version.saturating_sub(1));
+    let is_edited =
+        tables.get_change_revision(version) == tables.revision && !tables.is_skipped(version.saturating_sub(1));
     let edit = is_edited.then(|| record.get_last_edit()).flatten();
     // A larger edit needs a build anyway, so it stays out of the chain of effects, where it would delay other changes.
     let edit = edit.filter(|edit| edit.delta.is_patchable());

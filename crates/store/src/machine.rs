@@ -16,7 +16,7 @@ use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_4};
 use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::{LinkId, Term, Time};
 use epochwall_state::command::{Outcome, Refusal, Request};
-use epochwall_state::{State, Tables};
+use epochwall_state::{ItemResults, State, Tables};
 use epochwall_store_core::leader::{LeaderConfig, Resolution, WatchId};
 use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_transport::{Endpoint, Outbox, Sender, Timer};
@@ -237,7 +237,7 @@ pub(crate) fn decode_request(data: Option<&[u8]>) -> Option<Request> {
 }
 
 impl StateMachine for Machine {
-    type Output = Result<Outcome, Refusal>;
+    type Output = (Result<Outcome, Refusal>, ItemResults);
 
     const FEATURE_LEVEL: u32 = FEATURE_LEVEL;
 
@@ -284,9 +284,9 @@ impl StateMachine for Machine {
         while requests.len() > 0 {
             self.update(|core, now| {
                 for (term, request) in requests.by_ref() {
-                    let (output, values) = core.node.apply_entry(Term(term), request, now);
+                    let (result, item_results, values) = core.node.apply_entry(Term(term), request, now);
                     self.logged_access.lock().applied_count += 1;
-                    outputs.push(output);
+                    outputs.push((result, item_results));
                     garbage.push(values);
                     if read_authority_clock() >= now + APPLY_SLICE {
                         break;

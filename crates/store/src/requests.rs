@@ -88,8 +88,8 @@ impl Drop for WatchRegistration<'_> {
         let Some(condition) = &self.condition else { return };
         let mut core = self.store.0.machine.core.lock();
         core.watchers.remove(&self.id);
-        if let Some((leader, _)) = core.node.get_leader_mut() {
-            leader.unwatch(self.id, condition);
+        if let Some((leader, replica)) = core.node.get_leader_mut() {
+            leader.unwatch(replica, self.id, condition);
         }
     }
 }

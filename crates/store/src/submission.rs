@@ -8,6 +8,7 @@ use std::task::Context;
 use epochwall_consensus::{MAX_UNCOMMITTED_WEIGHT, MIN_TERM_INTERVAL, ProposeError};
 use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::lineage::{MICROSECONDS_PER_REVISION, TERM_STRIDE};
+use epochwall_state::ItemResults;
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use tokio::sync::Semaphore;
 
@@ -48,7 +49,16 @@ impl Store {
     }
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
-    pub async fn submit(&self, mut request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+    pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+        Ok(self.submit_entry(request, on_queued).await?.0)
+    }
+
+    /// Like [`Self::submit`], and also returns the results of a batch's items.
+    pub async fn submit_entry(
+        &self,
+        mut request: Request,
+        on_queued: impl FnOnce(),
+    ) -> Result<(Outcome, ItemResults), StoreError> {
         // Below feature level 4, the entry could not carry the requirement.
         if let Some(level) = *request.required_level {
             self.read_leader(|_, state, _| state.check_fleet_level(level))?.map_err(StoreError::Refused)?;
@@ -79,7 +89,7 @@ impl Store {
             store.0.consensus.propose_and_notify(data, weight, || queued_flag.store(true, Ordering::Relaxed)).await
         });
         match (Proposal { future: Some(future), is_queued }).wait_for_result(on_queued).await {
-            Ok(output) => Ok(output?),
+            Ok((result, item_results)) => Ok((result?, item_results)),
             Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),
             Err(ProposeError::OutcomeUnknown) => Err(StoreError::OutcomeUnknown),
             Err(ProposeError::TooHeavy(count)) => {
@@ -90,7 +100,7 @@ impl Store {
     }
 }
 
-type ProposalResult = Result<Result<Outcome, Refusal>, ProposeError>;
+type ProposalResult = Result<(Result<Outcome, Refusal>, ItemResults), ProposeError>;
 
 /// A queued entry is applied even if its caller stops waiting, so it keeps its permits until then.
 struct Proposal {

@@ -10,7 +10,7 @@ fn holders_are_the_live_sessions_with_a_grant_in_any_state() {
     let mut fixture = Fixture::new();
     let change_policy = |fixture: &mut Fixture, priority| {
         let revision = fixture.accept(put_policy("acme.web", [priority])).revision;
-        fixture.state.unacknowledged[&revision].holders.clone()
+        fixture.state.unacknowledged[&revision].holders.to_vec()
     };
     assert_eq!(change_policy(&mut fixture, 10), [0]);
     let epoch = fixture.stage(2);
@@ -27,7 +27,8 @@ fn policy_change_waits_for_an_unacknowledged_detachment() {
         let mut fixture = Fixture::new();
         let detached = fixture.accept(detachment).revision;
         let changed = fixture.accept(put_policy("acme.web", [10])).revision;
-        assert_eq!(fixture.state.unacknowledged[&changed].prerequisites, [detached]);
+        let change = &fixture.state.unacknowledged[&changed];
+        assert_eq!((&change.prerequisites[..], change.get_host_prerequisites()), (&[][..], &[(detached, 0)][..]));
         fixture.accept(Command::Acknowledge { through: changed, except: vec![changed] });
         fixture.accept(put_policy("acme.web", [11]));
         assert_eq!(fixture.state.unacknowledged.keys().collect::<Vec<_>>(), [&changed]);

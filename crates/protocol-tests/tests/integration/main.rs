@@ -2,6 +2,7 @@
 
 mod agent;
 mod agent_fixture;
+mod batches;
 mod changes;
 mod claimed_releases;
 mod fetches;

@@ -184,8 +184,8 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
     }
     let change = effects.change.unwrap();
     assert_eq!(
-        (&change.holders[..], change.detachments.first()),
-        (&[0, 1][..], Some(&Detachment::Policy(parse_id("acme.web"))))
+        (change.holders.to_vec(), change.detachments.last()),
+        (vec![0, 1], Some(&Detachment::HostPolicy(parse_id("acme.web"), 0)))
     );
     assert!(
         placements

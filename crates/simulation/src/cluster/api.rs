@@ -7,8 +7,8 @@ use epochwall_lease::{LeaseCommand, SlotCommand};
 use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::SetStatus;
 use epochwall_protocol::{Revision, Term};
-use epochwall_state::PlacementOutcome;
 use epochwall_state::command::{Command, Idempotency, Outcome, Refusal, Request};
+use epochwall_state::{ItemResults, PlacementOutcome};
 use epochwall_store_core::leader::{ChangeStatus, Condition, WatchId};
 
 use super::staging::StagedWrites;
@@ -138,8 +138,17 @@ impl Cluster {
         self.schedule_soon(node, Input::Append(Box::new(request)));
     }
 
-    pub(super) fn record_commit(&mut self, request: &Request, result: &Result<Outcome, Refusal>) {
-        let revision = self.get_state().revision;
+    /// The oracle takes the items of a batch for as many entries, each with a caller of its own.
+    pub(super) fn record_items(&mut self, request: &Request, results: &ItemResults) {
+        let Command::WriteVms(items) = &request.command else { return };
+        let first_revision = self.get_state().revision + 1 - results.len() as u64;
+        for ((index, item), result) in (0..).zip(items).zip(results) {
+            self.count("batched writes");
+            self.record_commit(first_revision + index, &item.clone().into_request(), result);
+        }
+    }
+
+    pub(super) fn record_commit(&mut self, revision: Revision, request: &Request, result: &Result<Outcome, Refusal>) {
         if !matches!(result, Err(Refusal::Recorded(_))) {
             self.api.results.extend(request.idempotency.map(|idempotency| (idempotency.key, result.clone())));
         }

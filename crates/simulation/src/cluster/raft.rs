@@ -46,6 +46,17 @@ pub(super) struct Entry {
     pub request: Option<Request>,
 }
 
+impl Entry {
+    /// Returns the revisions of the entry's requests, if it leaves the state at revision `last`.
+    fn list_revisions(&self, last: Revision) -> impl Iterator<Item = Revision> + use<> {
+        let count = match self.request.as_ref().map(|request| &request.command) {
+            Some(Command::WriteVms(items)) => items.len(),
+            _ => 1,
+        };
+        (0..count as u64).map(move |age| last - age)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Raft {
     /// The result of the committed entries.
@@ -86,8 +97,8 @@ impl Raft {
         let is_skip = |request: &Request| matches!(request.command, Command::SkipRevisions { .. });
         let mut state = self.state.clone();
         tail.into_iter().take_while(|entry| !entry.request.as_ref().is_some_and(is_skip)).try_for_each(|entry| {
-            let _ = state.apply(entry.term, entry.request);
-            self.issued.record_entry(&state, entry.term)
+            let _ = state.apply(entry.term, entry.request.clone());
+            self.issued.record_entry(&state, entry.term, entry.list_revisions(state.revision))
         })
     }
 
@@ -100,7 +111,7 @@ impl Raft {
     /// Records that a disk loss removes the committed entries after revision `last`.
     pub fn record_losses(&mut self, last: Revision) {
         let requests = self.committed.range(last + 1..).filter(|(_, entry)| entry.request.is_some());
-        self.issued.record_losses(self.state.history, requests.map(|(&revision, _)| revision));
+        self.issued.record_losses(self.state.history, requests.flat_map(|(&last, entry)| entry.list_revisions(last)));
     }
 
     /// Returns the committed entries after revision `applied` through revision `last`.
@@ -178,9 +189,10 @@ impl Cluster {
             && let Some(entry) = self.raft.tail.pop_front()
         {
             let request = entry.request.clone();
-            let (result, _) = self.raft.state.apply(entry.term, request.clone());
+            let (result, effects) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
-            self.oracle.record_result(self.raft.issued.record_entry(&self.raft.state, entry.term));
+            let revisions = entry.list_revisions(self.raft.state.revision);
+            self.oracle.record_result(self.raft.issued.record_entry(&self.raft.state, entry.term, revisions));
             if !self.raft.state.has_unique_revisions() {
                 // Revocation records begin with the same upgrade.
                 self.oracle.unrecorded_revision = self.oracle.unrecorded_revision.max(self.raft.state.revision);
@@ -190,7 +202,8 @@ impl Cluster {
                 if matches!(request.command, Command::VerifyHistory { .. }) && result.is_ok() {
                     self.oracle.record_result(self.raft.issued.check_service(&self.raft.state));
                 }
-                self.record_commit(&request, &result);
+                self.record_items(&request, &effects.item_results);
+                self.record_commit(self.raft.state.revision, &request, &result);
             }
         }
         for node in self.list_stores() {

@@ -342,7 +342,7 @@ impl World {
     fn commit(&mut self, request: Request) {
         self.log_fingerprint = compute_hash((self.log_fingerprint, request.encode()));
         let store = Arc::make_mut(&mut self.store);
-        if let (Ok(outcome), _) = store.apply_entry(TERM, Some(request.clone()), NOW) {
+        if let (Ok(outcome), ..) = store.apply_entry(TERM, Some(request.clone()), NOW) {
             let (leader, replica) = store.get_leader_mut().expect("the store leads");
             if matches!(request.command, Command::RecoverSource { .. })
                 && let Some((host, _)) = self.oracle.find_forwarder(VM, NOW)

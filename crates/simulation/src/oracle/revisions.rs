@@ -17,16 +17,21 @@ pub struct IssuedRevisions {
 }
 
 impl IssuedRevisions {
-    /// Records the entry of `term` that `tables` has just applied. Fails if another entry of its era has that revision.
-    pub fn record_entry(&mut self, tables: &Tables, term: Term) -> Result<(), String> {
+    /// Records the entry of `term` that `tables` has just applied. Fails if another entry of its era has one of its `revisions`.
+    pub fn record_entry(
+        &mut self,
+        tables: &Tables,
+        term: Term,
+        mut revisions: impl Iterator<Item = Revision>,
+    ) -> Result<(), String> {
         if !tables.has_unique_revisions() {
             return Ok(());
         }
-        let revision = tables.revision;
-        match *self.terms.entry((tables.history, tables.lineage.get_era(), revision)).or_insert(term) {
+        let era = tables.lineage.get_era();
+        revisions.try_for_each(|revision| match *self.terms.entry((tables.history, era, revision)).or_insert(term) {
             other if other == term => Ok(()),
             other => Err(format!("entries of the terms {other} and {term} both have revision {revision}")),
-        }
+        })
     }
 
     pub fn record_losses(&mut self, history: HistoryId, revisions: impl Iterator<Item = Revision>) {

@@ -1,17 +1,18 @@
 //! Operations on address sets, groups and fleet policies. Few addresses and tenants make VMs share and reuse addresses.
 
 use epochwall_policy::{Action, AddressDelta, Reference};
-use epochwall_state::command::Command;
-use epochwall_state::{BulkEdit, NicEdit, VmEdit};
+use epochwall_state::command::{Command, Idempotency, Request};
+use epochwall_state::{BatchItem, BulkEdit, NicEdit, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::operations::{POLICIES, VMS};
 use super::{Run, choose};
 use crate::cluster::Author;
 use crate::workload::{
     Edit, add_reference, edit_spec, load_bulk, parse_id, parse_prefixes, put_large_set, put_policy, put_set, put_vm,
+    write_batch,
 };
 
 const SETS: [&str; 2] = ["set-0", "set-1"];
@@ -63,6 +64,34 @@ impl Run {
         let addresses = random.random_bool(0.8).then(|| parse_prefixes(&choose_some(random, &PREFIXES)));
         let fields = VmEdit { addresses, ..VmEdit::default() };
         Command::EditNics { id: parse_id(vm), edit: Box::new(NicEdit { removed, nic, fields }) }
+    }
+
+    /// Writes distinct VMs. Some items repeat an earlier request, whether or not that was an item too.
+    pub(super) fn choose_batch(&mut self) -> Command {
+        let mut vms = [VMS[0], VMS[1], VMS[2], "unplaced", "other-unplaced"];
+        vms.shuffle(&mut self.cluster.random);
+        let mut requests = Vec::new();
+        for vm in &vms[..self.cluster.random.random_range(1..=vms.len())] {
+            let random = &mut self.cluster.random;
+            let is_of_vm = |request: &&Request| {
+                BatchItem::from_request((*request).clone()).is_some_and(|item| item.get_vm().as_str() == *vm)
+            };
+            let command = match random.random_range(0..10) {
+                0 => {
+                    requests.extend(self.requests.iter().rev().find(is_of_vm).cloned());
+                    continue;
+                }
+                1 | 2 => Command::DeleteVm { id: parse_id(vm) },
+                3 => self.choose_nic_edit(vm),
+                _ => put_vm(vm, &choose_some(random, &POLICIES)),
+            };
+            self.operation_count += 1;
+            let idempotency = Some(Idempotency { key: self.operation_count.into(), fingerprint: 0 });
+            let request = Request { idempotency, ..self.vary_command(command).into() };
+            self.requests.push(request.clone());
+            requests.push(request);
+        }
+        write_batch(requests)
     }
 
     /// Returns `None` for an upload, which it starts.

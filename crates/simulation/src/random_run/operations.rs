@@ -68,7 +68,12 @@ impl Run {
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
         let is_dependency_operation = random.random_bool(self.reference_probability / 3.0);
+        let is_batch = random.random_bool(self.reference_probability / 6.0);
         let command = match random.random_range(0..25) {
+            _ if is_batch => {
+                let command = self.choose_batch();
+                return self.cluster.submit(command.into());
+            }
             _ if is_dependency_operation => match self.choose_dependency_command(author) {
                 Some(command) => command,
                 None => return,

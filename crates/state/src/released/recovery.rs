@@ -66,6 +66,7 @@ impl State {
         }
         // A wait for the new version stands for a wait for the write itself.
         self.effects.prerequisites.extend(self.tables.unacknowledged.range(start..).map(|(&revision, _)| revision));
+        self.count_member_changes();
         self.update_groups();
         self.record_change();
     }

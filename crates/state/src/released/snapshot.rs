@@ -118,7 +118,9 @@ struct Change {
 impl From<Change> for crate::Change {
     fn from(Change { holders, prerequisites, detached_policies }: Change) -> Self {
         Self {
-            holders,
+            holders: holders.into_iter().collect(),
+            host_prerequisites: Default::default(),
+            first_revision: Default::default(),
             prerequisites,
             detachments: detached_policies.into_iter().map(crate::Detachment::Policy).collect(),
         }

@@ -41,6 +41,8 @@ struct PendingChange {
     outstanding_count: usize,
     /// The later changes that have this one as a prerequisite.
     dependents: Vec<Revision>,
+    /// The later changes that wait only for one host's confirmation of this one.
+    host_dependents: BTreeMap<HostIndex, Vec<Revision>>,
 }
 
 impl Acknowledgements {
@@ -51,7 +53,7 @@ impl Acknowledgements {
     /// Call this in revision order, and before any host can have confirmed `revision` to this leader.
     pub fn track_change(&mut self, state: &State, revision: Revision, change: &Arc<Change>, now: Time) {
         let mut outstanding_count = 0;
-        for &host in &change.holders {
+        for host in change.holders.iter() {
             // A session that opened after the change replaced the holder, and started from a later state.
             if state.get_session_id(host).is_some_and(|session| session < SessionId::from_revision(revision)) {
                 self.awaited[host as usize].push(revision);
@@ -64,9 +66,16 @@ impl Acknowledgements {
                 outstanding_count += 1;
             }
         }
+        for &(earlier, host) in change.get_host_prerequisites() {
+            if self.is_awaited(host, earlier) {
+                let earlier = self.pending.get_mut(&earlier).expect("an awaited change is pending");
+                earlier.host_dependents.entry(host).or_default().push(revision);
+                outstanding_count += 1;
+            }
+        }
         if outstanding_count > 0 {
-            let change = change.clone();
-            let pending = PendingChange { change, tracked_at: now, outstanding_count, dependents: Vec::new() };
+            let (change, dependents, host_dependents) = (change.clone(), Vec::new(), BTreeMap::new());
+            let pending = PendingChange { change, tracked_at: now, outstanding_count, dependents, host_dependents };
             self.pending.insert(revision, pending);
         }
     }
@@ -75,9 +84,12 @@ impl Acknowledgements {
     pub fn confirm_changes(&mut self, host: HostIndex, through: Revision, lagging: &[RangeInclusive<Revision>]) {
         let mut awaited = std::mem::take(&mut self.awaited[host as usize]);
         awaited.retain(|revision| {
-            let is_confirmed = *revision <= through && !lagging.iter().any(|range| range.contains(revision));
+            // A range ends at a gate's version, which can precede the last item of its batch.
+            let get_first_revision = || self.pending[revision].change.first_revision.unwrap_or(*revision);
+            let is_confirmed =
+                *revision <= through && !lagging.iter().any(|range| range.contains(&get_first_revision()));
             if is_confirmed {
-                self.count_down(*revision);
+                self.count_down(*revision, host);
             }
             !is_confirmed
         });
@@ -86,11 +98,19 @@ impl Acknowledgements {
         }
     }
 
-    /// Removes one outstanding item from a change, and from each change that this completes a prerequisite of.
-    fn count_down(&mut self, revision: Revision) {
+    fn is_awaited(&self, host: HostIndex, revision: Revision) -> bool {
+        self.awaited[host as usize].binary_search(&revision).is_ok()
+    }
+
+    /// Removes `host` from the outstanding items of a change, and one item from each change that this completes a prerequisite of.
+    fn count_down(&mut self, revision: Revision, host: HostIndex) {
         let mut revisions: SmallVec<[Revision; 4]> = SmallVec::from_elem(revision, 1);
+        let mut confirming_host = Some(host);
         while let Some(revision) = revisions.pop() {
             let pending = self.pending.get_mut(&revision).expect("an awaited change is pending");
+            revisions.extend(
+                confirming_host.take().and_then(|host| pending.host_dependents.remove(&host)).unwrap_or_default(),
+            );
             pending.outstanding_count -= 1;
             if pending.outstanding_count == 0 {
                 revisions.extend(pending.dependents.drain(..));
@@ -146,8 +166,11 @@ impl Acknowledgements {
         let mut revisions = vec![revision];
         while let Some(revision) = revisions.pop() {
             let Some(pending) = self.pending.get(&revision) else { continue };
-            let is_awaited = |host: &&HostIndex| self.awaited[**host as usize].binary_search(&revision).is_ok();
-            hosts.extend(pending.change.holders.iter().filter(is_awaited));
+            hosts.extend(pending.change.holders.iter().filter(|&host| self.is_awaited(host, revision)));
+            let host_prerequisites = pending.change.get_host_prerequisites().iter();
+            hosts.extend(
+                host_prerequisites.filter_map(|&(earlier, host)| self.is_awaited(host, earlier).then_some(host)),
+            );
             revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
         }
         Some((holder_count.max(hosts.len()), hosts))

@@ -173,8 +173,8 @@ impl Leader {
         self.actions.push_back(StoreAction::Resolve(watch, Resolution::from(is_met)));
     }
 
-    pub fn unwatch(&mut self, watch: WatchId, condition: &Condition) {
-        self.watches.remove_watch(watch, condition);
+    pub fn unwatch(&mut self, state: &State, watch: WatchId, condition: &Condition) {
+        self.watches.remove_watch(state, watch, condition);
     }
 
     pub(crate) fn inherit_probations(&mut self, renewed_at: &std::collections::BTreeMap<HostIndex, Time>) {
@@ -183,7 +183,9 @@ impl Leader {
 
     /// Returns whether `revision` is applied and nothing that it changed is still awaited.
     pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
-        revision <= state.revision && !self.acknowledgements.is_pending(revision) && self.get_suspension().is_none()
+        revision <= state.revision
+            && !self.acknowledgements.is_pending(state.get_change_revision(revision))
+            && self.get_suspension().is_none()
     }
 
     /// Returns whether changes are being committed faster than the hosts receive them.

@@ -199,7 +199,8 @@ impl Leader {
         if self.is_acknowledged(state, revision) {
             return None;
         }
-        let (holder_count, hosts) = self.acknowledgements.list_awaited_hosts(revision).unwrap_or_default();
+        let (holder_count, hosts) =
+            self.acknowledgements.list_awaited_hosts(state.get_change_revision(revision)).unwrap_or_default();
         let describe_host = |host: HostIndex| {
             let status = self.fencing.fencer.get_host_status(&state.leases, host, now);
             let blocking_witnesses = status.into_iter().flat_map(|status| status.blocking_witnesses).collect();

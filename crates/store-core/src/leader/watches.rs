@@ -77,7 +77,7 @@ impl Watches {
     pub fn add_watch(&mut self, state: &State, reports: &Reports, watch: WatchId, condition: Condition) {
         match &condition {
             Condition::Acknowledged(revision) | Condition::Prepared(revision) => {
-                self.by_revision.entry(*revision).or_default().push(watch);
+                self.by_revision.entry(state.get_change_revision(*revision)).or_default().push(watch);
             }
             Condition::Staged { vm, .. } | Condition::Open { vm, .. } | Condition::Settled { vm } => {
                 let vm = vm.clone();
@@ -87,10 +87,11 @@ impl Watches {
         }
     }
 
-    pub fn remove_watch(&mut self, watch: WatchId, condition: &Condition) {
+    pub fn remove_watch(&mut self, state: &State, watch: WatchId, condition: &Condition) {
         match condition {
             Condition::Acknowledged(revision) | Condition::Prepared(revision) => {
-                self.by_revision.entry(*revision).and_modify(|watches| watches.retain(|&id| id != watch));
+                let watches = self.by_revision.entry(state.get_change_revision(*revision));
+                watches.and_modify(|watches| watches.retain(|&id| id != watch));
             }
             Condition::Staged { vm, .. } | Condition::Open { vm, .. } | Condition::Settled { vm } => {
                 self.by_vm.entry(vm.clone()).and_modify(|watches| watches.retain(|(id, _)| *id != watch));

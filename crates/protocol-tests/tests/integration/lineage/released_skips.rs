@@ -125,7 +125,7 @@ fn version_of_a_lost_write_does_not_match_a_surviving_write() {
         let (skip, source) = (state.revision, state.vms["vm"].grants[0].host);
         assert_eq!(state.get_vm_version(&state.vms["vm"]), skip, "{surviving:?}");
         let change = &state.unacknowledged[&skip];
-        assert!(change.holders.contains(&source) && change.prerequisites.contains(&outcome.revision), "{surviving:?}");
+        assert!(change.holders.contains(source) && change.prerequisites.contains(&outcome.revision), "{surviving:?}");
         let mut apply = |command: &Command, expected_version| {
             state.apply(RECOVERY_TERM, Some(Request { expected_version, ..command.clone().into() })).0
         };

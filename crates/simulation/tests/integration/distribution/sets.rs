@@ -157,6 +157,73 @@ fn member_with_a_shared_address_waits_for_it_and_keeps_it_in_the_group() {
     });
 }
 
+/// Commits `commands` as one batch, and returns the condition that each item's caller waits for.
+fn commit_batch<const N: usize>(scenario: &mut Scenario, commands: [Command; N]) -> [Condition; N] {
+    let last_revision = scenario.accept(write_batch(commands)).revision;
+    std::array::from_fn(|index| Condition::Acknowledged(last_revision - (N - 1 - index) as u64))
+}
+
+#[test]
+fn batch_reaches_a_host_as_one_edit() {
+    run_with_references(|scenario| {
+        let count_bodies = |scenario: &Scenario| {
+            scenario.get_count("bodies from leaders") + scenario.get_count("bodies from followers")
+        };
+        let body_count = count_bodies(scenario);
+        scenario.require_full_availability();
+        let members = [("first", "10.0.1.1/32"), ("second", ADDRESS)].map(|(id, it)| put_member(id, &["db"], it));
+        let [first, second] = members;
+        for condition in commit_batch(scenario, [first, delete_vm("member"), second, put_vm("no-member", &[])]) {
+            scenario.wait_for(millis(20), condition);
+            assert_eq!(count_gate_addresses(scenario), Some(3));
+        }
+        assert_eq!(count_bodies(scenario), body_count);
+    });
+}
+
+#[test]
+fn every_item_of_a_batch_waits_for_an_isolated_host_through_an_election() {
+    run_with_references(|scenario| {
+        let source = scenario.source;
+        scenario.inject(Fault::Isolated(source));
+        let conditions = commit_batch(scenario, [delete_vm("member"), put_member("new", &["db"], "10.0.1.1/32")]);
+        scenario.wait(LEASE / 8);
+        let successor = scenario.list_stores().find(|&node| Some(node) != scenario.get_leader()).unwrap();
+        scenario.elect_leader(successor);
+        scenario.wait(LEASE / 8);
+        assert!(conditions.iter().all(|condition| !scenario.is_resolved(condition)));
+        conditions.into_iter().for_each(|condition| _ = scenario.wait_for(TIMEOUT, condition));
+        assert_eq!(scenario.get_gate("vm"), None);
+    });
+}
+
+#[test]
+fn batch_waits_for_a_gate_that_lags_behind_its_first_item() {
+    run_with_references(|scenario| {
+        let source = scenario.source;
+        scenario.inject(Fault::StalledBuilds(source));
+        let [condition, _] = commit_batch(scenario, [put_vm("vm", &["db"]), put_vm("no-member", &[])]);
+        scenario.wait(LEASE / 8);
+        assert!(!scenario.is_resolved(&condition));
+    });
+}
+
+#[test]
+fn rule_change_after_a_deletion_waits_only_for_the_host_that_lost_the_policy() {
+    for is_own_host_isolated in [false, true] {
+        run_with_references(|scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            scenario.place("member", target);
+            scenario.wait_for_convergence();
+            scenario.inject(Fault::Isolated(if is_own_host_isolated { target } else { source }));
+            let deletion = Condition::Acknowledged(scenario.accept(delete_vm("member")).revision);
+            let change = Condition::Acknowledged(scenario.change_policy("db", Edit::Patch));
+            scenario.wait(millis(100));
+            assert_eq!([deletion, change].map(|it| scenario.is_resolved(&it)), [false, !is_own_host_isolated]);
+        });
+    }
+}
+
 #[test]
 fn revocation_at_any_step_of_a_migration_holds_on_the_target() {
     for (revocation, revocation_step) in list_revocations().iter().flat_map(|command| [command; 3].into_iter().zip(0..))

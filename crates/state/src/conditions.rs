@@ -1,0 +1,80 @@
+//! The conditions that a request puts on the version of its subject.
+
+use epochwall_policy::Id;
+use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_4;
+
+use super::{State, VersionCache, Vm};
+use crate::command::{Command, Refusal, Request};
+
+impl Command {
+    /// Returns the VM that a condition on this command applies to, and the tenant that must own it.
+    fn find_subject_vm(&self) -> Option<(&Id, Option<&Id>)> {
+        match self {
+            Self::SetVmPolicies { id, tenant, .. } => Some((id, Some(tenant))),
+            Self::EditVm { id, tenant, .. } => Some((id, tenant.as_ref())),
+            Self::PutVm { id, .. }
+            | Self::EditNics { id, .. }
+            | Self::DeleteVm { id }
+            | Self::PlaceVm { id, .. }
+            | Self::PrepareMigration { id, .. }
+            | Self::PrepareMigrationAtEpoch { id, .. }
+            | Self::RestageMigration { id, .. }
+            | Self::RepeatStaging { id, .. }
+            | Self::RevertMigration { id, .. }
+            | Self::CutOverAtVersion { id, .. }
+            | Self::FinishMigration { id, .. } => Some((id, None)),
+            _ => None,
+        }
+    }
+}
+
+impl State {
+    pub(super) fn check_conditions(&self, request: &Request) -> Result<(), Refusal> {
+        if request.expected_version.is_none() && request.expected_spec_version.is_none() {
+            return Ok(());
+        }
+        let Some((id, tenant)) = request.command.find_subject_vm() else {
+            let actual = match &request.command {
+                Command::SetFleetPolicies { .. } => Some(self.fleet.version),
+                command => command.get_dependency_id().map(|id| self.get_version(&id)),
+            };
+            return match request.expected_version.zip(actual) {
+                Some((expected, actual)) if actual != expected => Err(Refusal::VersionMismatch { expected, actual }),
+                _ => Ok(()),
+            };
+        };
+        let vm = self.get_vm(id.as_str()).map(|vm| &**vm);
+        // A tenant must not learn the version of another tenant's VM. The command itself refuses it.
+        if tenant.is_some_and(|tenant| vm.is_none_or(|vm| vm.spec.tenant != *tenant)) {
+            return Ok(());
+        }
+        let actual = vm.map_or(Revision::ZERO, |vm| vm.spec_version);
+        if let Some(expected) = request.expected_spec_version.filter(|expected| *expected != actual) {
+            return Err(Refusal::SpecVersionMismatch { expected, actual });
+        }
+        let Some(expected) = request.expected_version else { return Ok(()) };
+        match self.find_vm_version_mismatch(vm, expected, &mut Default::default()) {
+            Some(actual) => Err(Refusal::VersionMismatch { expected, actual }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the version of `vm`, or 0 if it does not exist, unless that meets a condition on the version `expected`.
+    ///
+    /// Other VMs' writes change the members of the groups that the VM names, so from [`LEVEL_4`] on that alone fails no condition.
+    pub(super) fn find_vm_version_mismatch<'a>(
+        &'a self,
+        vm: Option<&'a Vm>,
+        expected: Revision,
+        cache: &mut VersionCache<'a>,
+    ) -> Option<Revision> {
+        let actual = vm.map_or(Revision::ZERO, |vm| self.get_cached_vm_version(vm, cache));
+        // A write that a recovery has lost may have changed anything.
+        let is_known = || !self.is_in_stride(expected) && !self.is_skipped(expected);
+        let has_only_new_members = |vm| expected < actual && self.get_version_without_groups(vm, cache) <= expected;
+        let is_met =
+            actual == expected || self.feature_level >= LEVEL_4 && vm.is_some_and(has_only_new_members) && is_known();
+        (!is_met).then_some(actual)
+    }
+}
