@@ -4,12 +4,14 @@
 //! caller, applies its [`limits`] and reads the body; [`dispatch`] runs the request on the leader, again after each leader
 //! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts;
 //! [`refusals`] makes a refusal hold for every attempt.
-//! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], and large [`responses`] stream.
+//! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], the writes that change one group
+//! share entries through [`batching`], and large [`responses`] stream.
 
 #![forbid(unsafe_code)]
 
 mod access;
 mod audit;
+mod batching;
 mod call;
 mod connections;
 mod cpu_budget;
@@ -61,6 +63,7 @@ struct Api {
     operator_jobs: jobs::OperatorJobs,
     progress_budget: cpu_budget::CpuBudget,
     sequencer: sequencing::Sequencer,
+    batcher: batching::Batcher,
     /// Identifies this process's monotonic clock in the log.
     clock_id: u64,
     metrics: metrics::Metrics,
@@ -89,6 +92,7 @@ pub async fn serve(
         operator_jobs: jobs::OperatorJobs::new(jobs::count_job_threads()),
         progress_budget: cpu_budget::CpuBudget::default(),
         sequencer: sequencing::Sequencer::default(),
+        batcher: batching::Batcher::new(metrics.batch_sizes.clone()),
         clock_id: rand::random(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),

@@ -27,6 +27,7 @@ pub struct Metrics {
     durations: Family<DurationLabels, Histogram, fn() -> Histogram>,
     pub forwarded_requests: Counter,
     pub connections: Gauge,
+    pub batch_sizes: Histogram,
 }
 
 impl Metrics {
@@ -36,6 +37,7 @@ impl Metrics {
             durations: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_25, 2.0, 18))),
             forwarded_requests: Counter::default(),
             connections: Gauge::default(),
+            batch_sizes: Histogram::new(exponential_buckets(1.0, 2.0, 10)),
         };
         let registry = registry.sub_registry_with_prefix("api");
         registry.register("requests", "Answered requests", metrics.requests.clone());
@@ -43,6 +45,7 @@ impl Metrics {
         registry.register("request_duration_seconds", help, metrics.durations.clone());
         registry.register("forwarded_requests", "Attempts sent to the leader", metrics.forwarded_requests.clone());
         registry.register("connections", "Open connections", metrics.connections.clone());
+        registry.register("batch_size", "Writes in each batch that changes a group", metrics.batch_sizes.clone());
         metrics
     }
 

@@ -50,6 +50,13 @@ pub struct WaitQuery {
     wait: Option<bool>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SpecVersionQuery {
+    /// The `spec_version` that the VM must have. 0 means that it must not exist.
+    if_spec_version: Option<u64>,
+}
+
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
@@ -80,6 +87,8 @@ pub struct CommonParameters {
     pub should_wait: bool,
     pub takes_body: bool,
     pub expected_version: Option<ExpectedVersion>,
+    /// See [`SpecVersionQuery`].
+    pub expected_spec_version: Option<u64>,
     /// See [`REPLACEMENT_HEADER`].
     pub is_replacement: bool,
     /// See [`UNKNOWN_STATE_HEADER`].
@@ -134,6 +143,7 @@ impl CommonParameters {
                 && request.headers.get(REPLACEMENT_HEADER).is_some_and(|value| value == "true"),
             accepts_unknown_state: request.headers.get(UNKNOWN_STATE_HEADER).is_some_and(|value| value == "true"),
             expected_version,
+            expected_spec_version: parse_query::<SpecVersionQuery>(query)?.if_spec_version,
             idempotency_key,
             predecessor_key,
         })

@@ -108,6 +108,7 @@ impl Attempt<'_> {
             is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0).map(Revision),
+            expected_spec_version: Extension(self.call.parameters.expected_spec_version.map(Revision)),
             ..self.call.build_bare_request(command)
         }
     }
@@ -124,7 +125,8 @@ impl Attempt<'_> {
     }
 
     async fn propose_command(&self, command: Command) -> LogResult {
-        self.call.api.store.submit(self.build_request(command), || self.mark_queued()).await
+        let Api { store, batcher, .. } = &*self.call.api;
+        batcher.submit(store, self.build_request(command), self.call.body.len(), || self.mark_queued()).await
     }
 
     pub fn mark_queued(&self) {
@@ -357,7 +359,16 @@ impl Call {
         let body_digest = *self.body_digest.get_or_try_init(|| self.process_body(compute_digest)).await?;
         let version = self.parameters.expected_version.as_ref().map(|version| version.0.to_le_bytes());
         let version = version.as_ref().map_or(&[][..], |bytes| bytes);
-        let request = [&body_digest, self.method.as_str().as_bytes(), self.uri.path().as_bytes(), b" ", version];
+        let spec_version =
+            self.parameters.expected_spec_version.map_or(String::new(), |version| format!("?{version:020}"));
+        let request = [
+            &body_digest,
+            self.method.as_str().as_bytes(),
+            self.uri.path().as_bytes(),
+            b" ",
+            version,
+            spec_version.as_bytes(),
+        ];
         Ok(Some(Idempotency { key: self.hash_key(&key.0), fingerprint: u64::from_le_bytes(hash_parts(&request)) }))
     }
 }

@@ -45,6 +45,8 @@ pub struct WriteOptions {
     pub timeout: Option<Duration>,
     /// The write is refused unless the policy or VM has this version. 0 means that it must not exist.
     pub if_match: Option<u64>,
+    /// A write of a VM's specification is refused unless the VM has this `spec_version`.
+    pub if_spec_version: Option<u64>,
     /// A patch with `if_match` stands for a replacement, which settles a policy or set that a restore has outdated.
     pub is_replacement: bool,
     /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
@@ -63,6 +65,7 @@ impl Default for WriteOptions {
             wait: true,
             timeout: None,
             if_match: None,
+            if_spec_version: None,
             is_replacement: false,
             idempotency_key: None,
             predecessor_key: None,
@@ -228,7 +231,8 @@ impl Client {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
         let body = body.map(serde_json::to_vec).transpose().map_err(describe_configuration_error)?;
-        let target = format!("{path}?{}", if options.wait { "" } else { "wait=false&" });
+        let condition = options.if_spec_version.map_or(String::new(), |version| format!("if_spec_version={version}&"));
+        let target = format!("{path}?{condition}{}", if options.wait { "" } else { "wait=false&" });
         let call = Call::new(method, target, options.timeout.unwrap_or(self.timeout));
         let reply = self.send(Call { headers, body: body.unwrap_or_default().into(), ..call }).await?;
         let header = reply.response.headers().get(SERVER_TIMING_HEADER).and_then(|value| value.to_str().ok());

@@ -8,11 +8,13 @@ use std::collections::HashSet;
 
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
+use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{Revision, Term};
 use serde::{Deserialize, Serialize};
 
+use super::groups::list_changed_memberships;
 use super::{AuditNote, NicEdit, State, Tables, VmEdit};
 use crate::command::{Author, Command, Idempotency, Origin, Outcome, Refusal, Request};
 
@@ -118,6 +120,13 @@ impl BatchItem {
     }
 }
 
+impl Command {
+    /// Returns whether a request with this command can be a [`BatchItem`].
+    pub fn is_batchable(&self) -> bool {
+        matches!(self, Self::PutVm { .. } | Self::EditVm { .. } | Self::EditNics { .. } | Self::DeleteVm { .. })
+    }
+}
+
 impl Tables {
     /// Returns the revision of the change that a wait for `revision` waits for. It differs only for an item of a batch
     /// that the log does not record as acknowledged.
@@ -136,6 +145,34 @@ impl Tables {
 }
 
 impl State {
+    /// Among the groups that hosts use and whose members `command` would change now, returns the one with the most hosts,
+    /// and their number. Returns `None` if the log takes no batches yet.
+    pub fn find_widest_edited_group(&self, command: &Command) -> Option<(DependencyId, usize)> {
+        if self.feature_level < LEVEL_4 {
+            return None;
+        }
+        let (id, new) = match command {
+            Command::PutVm { id, spec } => (id, Some(spec.clone())),
+            Command::EditVm { id, edit, tenant } => {
+                // A tenant's write of another tenant's VM is refused, and must not delay that tenant's.
+                let is_owner = |tenant: &Id| self.get_vm(id.as_str()).is_some_and(|vm| vm.spec.tenant == *tenant);
+                let new = self.resolve_edit(id, VmEdit::clone(edit)).ok();
+                (id, Some(new.filter(|new| tenant.as_ref().is_none_or(|it| is_owner(it) && new.tenant == *it))?))
+            }
+            Command::EditNics { id, edit } => (id, Some(self.resolve_nic_edit(id, NicEdit::clone(edit))?)),
+            Command::DeleteVm { id } => (id, None),
+            _ => return None,
+        };
+        let old = self.get_vm(id.as_str()).map(|vm| &vm.spec);
+        let memberships = list_changed_memberships(old, new.as_ref());
+        let groups = memberships.filter(|(_, policy, _)| self.tracked_groups.contains_key(*policy));
+        let count_hosts = |(spec, policy, _): (&VmSpec, &Id, _)| {
+            let id = DependencyId::Group { policy: policy.clone(), tenant: spec.tenant.clone() };
+            (self.get_host_set(&id).len(), id)
+        };
+        groups.map(count_hosts).max().filter(|(host_count, _)| *host_count > 0).map(|(host_count, id)| (id, host_count))
+    }
+
     pub(super) fn apply_batch(&mut self, term: Term, items: Vec<BatchItem>) -> Result<Outcome, Refusal> {
         if self.feature_level < LEVEL_4 {
             return Err(Refusal::Void);

@@ -117,6 +117,22 @@ impl GroupSize {
     }
 }
 
+/// Lists each policy whose group loses (-1) the addresses of `old`, or gains (1) those of `new`, with that specification.
+pub(super) fn list_changed_memberships<'a>(
+    old: Option<&'a VmSpec>,
+    new: Option<&'a VmSpec>,
+) -> impl Iterator<Item = (&'a VmSpec, &'a Id, i64)> {
+    let alike_specs =
+        old.zip(new).filter(|(old, new)| old.tenant == new.tenant && old.list_addresses().eq(new.list_addresses()));
+    let has_policy = |spec: &VmSpec, policy: &Id| spec.list_policies().any(|other| other == policy);
+    let is_changed =
+        move |policy: &&Id| !alike_specs.is_some_and(|(old, new)| has_policy(old, policy) && has_policy(new, policy));
+    let specs = old.map(|old| (old, -1)).into_iter().chain(new.map(|new| (new, 1)));
+    (specs.filter(|(spec, _)| spec.list_addresses().next().is_some())).flat_map(move |(spec, change)| {
+        spec.list_policies().filter(is_changed).map(move |policy| (spec, policy, change))
+    })
+}
+
 impl Tables {
     /// Returns `None` unless the policy's groups are tracked.
     pub(super) fn find_group(&self, policy: &Id, tenant: &Id) -> Option<Arc<Versioned<AddressSet>>> {
@@ -141,21 +157,12 @@ impl State {
         for address in new.spec.list_addresses().filter(|address| new.is_deleted || !is_kept(address)) {
             self.effects.prerequisites.extend(self.indexes.list_address_removals(address));
         }
-        let has_policy = |spec: &VmSpec, policy: &Id| spec.list_policies().any(|other| other == policy);
-        let is_unchanged = |policy: &&Id| {
-            has_same_addresses
-                && has_policy(&new.spec, policy)
-                && old.is_some_and(|old| old.tenant == new.spec.tenant && has_policy(old, policy))
-        };
-        let specs = old.map(|old| (old, -1)).into_iter().chain([(&new.spec, 1)]);
-        for (spec, change) in specs.filter(|(spec, _)| spec.list_addresses().next().is_some()) {
-            for policy in spec.list_policies().filter(|policy| !is_unchanged(policy)) {
-                // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
-                let removal = || Detachment::Reference(Reference::Group(policy.clone()));
-                if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {
-                    let changes = self.effects.member_changes.entry((policy.clone(), spec.tenant.clone())).or_default();
-                    spec.list_addresses().for_each(|address| *changes.entry(address).or_default() += change);
-                }
+        for (spec, policy, change) in list_changed_memberships(old, Some(&new.spec)) {
+            // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
+            let removal = || Detachment::Reference(Reference::Group(policy.clone()));
+            if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {
+                let changes = self.effects.member_changes.entry((policy.clone(), spec.tenant.clone())).or_default();
+                spec.list_addresses().for_each(|address| *changes.entry(address).or_default() += change);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, NicIdentity};
 use epochwall_protocol::Revision;
+use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
 use super::answers::Subject;
@@ -52,6 +53,19 @@ fn move_nic_fields(edit: &mut VmEdit, nic: &mut NicIdentity) -> [bool; NIC_FIELD
     ]
 }
 
+impl NicEdit {
+    /// Edits the additional `nics`. If the edit names one, takes its fields out of `self.fields`, and returns which were given.
+    fn apply_to_list(&mut self, nics: &mut Vec<(Id, NicIdentity)>) -> Option<(Id, [bool; NIC_FIELD_COUNT])> {
+        nics.retain(|(nic, _)| !self.removed.contains(nic));
+        let nic = self.nic.clone()?;
+        let index = nics.iter().position(|(other, _)| *other == nic).unwrap_or_else(|| {
+            nics.push((nic.clone(), NicIdentity::default()));
+            nics.len() - 1
+        });
+        Some((nic, move_nic_fields(&mut self.fields, &mut nics[index].1)))
+    }
+}
+
 impl Tables {
     pub fn get_nic_answers(&self, vm: &Id, nic: &Id) -> NicAnswers {
         let mut nics = self.answers.nics.get(vm).into_iter().flatten();
@@ -60,8 +74,14 @@ impl Tables {
 }
 
 impl State {
-    pub(super) fn edit_nics(&mut self, id: Id, edit: NicEdit) -> Result<Outcome, Refusal> {
-        let NicEdit { removed, nic, mut fields } = edit;
+    /// Returns the specification that `edit` would give the VM `id`, if nothing refused it.
+    pub(super) fn resolve_nic_edit(&self, id: &Id, mut edit: NicEdit) -> Option<VmSpec> {
+        let mut spec = self.get_vm(id.as_str())?.spec.clone();
+        edit.apply_to_list(&mut spec.identity.additional_nics);
+        Some(VmEdit { additional_nics: None, ..edit.fields }.apply_to(spec))
+    }
+
+    pub(super) fn edit_nics(&mut self, id: Id, mut edit: NicEdit) -> Result<Outcome, Refusal> {
         let mut nics = self
             .get_vm(id.as_str())
             .ok_or_else(|| Refusal::VmNotFound(id.clone()))?
@@ -71,30 +91,23 @@ impl State {
             .clone();
         let list_edit = VmEdit { additional_nics: Some(Vec::new()), ..VmEdit::default() };
         let list_subjects = Vec::from_iter(self.list_edit_subjects(&id, &list_edit));
-        let missing: Vec<_> = removed.iter().filter(|nic| nics.iter().all(|(other, _)| other != *nic)).collect();
+        let missing: Vec<_> = edit.removed.iter().filter(|nic| nics.iter().all(|(other, _)| other != *nic)).collect();
         if let Some(&nic) = missing.first() {
             // The refusal also tells the caller that they are gone.
             self.record_answers(list_subjects);
             missing.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
             return Err(Refusal::UnknownNic { vm: id, nic: nic.clone() });
         }
-        nics.retain(|(nic, _)| !removed.contains(nic));
-        let edited = nic.map(|nic| {
-            let index = nics.iter().position(|(other, _)| *other == nic).unwrap_or_else(|| {
-                nics.push((nic.clone(), NicIdentity::default()));
-                nics.len() - 1
-            });
-            (nic, move_nic_fields(&mut fields, &mut nics[index].1))
-        });
+        let edited = edit.apply_to_list(&mut nics);
         if nics.len() > MAX_ADDITIONAL_NICS_PER_VM {
             return Err(Refusal::TooManyNics(id));
         }
         // The list is a subject of its own, so that no edit passes for a replacement of the whole specification.
-        let fields = VmEdit { additional_nics: None, can_create: false, ..fields };
+        let fields = VmEdit { additional_nics: None, can_create: false, ..edit.fields };
         let subjects = [Subject::Fields(id.clone(), fields.list_given_fields())].into_iter().chain(list_subjects);
         let outcome = self.edit_vm(id.clone(), VmEdit { additional_nics: Some(nics), ..fields }, None)?;
         self.record_answers(subjects);
-        removed.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
+        edit.removed.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
         edited.into_iter().for_each(|(nic, given_fields)| self.record_nic_answer(&id, &nic, Some(given_fields)));
         Ok(outcome)
     }

@@ -137,7 +137,7 @@ impl State {
         self.load_bulk(bulk.address_sets, bulk.policies, vms, author)
     }
 
-    fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {
+    pub(super) fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {
         let old = match (self.get_vm(id.as_str()), &edit.tenant) {
             (Some(vm), _) => vm.spec.clone(),
             (None, Some(tenant)) if edit.can_create => VmSpec {

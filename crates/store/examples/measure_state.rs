@@ -1,4 +1,4 @@
-//! Times the replicated state on the storm's entries: applying them, and writing, reading and indexing a snapshot.
+//! Times the replicated state on a scenario's entries: applying them, and writing, reading and indexing a snapshot.
 //!
 //! `cargo run --release -p epochwall-store --example measure_state -- --hosts 30000 --duration 40 --changes-per-second 3000`
 
@@ -10,14 +10,16 @@ use std::time::{Duration, Instant};
 use az::Az;
 use clap::Parser;
 use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
-use epochwall_policy::{Digest, Id, NicIdentity, RulePatch, RuleSet};
+use epochwall_policy::{AddressDelta, Digest, Id, NicIdentity, RulePatch, RuleSet};
+use epochwall_protocol::content::Difference;
 use epochwall_protocol::messages::{SessionRequest, VmSpec};
 use epochwall_protocol::{Epoch, Term, compute_digest};
 use epochwall_state::command::{Author, BulkVm, Command, Idempotency, Request};
-use epochwall_state::{Decision, State, Tables};
+use epochwall_state::{AuditNote, AuditScope, BatchItem, Decision, PlacementOutcome, State, Tables, VmEdit};
 
-/// The leader logs acknowledgements at this interval.
+/// The leader logs acknowledgements at this interval, or once there are this many.
 const ACKNOWLEDGEMENT_INTERVAL_MS: u64 = 500;
+const ACKNOWLEDGED_CHANGE_COUNT: usize = 256;
 const LARGE_POLICY_RULE_COUNT: usize = 10_000;
 
 #[derive(Parser)]
@@ -27,6 +29,12 @@ struct Options {
     /// Load the production fleet, with its groups and sets, instead of the storm's. Applies no events.
     #[arg(long = "production-fleet")]
     is_production_fleet: bool,
+    /// Use the region scenario instead of the storm.
+    #[arg(long = "region", conflicts_with = "is_production_fleet")]
+    is_region: bool,
+    /// Gather the creations in the region's largest group for this long. With 0, each is an entry.
+    #[arg(long, default_value_t = 200)]
+    batch_interval_ms: u64,
     /// Read this many bytes before each entry, as a node's other work evicts the state from the CPU's caches.
     #[arg(long, default_value_t = 0)]
     eviction_bytes: usize,
@@ -38,22 +46,49 @@ struct Options {
 struct Benchmark {
     state: State,
     eviction_buffer: Vec<u8>,
+    request_count: u64,
     durations: BTreeMap<&'static str, Vec<Duration>>,
 }
 
+fn parse_id(text: &str) -> Id {
+    text.parse().expect("the id is valid")
+}
+
 impl Benchmark {
+    /// Adds what the API adds to a client's command. The leader's own have none of it.
+    fn build_request(&mut self, command: Command) -> Request {
+        use Command::{Acknowledge, OpenSession, RecordPlacements, RetireGrant, WriteVms};
+        let scope = match &command {
+            Acknowledge { .. } | OpenSession { .. } | RecordPlacements(_) | RetireGrant { .. } | WriteVms(_) => {
+                return command.into();
+            }
+            _ => match command.get_dependency_id() {
+                Some(id) => id.get_owner().map_or(AuditScope::Cluster, |owner| AuditScope::Tenant(parse_id(owner))),
+                None if matches!(command, Command::BulkLoad { .. }) => return command.into(),
+                None => AuditScope::Vm,
+            },
+        };
+        self.request_count += 1;
+        let key =
+            u128::from_le_bytes(*compute_digest(&self.request_count.to_le_bytes()).first_chunk().expect("32 bytes"));
+        let is_tenant = matches!(command, Command::PatchPolicy { .. });
+        let (method, path, body) = ("PATCH".to_owned(), "x".repeat(32), "x".repeat(160));
+        Request {
+            author: Some(Author { name: parse_id("token"), is_tenant, unix_time_ms: self.request_count }),
+            idempotency: Some(Idempotency { key, fingerprint: 0 }),
+            audit: Some(Box::new(AuditNote { scope, method, path, body, body_size_bytes: 160 })),
+            ..command.into()
+        }
+    }
+
     /// Times decoding `command` as a request, and applying it.
     fn apply_command(&mut self, label: &'static str, command: Command) -> anyhow::Result<()> {
-        let key = u128::from_le_bytes(compute_digest(&self.state.revision.0.to_le_bytes())[..16].try_into()?);
-        let is_tenant = matches!(command, Command::PatchPolicy { .. });
-        let author = Author { name: "tenant-token".parse()?, is_tenant, unix_time_ms: self.state.revision.0 };
-        let idempotency = Some(Idempotency { key, fingerprint: 0 });
-        let entry = Request { author: Some(author), idempotency, ..command.into() }.encode();
+        let entry = self.build_request(command).encode();
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         let start = Instant::now();
-        let (result, _) = self.state.apply(Term(1), Some(Request::decode(&entry)?));
+        let (result, effects) = self.state.apply(Term(1), Some(Request::decode(&entry)?));
         self.durations.entry(label).or_default().push(start.elapsed());
-        Ok(result.map(drop)?)
+        Ok(effects.item_results.into_iter().chain([result]).try_for_each(|result| result.map(drop))?)
     }
 
     fn load_fleet(&mut self, workload: &Workload) -> anyhow::Result<()> {
@@ -96,15 +131,20 @@ impl Benchmark {
         Ok(())
     }
 
-    fn apply_events(&mut self, workload: &Workload) -> anyhow::Result<()> {
+    fn apply_events(&mut self, workload: &Workload, batch_interval_ms: u64) -> anyhow::Result<()> {
         let large_policies = workload.policies.iter().filter(|policy| policy.rules.len() >= LARGE_POLICY_RULE_COUNT);
         let large_policies: HashSet<_> = large_policies.map(|policy| &policy.id).collect();
-        let mut acknowledged_at_ms = 0;
+        let (mut acknowledged_at_ms, mut batched_at_ms, mut batch) = (0, 0, Vec::new());
         for event in &workload.events {
-            if event.time_ms >= acknowledged_at_ms + ACKNOWLEDGEMENT_INTERVAL_MS {
+            if event.time_ms >= acknowledged_at_ms + ACKNOWLEDGEMENT_INTERVAL_MS
+                || self.state.unacknowledged.len() >= ACKNOWLEDGED_CHANGE_COUNT
+            {
                 acknowledged_at_ms = event.time_ms;
-                let through = self.state.revision;
-                self.apply_command("acknowledge", Command::Acknowledge { through, except: Vec::new() })?;
+                self.acknowledge_changes()?;
+            }
+            if event.time_ms >= batched_at_ms + batch_interval_ms && !batch.is_empty() {
+                batched_at_ms = event.time_ms;
+                self.create_batch(std::mem::take(&mut batch))?;
             }
             let (id, patch) = match &event.kind {
                 EventKind::AddRules { policy, rules } => {
@@ -113,11 +153,29 @@ impl Benchmark {
                 EventKind::RemoveRules { policy, rule_ids } => {
                     (policy.clone(), RulePatch { add: RuleSet::default(), remove: rule_ids.clone() })
                 }
-                EventKind::Migrate { vm, target_host, .. } => {
-                    self.migrate_vm(vm, target_host)?;
+                EventKind::CreateVm { vm, tenant, host, policies, addresses } => {
+                    let (tenant, policies, addresses) =
+                        (Some(tenant.clone()), Some(policies.clone()), Some(addresses.clone()));
+                    let edit = Box::new(VmEdit { can_create: true, tenant, policies, addresses, ..VmEdit::default() });
+                    let creation = Command::EditVm { id: vm.clone(), edit, tenant: None };
+                    let placement =
+                        Command::PlaceVm { id: vm.clone(), host: host.clone(), expected_epoch: Epoch::ZERO };
+                    match event.label.as_str() {
+                        "create_group_vm" if batch_interval_ms > 0 => batch.push((creation, placement)),
+                        label => {
+                            self.apply_command(
+                                if label == "create_vm" { "creation" } else { "creation, large group" },
+                                creation,
+                            )?;
+                            self.apply_command("placement", placement)?;
+                        }
+                    }
                     continue;
                 }
-                other => anyhow::bail!("the storm has an unexpected event: {other:?}"),
+                kind => {
+                    self.apply_other_event(kind)?;
+                    continue;
+                }
             };
             let label = match event.label.as_str() {
                 "wide" => "wide patch",
@@ -129,19 +187,45 @@ impl Benchmark {
         Ok(())
     }
 
+    fn acknowledge_changes(&mut self) -> anyhow::Result<()> {
+        let placements = self.state.placement_outcomes.pending.keys();
+        let outcomes = placements.map(|&revision| (revision, PlacementOutcome::Ready)).collect();
+        self.apply_command("record placements", Command::RecordPlacements(outcomes))?;
+        self.apply_command("acknowledge", Command::Acknowledge { through: self.state.revision, except: Vec::new() })
+    }
+
+    /// Each of `commands` creates a VM, and places it.
+    fn create_batch(&mut self, commands: Vec<(Command, Command)>) -> anyhow::Result<()> {
+        let (creations, placements): (Vec<_>, Vec<_>) = commands.into_iter().unzip();
+        let items = creations.into_iter().filter_map(|command| BatchItem::from_request(self.build_request(command)));
+        let batch = Command::WriteVms(items.collect());
+        self.apply_command("batch of creations", batch)?;
+        placements.into_iter().try_for_each(|command| self.apply_command("placement", command))
+    }
+
+    fn apply_other_event(&mut self, kind: &EventKind) -> anyhow::Result<()> {
+        match kind {
+            EventKind::Migrate { vm, target_host, .. } => self.migrate_vm(vm, target_host),
+            EventKind::PatchAddressSet { set, add, remove } => {
+                let patch = AddressDelta { removed: remove.clone(), added: add.clone() };
+                let label = if patch.is_patchable() { "patch of a set" } else { "refresh of a set" };
+                self.apply_command(label, Command::PatchAddressSet { id: set.clone(), patch })
+            }
+            EventKind::DeleteVm { vm } => {
+                let epoch = self.state.vms[vm].latest_epoch;
+                self.apply_command("deletion", Command::DeleteVm { id: vm.clone() })?;
+                self.apply_command("retirement", Command::RetireGrant { vm: vm.clone(), epoch, handoff: None })
+            }
+            other => anyhow::bail!("the scenario has an unexpected event: {other:?}"),
+        }
+    }
+
     fn migrate_vm(&mut self, id: &Id, target: &Id) -> anyhow::Result<()> {
-        let (source_epoch, epoch) = (self.state.vms[id].latest_epoch, self.state.revision + 1);
-        [
-            Command::PrepareMigration { id: id.clone(), target: target.clone() },
-            Command::FinishMigration {
-                id: id.clone(),
-                epoch: Epoch::from_revision(epoch),
-                decision: Decision::Cutover,
-            },
-            Command::RetireGrant { vm: id.clone(), epoch: source_epoch, handoff: None },
-        ]
-        .into_iter()
-        .try_for_each(|command| self.apply_command("migration step", command))
+        let (source_epoch, epoch) = (self.state.vms[id].latest_epoch, Epoch::from_revision(self.state.revision + 1));
+        self.apply_command("migration step", Command::PrepareMigration { id: id.clone(), target: target.clone() })?;
+        let cutover = Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Cutover };
+        self.apply_command("migration step", cutover)?;
+        self.apply_command("retirement", Command::RetireGrant { vm: id.clone(), epoch: source_epoch, handoff: None })
     }
 }
 
@@ -156,13 +240,14 @@ fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let workload = match options.is_production_fleet {
         true => Workload { events: Vec::new(), ..Scenario::Production.generate_workload(&options.scenario)? },
+        false if options.is_region => Scenario::Region.generate_workload(&options.scenario)?,
         false => Scenario::Storm.generate_workload(&options.scenario)?,
     };
     let state = Tables::new(1, Duration::from_secs(5)).into();
-    let mut benchmark = Benchmark { state, eviction_buffer: Vec::new(), durations: BTreeMap::new() };
+    let mut benchmark = Benchmark { state, eviction_buffer: Vec::new(), request_count: 0, durations: BTreeMap::new() };
     benchmark.load_fleet(&workload)?;
     benchmark.eviction_buffer = vec![1; options.eviction_bytes];
-    benchmark.apply_events(&workload)?;
+    benchmark.apply_events(&workload, options.batch_interval_ms)?;
     println!("{:<22} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
     for (label, durations) in &mut benchmark.durations {
         durations.sort_unstable();

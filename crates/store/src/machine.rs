@@ -120,8 +120,12 @@ impl Machine {
         self.consensus.get_or_init(|| consensus);
     }
 
+    pub(crate) fn get_feature_level(&self) -> u32 {
+        self.feature_level.load(Ordering::Acquire)
+    }
+
     pub(crate) fn encode_request(&self, request: &Request) -> Bytes {
-        request.encode_at_level(self.feature_level.load(Ordering::Acquire))
+        request.encode_at_level(self.get_feature_level())
     }
 
     /// Passes an event to the state machine, and carries out what it decides.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Context;
 
 use epochwall_consensus::{MAX_UNCOMMITTED_WEIGHT, MIN_TERM_INTERVAL, ProposeError};
-use epochwall_protocol::feature_level::LEVEL_3;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::lineage::{MICROSECONDS_PER_REVISION, TERM_STRIDE};
 use epochwall_state::ItemResults;
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
@@ -62,6 +62,12 @@ impl Store {
         // Below feature level 4, the entry could not carry the requirement.
         if let Some(level) = *request.required_level {
             self.read_leader(|_, state, _| state.check_fleet_level(level))?.map_err(StoreError::Refused)?;
+        }
+        // Nor could it carry this condition.
+        if let actual @ ..LEVEL_4 = self.0.machine.get_feature_level()
+            && request.expected_spec_version.is_some()
+        {
+            return Err(Refusal::StoreNotUpgraded { required: LEVEL_4, actual }.into());
         }
         // The API relies on this level, also for data of release 0.2 whose level waits for an absent voter.
         request.feature_level = request.feature_level.max(LEVEL_3);

@@ -23,14 +23,14 @@ use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::jobs::Cancellation;
 use crate::openapi::ChangeResponses;
-use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
+use crate::parameters::{ExpectedVersion, Paging, PathId, SpecVersionQuery, WaitQuery, parse_query};
 use crate::write::Completion;
 
 /// The version of a VM with more references is computed on a job thread, and charged to the tenant.
 const INLINE_REFERENCE_LIMIT: usize = 256;
 
 /// Creates a VM or replaces its specification. An omitted `operator_policies` keeps its value.
-#[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let edit = convert_patch(call.parse_body::<VmSpec>().await?.into())?;
@@ -41,14 +41,14 @@ pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Resul
 }
 
 /// Changes only the given fields of an existing VM.
-#[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     request_body = VmPatch, responses(ChangeResponses))]
 pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
 }
 
 /// Removes, adds or changes single additional NICs of an existing VM, together with other fields of the VM.
-#[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     request_body = NicPatch, responses(ChangeResponses))]
 pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
@@ -118,7 +118,7 @@ fn check_operator_policies(call: &Call, edit: &VmEdit) -> Result<()> {
     delete,
     path = "/v1/vms/{id}",
     tag = "vms",
-    params(PathId, WaitQuery, ExpectedVersion),
+    params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     responses(ChangeResponses)
 )]
 pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -266,6 +266,7 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revi
         epoch: placement.map_or(0, |grant| grant.epoch.0),
         latest_epoch: vm.latest_epoch.0,
         version: version.0,
+        spec_version: Some(vm.spec_version.0),
         migration: vm.get_open_migration().map(|migration| Migration {
             source: get_host_id(migration.source),
             target: get_host_id(migration.target),

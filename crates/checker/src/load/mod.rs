@@ -90,6 +90,8 @@ pub struct Load {
     creation_permits: Semaphore,
     placed_vm_count: AtomicUsize,
     moving_gate_count: AtomicU32,
+    /// Each notification makes one paused driver write its VM at once.
+    burst_started: Notify,
     /// Set when the load stops. Everything must have completed by then.
     recovery_deadline: OnceLock<Instant>,
     stopped: Notify,
@@ -171,6 +173,7 @@ impl Load {
             creation_permits: Semaphore::new(MAX_CONCURRENT_CREATIONS),
             placed_vm_count: AtomicUsize::new(0),
             moving_gate_count: AtomicU32::new(0),
+            burst_started: Notify::new(),
             tenant,
             settings,
             recovery_deadline: OnceLock::new(),
@@ -206,6 +209,7 @@ impl Load {
             for index in 0..self.stores.len() {
                 observers.spawn(reads::read_continuously(self.clone(), index));
             }
+            writers.spawn(vms::start_bursts(self.clone()));
             writers.spawn(late_attempts::send_late_attempts(self.clone()));
             observers.spawn(probation::record_probations(self.clone()));
             observers.spawn(self.clone().record_timer_delays());

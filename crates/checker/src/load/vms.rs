@@ -21,6 +21,8 @@ use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write
 const ACTIONS_PER_SECOND: u32 = 50;
 const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
 const MEAN_PRECOPY_TIME: Duration = Duration::from_millis(150);
+const MEAN_BURST_INTERVAL: Duration = Duration::from_secs(3);
+const BURST_VM_COUNT: usize = 12;
 const RECENT_HOST_COUNT: usize = 4;
 /// The pause between probes while a gate moves. It doubles after each.
 const FIRST_HANDOFF_PROBE_DELAY: Duration = Duration::from_millis(1);
@@ -35,6 +37,14 @@ struct Driver<'a> {
     address: Option<IpAddr>,
     random: StdRng,
     confirmations: JoinSet<()>,
+}
+
+/// Makes several drivers write at the same instant, so that the store puts their writes into batches.
+pub async fn start_bursts(load: Arc<Load>) {
+    let mut random = load.create_random("bursts", 0);
+    while load.pause(MEAN_BURST_INTERVAL, &mut random).await {
+        (0..BURST_VM_COUNT).for_each(|_| load.burst_started.notify_one());
+    }
 }
 
 pub async fn drive_vm(load: Arc<Load>, index: usize) {
@@ -65,8 +75,15 @@ pub async fn drive_vm(load: Arc<Load>, index: usize) {
             }
             continue;
         }
-        if load.pause_until_notified(interval, &vm.alarm, &mut driver.random).await {
-            driver.change_vm(&placed_vm).await;
+        let is_in_burst = tokio::select! {
+            is_running = load.pause_until_notified(interval, &vm.alarm, &mut driver.random) => is_running.then_some(false),
+            () = load.burst_started.notified() => Some(true),
+        };
+        match is_in_burst {
+            Some(true) if driver.random.random_bool(0.15) => driver.change_rules(Operation::DeleteVm).await,
+            Some(true) => driver.put_vm().await,
+            Some(false) => driver.change_vm(&placed_vm).await,
+            None => {}
         }
         while driver.confirmations.try_join_next().is_some() {}
     }

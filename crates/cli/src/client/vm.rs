@@ -38,7 +38,7 @@ pub enum VmCommand {
         #[command(flatten)]
         fields: SpecArgs,
         #[command(flatten)]
-        wait: WaitArgs,
+        write: WriteArgs,
     },
     /// Show a VM
     Get { vm: Id },
@@ -75,7 +75,7 @@ pub enum VmCommand {
     Delete {
         vm: Id,
         #[command(flatten)]
-        wait: WaitArgs,
+        write: WriteArgs,
     },
     /// Show what the VM's port does with the first packet of a connection, and why
     #[command(after_help = "Example:\n  epochwall vm explain web-1 --source 203.0.113.9 --destination 10.0.0.5 \
@@ -85,6 +85,27 @@ pub enum VmCommand {
     Drops { vm: Id },
     /// Show whether the port of each of a VM's NICs passes frames, and why not
     Ports { vm: Id },
+}
+
+#[derive(Args)]
+pub struct WriteArgs {
+    /// Change nothing unless the VM still has this spec version, from `vm get`
+    #[arg(long, value_name = "VERSION")]
+    if_spec_version: Option<u64>,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+impl WriteArgs {
+    async fn submit(
+        &self,
+        context: &Context,
+        write: impl AsyncFn(&WriteOptions) -> Result<Change, ClientError>,
+    ) -> Result<Change> {
+        let add_condition =
+            |options: &WriteOptions| WriteOptions { if_spec_version: self.if_spec_version, ..options.clone() };
+        self.wait.submit(context, None, async |options| write(&add_condition(options)).await).await
+    }
 }
 
 #[derive(Args)]
@@ -241,8 +262,8 @@ impl VmCommand {
                     None => context.print(&change, |_| format!("{vm}: created")),
                 }
             }
-            Self::Update { vm, fields, wait } => {
-                let change = update_vm(context, &vm, fields, &wait).await?;
+            Self::Update { vm, fields, write } => {
+                let change = update_vm(context, &vm, fields, &write).await?;
                 context.print(&change, |change| format!("{vm}: {}", format_change(change)))
             }
             Self::Get { vm } if context.is_json => context.print(&client.get_vm(&vm).await?, |_| String::new()),
@@ -268,8 +289,8 @@ impl VmCommand {
                 place_vm(context, &vm, Placement { host, expected_epoch }).await
             }
             Self::Migrate(arguments) => arguments.run(context).await,
-            Self::Delete { vm, wait } => {
-                let change = wait.submit(context, None, async |options| client.delete_vm(&vm, options).await).await?;
+            Self::Delete { vm, write } => {
+                let change = write.submit(context, async |options| client.delete_vm(&vm, options).await).await?;
                 context.print(&change, |change| format!("{vm}: deleted; {}", format_change(change)))
             }
             Self::Drops { vm } => context.print(&client.get_vm_drops(&vm).await?, super::traffic::format_traffic),
@@ -300,14 +321,14 @@ async fn check_host(context: &Context, host: &Id) -> Result<(), ClientError> {
     Err(ClientError::Problem(Box::new(Problem { status: 409, detail, ..Problem::default() })))
 }
 
-/// Sends only the given fields, which needs no condition.
-async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
+/// Sends only the given fields, so it overwrites no concurrent change of another.
+async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, write: &WriteArgs) -> Result<Change> {
     let client = &context.client;
     let patch = fields.build_nic_patch();
     if patch.nic.is_none() && patch.remove.is_empty() {
-        return wait.submit(context, None, async |options| client.patch_vm(vm, &patch.patch, options).await).await;
+        return write.submit(context, async |options| client.patch_vm(vm, &patch.patch, options).await).await;
     }
-    let result = wait.submit(context, None, async |options| client.patch_nics(vm, &patch, options).await).await;
+    let result = write.submit(context, async |options| client.patch_nics(vm, &patch, options).await).await;
     let error = result.as_ref().err().filter(|error| !error.is::<UnconfirmedChange>());
     let problem = error.and_then(|error| error.downcast_ref::<ClientError>()?.get_problem());
     match problem.map(|problem| (problem.get_code(), problem)) {
@@ -365,6 +386,7 @@ fn format_vm(details @ VmWithPorts { vm, .. }: &VmWithPorts) -> String {
         ("Epoch", vm.epoch.to_string()),
         ("Latest epoch", vm.latest_epoch.to_string()),
         ("Version", vm.version.to_string()),
+        ("Spec version", format_optional(vm.spec_version)),
         ("Operator policies", format_list(&vm.operator_policies)),
         ("Policies", format_list(&vm.policies)),
         ("MAC", format_optional(vm.mac)),

@@ -210,6 +210,9 @@ pub struct Vm {
     pub latest_epoch: u64,
     /// The revision of the last change to the specification or to an attached policy. It is also the `ETag`.
     pub version: u64,
+    /// The revision of the last change to the specification alone. A store of release 0.3 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spec_version: Option<u64>,
     /// The migration that awaits its cutover or abort.
     pub migration: Option<Migration>,
     /// Set shortly after a cutover.

@@ -19,7 +19,7 @@ fn create_rule_with(port: u16, fields: Value) -> Value {
 
 impl TestCluster {
     /// Returns whether `host` forwards an inbound TCP packet from `source` to `port` of `vm`, which has no addresses.
-    fn is_forwarded_from(&self, host: &str, vm: &str, source: [u8; 4], port: u16) -> bool {
+    pub fn is_forwarded_from(&self, host: &str, vm: &str, source: [u8; 4], port: u16) -> bool {
         let header = create_tcp_header((source, 50_000), ([10, 0, 0, 5], port));
         RUNTIME.block_on(async {
             let prober = Prober::new(self.get_manifest()).await.unwrap();

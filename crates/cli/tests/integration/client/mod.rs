@@ -4,6 +4,7 @@ mod access;
 mod address_sets;
 mod audit;
 mod backups;
+mod batches;
 mod blocked_output;
 mod certificates;
 mod closed_output;
