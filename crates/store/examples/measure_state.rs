@@ -127,6 +127,10 @@ impl Benchmark {
                 BulkVm { id: vm.id.clone(), spec, host: Some(vm.host.clone()) }
             });
             self.apply_command("load 5,000 VMs", Command::BulkLoad { policies: Vec::new(), vms: vms.collect() })?;
+            self.apply_command(
+                "acknowledge a load",
+                Command::Acknowledge { through: self.state.revision, except: Vec::new() },
+            )?;
         }
         Ok(())
     }
@@ -245,7 +249,7 @@ fn main() -> anyhow::Result<()> {
     };
     let state = Tables::new(1, Duration::from_secs(5)).into();
     let mut benchmark = Benchmark { state, eviction_buffer: Vec::new(), request_count: 0, durations: BTreeMap::new() };
-    benchmark.load_fleet(&workload)?;
+    time_step("load", || benchmark.load_fleet(&workload))?;
     benchmark.eviction_buffer = vec![1; options.eviction_bytes];
     benchmark.apply_events(&workload, options.batch_interval_ms)?;
     println!("{:<22} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
