@@ -52,6 +52,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Fair fetches and builds on a host](build-scheduling.md)
 - [A relay's threads](relay-threads.md)
 - [Distribution under load: what collapsed, and what each fix gained](distribution-under-load.md)
+- [The leader's pipeline and its shards](leader-pipeline.md)
 - [Keeping leases under overload](overload.md)
 - [One host that floods its relay](agent-floods.md)
 - [The CPU time of one update in an agent](agent-update-cost.md)

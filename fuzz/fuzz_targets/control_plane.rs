@@ -14,7 +14,8 @@ use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 use epochwall_state::command::{Command, Request};
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::LeaderConfig;
-use epochwall_store_core::{StoreAction, StoreNode};
+use epochwall_store_core::shard::ShardCount;
+use epochwall_store_core::{StoreAction, ShardedNode};
 
 const HISTORY: HistoryId = 1;
 const TERM: Term = Term(1);
@@ -33,7 +34,7 @@ enum Event {
 }
 
 struct Cluster {
-    store: StoreNode,
+    store: ShardedNode,
     relay: Relay,
     now: Time,
 }
@@ -53,7 +54,7 @@ impl Cluster {
         let config = RelayConfig { location: create_location("r"), capacity: 10, body_cache_limit_bytes: 1 << 10 };
         let mut relay = Relay::new(config);
         relay.handle_store_link_opened(RELAY_LINK, create_id("store"), now);
-        let mut store = StoreNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32] }, 1 << 12);
+        let mut store = ShardedNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32], shard_count: ShardCount::from_limit(2) }, 1 << 12);
         store.restore_state(State::from(Tables::new(HISTORY, Duration::from_secs(5))));
         store.handle_raft_status(Some(TERM), Vec::new(), now);
         store.handle_relay_link_opened(RELAY_LINK, create_id("r"), false, now);

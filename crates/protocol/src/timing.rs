@@ -36,8 +36,6 @@ pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
 /// Allows 10,000 effects per second to be sent again to hosts that are late, and half a second's worth at once.
 pub const RETRANSMISSION_COST: Duration = Duration::from_micros(100);
 pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
-/// Tenants' writes are refused while many hosts have yet to receive changes of this age.
-pub const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 /// Busy tenants' writes are limited while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
 pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);

@@ -41,10 +41,13 @@ pub struct EntryEffects {
     size_bytes: usize,
 }
 
+/// The entries that have effects, oldest first. The log and each shard have a list of the same entries.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecentEntries(VecDeque<(Revision, Arc<EntryEffects>)>);
+
 #[derive(Clone, Debug)]
 pub struct EffectLog {
-    /// Oldest first.
-    entries: VecDeque<EntryEffects>,
+    entries: RecentEntries,
     /// The revision of each host's last effect, or an upper bound of it.
     last_revisions: Vec<Revision>,
     /// Every effect after this revision is in `entries`.
@@ -56,7 +59,8 @@ pub struct EffectLog {
 impl EffectLog {
     pub fn new(state: &State, limit_bytes: usize) -> Self {
         let last_revisions = vec![state.revision; state.hosts.len()];
-        Self { entries: VecDeque::new(), last_revisions, start_revision: state.revision, size_bytes: 0, limit_bytes }
+        let entries = RecentEntries::default();
+        Self { entries, last_revisions, start_revision: state.revision, size_bytes: 0, limit_bytes }
     }
 
     /// Records what the entry that `state` has just applied means to each host that has a session.
@@ -99,13 +103,13 @@ impl EffectLog {
         positions.sort();
         let size_bytes = effects.iter().map(estimate_size_bytes).sum::<usize>() + size_of_val(&positions[..]);
         while self.size_bytes + size_bytes > self.limit_bytes
-            && let Some(oldest) = self.entries.pop_front()
+            && let Some((_, oldest)) = self.entries.0.pop_front()
         {
             self.size_bytes -= oldest.size_bytes;
             self.start_revision = oldest.revision;
         }
         self.size_bytes += size_bytes;
-        self.entries.push_back(EntryEffects { revision, effects, omitted_hosts, positions, size_bytes });
+        self.entries.push_entry(Arc::new(EntryEffects { revision, effects, omitted_hosts, positions, size_bytes }));
     }
 
     pub fn get_last_revision(&self, host: HostIndex) -> Revision {
@@ -117,26 +121,58 @@ impl EffectLog {
     }
 
     pub fn find_entry(&self, revision: Revision) -> Option<&EntryEffects> {
-        let index = self.entries.binary_search_by_key(&revision, |entry| entry.revision).ok()?;
-        Some(&self.entries[index])
+        self.entries.find_entry(revision)
+    }
+
+    /// Returns the newest entry if it has `revision`.
+    pub(crate) fn find_last_entry(&self, revision: Revision) -> Option<&Arc<EntryEffects>> {
+        self.entries.0.back().filter(|(last, _)| *last == revision).map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn copy_entries(&self) -> RecentEntries {
+        self.entries.clone()
     }
 
     /// Returns the host's effects after `received`, oldest first, or `None` if the host needs its whole state.
     pub fn list_effects_after(&self, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
-        self.list_chain(host, received, CHAIN_LENGTH_LIMIT)
+        self.entries.list_effects(host, received, self.get_last_revision(host))
     }
 
     /// Returns the oldest [`CHAIN_LENGTH_LIMIT`] of the host's effects after `received`, and the size in bytes of them all.
     pub fn list_backlog(&self, host: HostIndex, received: Revision) -> Option<(Vec<ChainedEffect>, usize)> {
-        let mut chain = self.list_chain(host, received, BACKLOG_LENGTH_LIMIT)?;
+        let mut chain = self.entries.list_chain(host, received, self.get_last_revision(host), BACKLOG_LENGTH_LIMIT)?;
         let size_bytes = chain.iter().map(|link| link.effect.estimate_size_bytes()).sum();
         chain.truncate(CHAIN_LENGTH_LIMIT);
         Some((chain, size_bytes))
     }
+}
 
-    fn list_chain(&self, host: HostIndex, received: Revision, length_limit: usize) -> Option<Vec<ChainedEffect>> {
-        let mut chain = Vec::new();
-        let mut revision = self.get_last_revision(host);
+impl RecentEntries {
+    pub fn push_entry(&mut self, entry: Arc<EntryEffects>) {
+        self.0.push_back((entry.revision, entry));
+    }
+
+    pub fn remove_entries_through(&mut self, revision: Revision) {
+        while self.0.pop_front_if(|(oldest, _)| *oldest <= revision).is_some() {}
+    }
+
+    /// Like [`EffectLog::list_effects_after`], for a host whose last effect is at `last`.
+    pub fn list_effects(&self, host: HostIndex, received: Revision, last: Revision) -> Option<Vec<ChainedEffect>> {
+        self.list_chain(host, received, last, CHAIN_LENGTH_LIMIT)
+    }
+
+    fn find_entry(&self, revision: Revision) -> Option<&EntryEffects> {
+        Some(&self.0[self.0.binary_search_by_key(&revision, |(other, _)| *other).ok()?].1)
+    }
+
+    fn list_chain(
+        &self,
+        host: HostIndex,
+        received: Revision,
+        last: Revision,
+        length_limit: usize,
+    ) -> Option<Vec<ChainedEffect>> {
+        let (mut chain, mut revision) = (Vec::new(), last);
         while revision > received {
             let link = self.find_entry(revision)?.find_effect(host).filter(|_| chain.len() < length_limit)?;
             revision = link.previous;
@@ -148,6 +184,10 @@ impl EffectLog {
 }
 
 impl EntryEffects {
+    pub fn count_hosts(&self) -> usize {
+        self.effects.iter().map(|addressed| addressed.hosts.len()).sum()
+    }
+
     pub fn list_hosts(&self) -> impl Iterator<Item = HostIndex> {
         self.effects.iter().flat_map(|addressed| &addressed.hosts).map(|&(host, _)| host)
     }

@@ -7,10 +7,14 @@ mod acknowledged_revisions;
 mod audiences;
 mod bodies;
 mod effect_log;
+mod host_routes;
 mod host_states;
 pub mod leader;
 mod reach;
 mod relay_links;
+mod relay_queues;
+pub mod shard;
+mod sharded_node;
 mod views;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +26,8 @@ pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub(crate) use self::host_states::HostStateBuilder;
 pub use self::reach::Reach;
 pub use self::relay_links::RelayLinks;
+pub use self::relay_queues::RelayQueues;
+pub use self::sharded_node::ShardedNode;
 pub(crate) use self::views::may_state_exceed;
 use epochwall_lease::{
     LeaseCommand, LeaseTable, STATUS_TIMEOUT, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
@@ -33,7 +39,9 @@ use epochwall_protocol::{HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{Garbage, ItemResults, State};
 
-use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
+use crate::leader::{Leader, LeaderConfig, LeaderView, Resolution, WatchId};
+use crate::shard::messages::{Generation, ShardCommand};
+use crate::shard::{ShardIndex, ShardReader, ToLeader, ToShard};
 
 /// Further fetches of entries that this node has not applied are dropped. Their relays ask another node.
 const WAITING_FETCH_LIMIT: usize = 1024;
@@ -69,6 +77,8 @@ pub enum StoreAction {
     LogRefusedSession(epochwall_state::command::Refusal),
     SendToRelay(LinkId, StoreToRelay),
     SendToWitness(LinkId, StoreToWitness),
+    /// Pass this to that shard, in order, once every earlier message to a relay precedes what the shard may then deliver.
+    SendToShard(ShardIndex, ToShard),
     /// Send the relay the result of [`BodyJob::build_message`], in any order and at low priority.
     ServeBody(LinkId, BodyJob),
     /// Append this to the log. The result is not needed.
@@ -107,6 +117,8 @@ pub struct StoreNode {
     /// `None` until the first snapshot is restored.
     replica: Option<Replica>,
     leader: Option<Leader>,
+    /// That of the last leader.
+    generation: Generation,
     /// The term of the last entry that was applied.
     applied_term: Term,
     /// The era of Raft's term, as of the last entry or snapshot.
@@ -140,6 +152,7 @@ impl StoreNode {
             effect_log_limit_bytes,
             replica: None,
             leader: None,
+            generation: 0,
             applied_term: Term::ZERO,
             raft_era: 0,
             committed_revision: Revision::ZERO,
@@ -169,6 +182,10 @@ impl StoreNode {
         self.leader.as_ref().zip(self.replica.as_ref())
     }
 
+    pub fn view_leader<'a>(&'a self, reader: &'a dyn ShardReader) -> Option<(LeaderView<'a>, &'a Replica)> {
+        self.get_leader().map(|(leader, replica)| (LeaderView { leader, reader }, replica))
+    }
+
     pub fn get_leader_mut(&mut self) -> Option<(&mut Leader, &Replica)> {
         self.leader.as_mut().zip(self.replica.as_ref())
     }
@@ -181,8 +198,8 @@ impl StoreNode {
         }
     }
 
-    pub fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
-        self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action(now))
+    pub fn poll_action(&mut self) -> Option<StoreAction> {
+        self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action())
     }
 
     /// See [`Leader::has_embedded_capacity`]. False on a follower, which does not know the relays' capacities.
@@ -288,7 +305,7 @@ impl StoreNode {
         }
         if replica.state.history != history {
             replica.effects = EffectLog::new(&replica.state, self.effect_log_limit_bytes);
-            self.actions.extend(self.leader.take().map(|_| StoreAction::CancelWatches));
+            self.actions.extend(self.leader.take().into_iter().flat_map(|_| list_stop_actions(&self.config)));
         }
         replica.effects.record_entry(&replica.state, &changed, || replica.acknowledged.list_ages(&replica.state, now));
         if let Some(leader) = &mut self.leader {
@@ -331,26 +348,29 @@ impl StoreNode {
     pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
         self.relays.remove_link(link);
         self.witnesses.remove(&link);
-        if let Some((leader, replica)) = self.get_leader_mut() {
-            leader.handle_link_closed(replica, link, now);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_link_closed(link, now);
+        }
+    }
+
+    pub fn handle_shard_message(&mut self, message: ToLeader, now: Time) {
+        if let (Some(leader), Some(replica)) = (&mut self.leader, &self.replica) {
+            leader.handle_shard_message(replica, message, &self.voters, now);
         }
     }
 
     pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToStore, now: Time) {
+        if message.is_answer() {
+            self.relays.record_answer(link, now);
+        }
         let Some(relay) = self.relays.find_link(link) else { return };
         match (message, self.leader.as_mut().zip(self.replica.as_ref())) {
-            (RelayToStore::Pong { best_store }, _) => {
-                self.relays.record_answer(link, now);
-                self.relays.record_pong(link, best_store);
-            }
+            (RelayToStore::Pong { best_store }, _) => self.relays.record_pong(link, best_store),
             (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key, now + APPLY_WAIT_TIMEOUT),
             (RelayToStore::Hello(hello), Some((leader, replica))) => {
                 leader.handle_hello(replica, link, (relay.id.clone(), relay.is_embedded), hello, now);
             }
             (RelayToStore::Hosts(batch), Some((leader, replica))) => {
-                if !batch.confirmations.is_empty() {
-                    self.relays.record_answer(link, now);
-                }
                 leader.handle_host_batch(replica, link, batch, now);
             }
             (RelayToStore::Position(position), Some((leader, replica))) => {
@@ -421,7 +441,8 @@ impl StoreNode {
     fn start_leading(&mut self, now: Time) {
         let Some(replica) = self.replica.as_ref().filter(|_| self.leader.is_none()) else { return };
         if self.elected_term == Some(self.applied_term) {
-            let leader = self.leader.insert(Leader::new(self.config, self.applied_term, &replica.state, now));
+            self.generation += 1;
+            let leader = self.leader.insert(Leader::new(self.config, self.applied_term, self.generation, replica, now));
             leader.verification.history_started_at = self.history_started_at;
             leader.inherit_probations(&self.probation_times);
             self.relays.list_links().for_each(|link| leader.announce_leadership(&replica.state, link));
@@ -430,7 +451,12 @@ impl StoreNode {
 
     fn stop_leading(&mut self) {
         if self.leader.take().is_some() {
-            self.actions.push_back(StoreAction::CancelWatches);
+            self.actions.extend(list_stop_actions(&self.config));
         }
     }
+}
+
+fn list_stop_actions(config: &LeaderConfig) -> impl Iterator<Item = StoreAction> + use<> {
+    let stops = (0..config.shard_count.get()).map(|shard| StoreAction::SendToShard(shard, ToShard(ShardCommand::Stop)));
+    stops.chain([StoreAction::CancelWatches])
 }

@@ -103,12 +103,12 @@ impl Store {
     }
 
     pub fn get_reach(&self) -> Reach {
-        self.0.machine.core.lock().node.get_reach()
+        self.0.machine.core.read().node.get_reach()
     }
 
     /// Returns whether a successor with `reach` is no less able than this leader to get changes acknowledged.
     fn is_reach_acceptable(&self, reach: Reach) -> bool {
-        let node = &self.0.machine.core.lock().node;
+        let node = &self.0.machine.core.read().node;
         reach.is_at_least(node.get_reach(), node.has_embedded_capacity())
     }
 

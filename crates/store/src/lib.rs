@@ -4,6 +4,7 @@
 
 mod api_certificates;
 mod chunk_pacer;
+mod coordinator;
 mod feature_level;
 mod history;
 mod links;
@@ -15,8 +16,12 @@ mod renewals;
 mod requests;
 mod staging;
 mod submission;
+mod summary;
+mod threads;
 mod uploads;
 mod voters;
+mod watches;
+mod workers;
 mod write_holds;
 
 use std::net::SocketAddr;
@@ -31,6 +36,7 @@ use epochwall_protocol::lineage::Continuity;
 use epochwall_relay::RelayNode;
 use epochwall_state::Token;
 use epochwall_store_core::leader::LeaderConfig;
+use epochwall_store_core::shard::ShardCount;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;
@@ -40,6 +46,15 @@ pub use self::history::{RestoreOptions, create_tables, read_stopped_node, read_s
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
 pub use self::write_holds::WriteHold;
+
+/// See journal/leader-pipeline.md.
+const CORES_PER_SHARD: usize = 8;
+const SHARD_LIMIT: usize = 4;
+
+fn choose_shard_count() -> ShardCount {
+    let core_count = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
+    ShardCount::from_limit((core_count / CORES_PER_SHARD).min(SHARD_LIMIT))
+}
 
 pub struct StoreConfig {
     pub consensus: ConsensusConfig,
@@ -93,14 +108,16 @@ impl Store {
             record_path: Some(config.consensus.get_runtime_directory().join(record_name)),
         };
         let witness = WitnessNode::start(witness_config, endpoint.clone())?;
-        let machine = Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() }, endpoint.clone())?;
+        let machine = Machine::new(
+            LeaderConfig { fencer: config.fencer, secret: rand::random(), shard_count: choose_shard_count() },
+            endpoint.clone(),
+        )?;
         let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
         let consensus =
             Consensus::start(config.consensus, endpoint.clone(), address, peers, api_url, machine.clone()).await?;
         machine.attach_consensus(consensus.clone());
         let mut registry = Registry::with_prefix("epochwall");
         consensus.register_metrics(&mut registry);
-        tokio::spawn(machine.clone().run_timer());
         let store = Self(Arc::new(Shared {
             id: endpoint.get_identity().id,
             machine,
@@ -125,9 +142,8 @@ impl Store {
     pub fn accept_link(&self, link: Link) {
         match link.service {
             name if name == services::AGENT.name => self.0.relay.accept_link(link),
-            name if name == services::STORE.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
-            name if name == services::WITNESS_FEED.name => {
-                drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
+            name if [services::STORE.name, services::WITNESS_FEED.name].contains(&name) => {
+                self.0.machine.accept_link(link)
             }
             name if [services::RENEWAL.name, services::LOST_RENEWAL.name].contains(&name) => {
                 drop(tokio::spawn(self.clone().serve_renewals(link)))

@@ -1,56 +1,116 @@
-//! Reads the links from relays and witnesses.
+//! Reads the links from relays and witnesses, on their workers' threads.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_protocol::messages::SetKind;
+use az::SaturatingAs;
+use epochwall_clock::read_authority_clock;
+use epochwall_protocol::messages::{RelayToStore, SetKind};
+use epochwall_protocol::timing::RELAY_PING_INTERVAL;
 use epochwall_protocol::{LinkId, Time};
-use epochwall_store_core::StoreNode;
-use epochwall_transport::{Link, Role};
+use epochwall_store_core::shard::ToShard;
+use epochwall_transport::{Link, Receiver, Role, decode, services};
 use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Machine;
+use crate::coordinator::Input;
+use crate::workers::WorkerInput;
 
 /// A relay resets its backoff after each handshake, so it would repeat a closed link about 40 times per second.
 const REFUSAL_DELAY: Duration = Duration::from_secs(5);
+/// A link is not read while its messages in one queue have this size, so a peer cannot fill the memory or the queue.
+const QUEUE_LIMIT_BYTES: u32 = 256 << 10;
+/// What a message counts for besides its encoding.
+const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// Limits the messages of one link that wait in one queue.
+struct QueueShare(Arc<Semaphore>);
+
+impl QueueShare {
+    fn new() -> Self {
+        Self(Arc::new(Semaphore::new(QUEUE_LIMIT_BYTES as usize)))
+    }
+
+    async fn acquire_permit(&self, size_bytes: usize) -> OwnedSemaphorePermit {
+        let count = QUEUE_LIMIT_BYTES.min((size_bytes + MESSAGE_OVERHEAD_BYTES).saturating_as::<u32>());
+        self.0.clone().acquire_many_owned(count).await.expect("the semaphore is never closed")
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.available_permits() == QUEUE_LIMIT_BYTES as usize
+    }
+}
+
+/// Returns the next message and its size, or `None` once the link has failed.
+async fn receive_message<M: DeserializeOwned>(receiver: &mut Receiver) -> Option<(M, usize)> {
+    let encoded = receiver.receive_encoded().await.ok()?;
+    Some((decode(&encoded).ok()?, encoded.len()))
+}
 
 impl Machine {
-    pub(crate) async fn serve_relay(self: Arc<Self>, link: Link) {
-        if !link.sender.carries_extensions() && self.core.lock().requires_extensions() {
-            tracing::error!(relay = %link.peer.id, "refused a relay that lacks features in use; upgrade it");
+    /// Has the workers poll the sockets of later links.
+    pub(crate) fn assign_link_runtimes(&self) {
+        for service in [services::STORE, services::WITNESS_FEED] {
+            self.endpoint.set_service_runtimes(service, self.workers.list_runtimes());
+        }
+    }
+
+    /// Takes a link from a relay or a witness.
+    pub(crate) fn accept_link(self: &Arc<Self>, link: Link) {
+        let (machine, index) = (self.clone(), link.runtime_index);
+        let id = self.workers.create_link_id(self.allocate_id(), index);
+        // Encrypting a large body must not delay the worker's effects.
+        link.sender.set_flush_runtime(self.runtime.clone());
+        self.workers.get_runtime(index).spawn(async move {
+            machine.workers.send_input(index, WorkerInput::SetLink(id, Some(link.sender.clone())));
+            match link.service == services::STORE.name {
+                true => machine.serve_relay(id, link).await,
+                false => machine.serve_witness(id, link).await,
+            }
+            machine.workers.send_input(index, WorkerInput::SetLink(id, None));
+            machine.send_input(Input::LinkClosed(id));
+        });
+    }
+
+    async fn serve_relay(&self, link: LinkId, Link { peer, sender, mut receiver, .. }: Link) {
+        if !sender.carries_extensions() && self.summary.read().requires_extensions {
+            tracing::error!(relay = %peer.id, "refused a relay that lacks features in use; upgrade it");
             return tokio::time::sleep(REFUSAL_DELAY).await;
         }
-        let (id, is_embedded) = (link.peer.id.clone(), link.peer.role == Role::Store);
-        let open_link = |node: &mut StoreNode, link, now| node.handle_relay_link_opened(link, id, is_embedded, now);
-        self.serve_link(link, open_link, StoreNode::handle_relay_message).await;
-    }
-
-    pub(crate) async fn serve_witness(self: Arc<Self>, link: Link) {
-        let id = link.peer.id.clone();
-        let kind = if link.peer.role == Role::Store { SetKind::Store } else { SetKind::Dedicated };
-        let open_link = |node: &mut StoreNode, link, _| node.handle_witness_link_opened(link, id, kind);
-        self.serve_link(link, open_link, |node, link, message, now| node.handle_witness_message(link, &message, now))
-            .await;
-    }
-
-    async fn serve_link<M: DeserializeOwned>(
-        &self,
-        Link { sender, mut receiver, .. }: Link,
-        open_link: impl FnOnce(&mut StoreNode, LinkId, Time),
-        handle_message: impl Fn(&mut StoreNode, LinkId, M, Time),
-    ) {
-        let link = self.update(|core, now| {
-            let link = core.allocate_id();
-            core.senders.insert(link, sender);
-            open_link(&mut core.node, link, now);
-            link
-        });
-        while let Ok(message) = receiver.receive().await {
-            self.update(|core, now| handle_message(&mut core.node, link, message, now));
+        self.send_input(Input::RelayOpened { link, id: peer.id, is_embedded: peer.role == Role::Store, sender });
+        let (coordinator_share, shard_share, mut answered_at) = (QueueShare::new(), QueueShare::new(), Time::ZERO);
+        while let Some((message, size_bytes)) = receive_message(&mut receiver).await {
+            let now = read_authority_clock();
+            match message {
+                // Confirmations also show the coordinator that the relay works, while its pongs are late.
+                RelayToStore::Hosts(batch)
+                    if batch.events.is_empty()
+                        && coordinator_share.is_empty()
+                        && now < answered_at + RELAY_PING_INTERVAL =>
+                {
+                    let permit = Arc::new(shard_share.acquire_permit(size_bytes).await);
+                    let message = ToShard::from_confirmations(link, batch);
+                    for index in 0..self.workers.get_count() {
+                        self.workers.send_input(index, WorkerInput::FromRelay(message.clone(), permit.clone()));
+                    }
+                }
+                message => {
+                    if message.is_answer() {
+                        answered_at = now;
+                    }
+                    self.send_input(Input::Relay(link, message, coordinator_share.acquire_permit(size_bytes).await));
+                }
+            }
         }
-        self.update(|core, now| {
-            core.senders.remove(&link);
-            core.node.handle_link_closed(link, now);
-        });
+    }
+
+    async fn serve_witness(&self, link: LinkId, Link { peer, mut receiver, .. }: Link) {
+        let kind = if peer.role == Role::Store { SetKind::Store } else { SetKind::Dedicated };
+        self.send_input(Input::WitnessOpened { link, id: peer.id, kind });
+        let share = QueueShare::new();
+        while let Some((message, size_bytes)) = receive_message(&mut receiver).await {
+            self.send_input(Input::Witness(link, message, share.acquire_permit(size_bytes).await));
+        }
     }
 }

@@ -1,127 +1,128 @@
 //! Applies committed entries, and carries out the state machine's actions.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Read, Write};
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
-use epochwall_lease::StoreToWitness;
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_4};
-use epochwall_protocol::messages::StoreToRelay;
+use epochwall_protocol::feature_level::FEATURE_LEVEL;
+use epochwall_protocol::lineage::get_era;
 use epochwall_protocol::{LinkId, Term, Time};
 use epochwall_state::command::{Outcome, Refusal, Request};
 use epochwall_state::{ItemResults, State, Tables};
-use epochwall_store_core::leader::{LeaderConfig, Resolution, WatchId};
+use epochwall_store_core::leader::{LeaderConfig, WatchId};
+use epochwall_store_core::shard::ToShard;
 use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
-use epochwall_transport::{Endpoint, Outbox, Sender, Timer};
-use parking_lot::{Mutex, MutexGuard};
-use serde::Serialize;
+use epochwall_transport::{Endpoint, Sender, Timer};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::api_certificates::{ApiAccess, is_worse_successor};
+use crate::coordinator::Input;
 use crate::history::read_unix_time_us;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
+use crate::summary::Summary;
+use crate::threads::start_thread;
+use crate::watches::{ChangeWatches, Watcher};
+use crate::workers::{PeerMessage, WorkerInput, Workers};
 
 /// The number of threads that encode and encrypt rule bodies.
 const BODY_THREAD_LIMIT: usize = 4;
-/// After applying entries for this long, the node sends their effects and lets reports and API calls have the lock.
-const APPLY_SLICE: Duration = Duration::from_millis(1);
+/// After handling entries or inputs for this long, a thread carries out their actions and lets the others have the lock.
+const LOCK_SLICE: Duration = Duration::from_micros(500);
 
 pub struct Machine {
-    pub(crate) core: Mutex<StoreCore>,
+    /// The thread that applies entries and the [coordinator](crate::coordinator) write. No I/O happens under this lock.
+    pub(crate) core: RwLock<StoreCore>,
+    /// Written under `core`, so it is never older than what a reader of `core` has seen.
+    pub(crate) summary: RwLock<Summary>,
+    pub(crate) change_watches: ChangeWatches,
+    pub(crate) inputs: UnboundedSender<Input>,
+    pub(crate) workers: Arc<Workers>,
     consensus: OnceLock<Consensus<Self>>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
-    /// That of the applied state, for proposals that do not lock `core`.
-    feature_level: AtomicU32,
+    /// Numbers links and watches.
+    next_id: AtomicU64,
     /// Empty once the node has caught up. It is locked after `core`.
     pub(crate) logged_access: Mutex<LoggedAccess>,
     /// When a follower last reached this node's API, or the node was last seen without followers.
     pub(crate) api_reached_at: Mutex<Time>,
-    endpoint: Endpoint,
-    timer: Timer,
+    pub(crate) endpoint: Endpoint,
+    /// The coordinator waits for it.
+    pub(crate) timer: Timer,
     body_permits: Arc<Semaphore>,
-    runtime: Handle,
+    pub(crate) runtime: Handle,
 }
 
 pub(crate) struct StoreCore {
     pub node: StoreNode,
-    /// The links from relays and witnesses.
-    pub senders: HashMap<LinkId, Sender>,
-    pub watchers: HashMap<WatchId, oneshot::Sender<Resolution>>,
-    /// Numbers links and watches.
-    next_id: u64,
-    outbox: Outbox<PeerMessage>,
-    timer_deadline: Option<Time>,
+    /// Only bodies are sent through these. The workers send everything else.
+    pub relay_senders: HashMap<LinkId, Sender>,
+    /// The open links of relays that remove extension fields.
+    pub outdated_relays: BTreeSet<LinkId>,
+    pub watchers: HashMap<WatchId, Watcher>,
+    pub timer_deadline: Option<Time>,
+    /// Equals [`Machine::summary`], whose lock is thus taken only for a change.
+    summary: Summary,
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum PeerMessage {
-    Relay(StoreToRelay),
-    Witness(StoreToWitness),
-}
-
-impl StoreCore {
-    pub fn allocate_id(&mut self) -> u64 {
-        self.next_id += 1;
-        self.next_id
-    }
-
-    /// Returns whether the relay on `link` would remove fields that the hosts need.
-    fn is_outdated_relay(&self, link: LinkId) -> bool {
-        self.requires_extensions() && self.senders.get(&link).is_some_and(|sender| !sender.carries_extensions())
-    }
-
-    pub fn requires_extensions(&self) -> bool {
-        self.node.get_state().is_some_and(|state| state.get_required_level() >= LEVEL_4)
-    }
-
-    fn queue_message(&mut self, link: LinkId, message: PeerMessage) {
-        if let Some(sender) = self.senders.get(&link) {
-            self.outbox.push_message(sender.clone(), message);
-        }
-    }
+/// What one update has for each worker.
+struct Output {
+    messages: Vec<Vec<(LinkId, PeerMessage)>>,
+    shard_messages: Vec<Vec<ToShard>>,
 }
 
 impl Machine {
     pub(crate) fn new(config: LeaderConfig, endpoint: Endpoint) -> io::Result<Arc<Self>> {
-        let timer = Timer::new()?;
+        let ((coordinator, timer), (inputs, receiver)) = (start_thread("store-leader")?, unbounded_channel());
         let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
-            senders: HashMap::new(),
+            relay_senders: HashMap::new(),
+            outdated_relays: BTreeSet::new(),
             watchers: HashMap::new(),
-            next_id: 0,
-            outbox: Outbox::default(),
             timer_deadline: None,
+            summary: Summary::default(),
         };
-        Ok(Arc::new(Self {
-            core: Mutex::new(core),
+        let machine = Arc::new(Self {
+            core: RwLock::new(core),
+            summary: RwLock::default(),
+            change_watches: ChangeWatches::default(),
+            workers: Workers::start(config.shard_count, &inputs)?,
+            inputs,
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
-            feature_level: AtomicU32::new(0),
+            next_id: AtomicU64::new(1),
             logged_access: Mutex::default(),
             api_reached_at: Mutex::new(read_authority_clock()),
             endpoint,
             timer,
             body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
             runtime: Handle::current(),
-        }))
+        });
+        machine.assign_link_runtimes();
+        coordinator.spawn(machine.clone().run_coordinator(receiver));
+        Ok(machine)
     }
 
     pub(crate) fn attach_consensus(&self, consensus: Consensus<Self>) {
         self.consensus.get_or_init(|| consensus);
     }
 
+    pub(crate) fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
     pub(crate) fn get_feature_level(&self) -> u32 {
-        self.feature_level.load(Ordering::Acquire)
+        self.summary.read().feature_level
     }
 
     pub(crate) fn encode_request(&self, request: &Request) -> Bytes {
@@ -130,39 +131,65 @@ impl Machine {
 
     /// Passes an event to the state machine, and carries out what it decides.
     pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut StoreCore, Time) -> T) -> T {
-        let mut core = self.core.lock();
-        let now = read_authority_clock();
+        let (mut core, now) = (self.core.write(), read_authority_clock());
         let result = handle_event(&mut core, now);
-        self.feature_level.store(core.node.get_state().map_or(0, |state| state.feature_level), Ordering::Release);
-        while let Some(action) = core.node.poll_action(now) {
-            self.start_action(&mut core, action);
-        }
-        let deadline = core.node.get_next_deadline();
-        self.timer.advance_deadline(&mut core.timer_deadline, deadline, now);
-        Outbox::write_messages(&mut core, |core| &mut core.outbox);
+        self.perform_actions(&mut core, now);
         result
     }
 
-    pub(crate) async fn run_timer(self: Arc<Self>) {
-        while self.timer.wait_for_expiry().await.is_ok() {
-            // Lets waiting reports go first, so that an effect whose confirmation has arrived is not sent again.
-            tokio::task::yield_now().await;
-            self.update(|core, now| {
-                core.timer_deadline = None;
-                core.node.handle_timeout(now);
-            });
+    /// Like [`Self::update`] for each of `events`.
+    pub(crate) fn update_in_slices<E>(
+        &self,
+        mut events: impl ExactSizeIterator<Item = E>,
+        mut handle_event: impl FnMut(&mut StoreCore, E, Time),
+    ) {
+        while events.len() > 0 {
+            let (mut core, now) = (self.core.write(), read_authority_clock());
+            for event in events.by_ref() {
+                handle_event(&mut core, event, now);
+                if read_authority_clock() >= now + LOCK_SLICE {
+                    break;
+                }
+            }
+            self.perform_actions(&mut core, now);
+            if events.len() > 0 {
+                // An ordinary unlock would let this thread take the lock again before any waiting one has woken.
+                RwLockWriteGuard::unlock_fair(core);
+            }
         }
     }
 
-    fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
+    fn perform_actions(&self, core: &mut StoreCore, now: Time) {
+        let _context = self.runtime.enter();
+        let summary = Summary::new(&core.node);
+        if summary != core.summary {
+            self.summary.write().clone_from(&summary);
+            core.summary = summary;
+        }
+        // No effect with a field that a relay would remove has reached the workers yet.
+        while let Some(link) = core.summary.requires_extensions.then(|| core.outdated_relays.pop_first()).flatten() {
+            core.relay_senders.remove(&link).inspect(|sender| sender.close());
+        }
+        let mut output = Output { messages: self.workers.create_lists(), shard_messages: self.workers.create_lists() };
+        while let Some(action) = core.node.poll_action() {
+            self.start_action(core, &mut output, action);
+        }
+        // In this order, each worker has the messages for its links before any shard has derived an effect for them.
+        self.workers.send_lists(output.messages, WorkerInput::Send);
+        self.workers.send_lists(output.shard_messages, WorkerInput::FromLeader);
+        let deadline = core.node.get_next_deadline();
+        self.timer.advance_deadline(&mut core.timer_deadline, deadline, now);
+    }
+
+    fn start_action(&self, core: &mut StoreCore, output: &mut Output, action: StoreAction) {
+        let mut queue_message =
+            |link, message| output.messages[self.workers.get_link_worker(link)].push((link, message));
         match action {
-            StoreAction::SendToRelay(link, _) | StoreAction::ServeBody(link, _) if core.is_outdated_relay(link) => {
-                core.senders.remove(&link).inspect(|sender| sender.close());
-            }
-            StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
-            StoreAction::SendToWitness(link, message) => core.queue_message(link, PeerMessage::Witness(message)),
+            StoreAction::SendToRelay(link, message) => queue_message(link, PeerMessage::Relay(message)),
+            StoreAction::SendToWitness(link, message) => queue_message(link, PeerMessage::Witness(message)),
+            StoreAction::SendToShard(shard, message) => output.shard_messages[shard].push(message),
             StoreAction::ServeBody(link, job) => {
-                if let Some(sender) = core.senders.get(&link) {
+                if let Some(sender) = core.relay_senders.get(&link) {
                     self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));
                 }
             }
@@ -174,18 +201,13 @@ impl Machine {
             }
             StoreAction::ProposeSkip(era) => {
                 let command = core.node.build_skip(era, read_unix_time_us());
-                self.start_action(core, StoreAction::Propose(command));
+                self.start_action(core, output, StoreAction::Propose(command));
             }
-            StoreAction::Resolve(watch, resolution) => {
-                if let Some(watcher) = core.watchers.remove(&watch) {
-                    // The caller may have stopped waiting.
-                    let _ = watcher.send(resolution);
-                }
-            }
+            StoreAction::Resolve(watch, resolution) => self.resolve_watch(core, watch, resolution),
             StoreAction::LogWithheldState { host, size_bytes } => {
                 tracing::error!(%host, size_bytes, "the host's state exceeds 1 GiB and is not sent; move VMs off the host");
             }
-            StoreAction::CancelWatches => core.watchers.clear(),
+            StoreAction::CancelWatches => self.cancel_watches(core),
             StoreAction::TransferLeadership(voters) => {
                 if let Some(consensus) = self.consensus.get() {
                     let is_sufficient = core.node.get_reach().is_sufficient(core.node.has_embedded_capacity());
@@ -248,9 +270,9 @@ impl StateMachine for Machine {
     const MAX_PREVIEWED_BYTES: usize = MAX_ACCESS_ENTRY_BYTES;
 
     fn preview_entry(&self, position: usize, data: &[u8]) {
-        self.core.lock().node.record_stored_entries();
+        self.core.write().node.record_stored_entries();
         // `apply` reports an undecodable entry, if it is committed.
-        if let (Some(snapshot), Ok(request)) = (self.core.lock().node.get_state(), Request::decode(data)) {
+        if let (Some(snapshot), Ok(request)) = (self.core.read().node.get_state(), Request::decode(data)) {
             let mut access = self.logged_access.lock();
             let serial_count = access.revoked_serials.len();
             access.record_command(snapshot, position, request.command);
@@ -261,15 +283,16 @@ impl StateMachine for Machine {
     }
 
     fn is_certificate_revoked(&self, serial: &str) -> bool {
-        self.core.lock().node.get_state().is_none_or(|state| state.revoked_serials.contains(serial))
+        self.core.read().node.get_state().is_none_or(|state| state.revoked_serials.contains(serial))
     }
 
     fn record_term(&self, term: u64) {
-        self.core.lock().node.record_raft_term(Term(term));
+        if self.summary.read().eras.0 != get_era(Term(term)) {
+            self.update(|core, _| core.node.record_raft_term(Term(term)));
+        }
     }
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
-        let _context = self.runtime.enter();
         let decode_entry = |entry: &CommittedEntry| {
             entry.data.as_deref().map(Request::decode).transpose().map(|request| (entry.term, request))
         };
@@ -284,24 +307,13 @@ impl StateMachine for Machine {
             }
         };
         let (mut outputs, mut garbage) = (Vec::new(), Vec::new());
-        let mut requests = requests.into_iter();
-        while requests.len() > 0 {
-            self.update(|core, now| {
-                for (term, request) in requests.by_ref() {
-                    let (result, item_results, values) = core.node.apply_entry(Term(term), request, now);
-                    self.logged_access.lock().applied_count += 1;
-                    outputs.push((result, item_results));
-                    garbage.push(values);
-                    if read_authority_clock() >= now + APPLY_SLICE {
-                        break;
-                    }
-                }
-            });
-            if requests.len() > 0 {
-                // An ordinary unlock would let this thread take the lock again before any waiting one has woken.
-                MutexGuard::unlock_fair(self.core.lock());
-            }
-        }
+        self.update_in_slices(requests.into_iter(), |core, (term, request), now| {
+            let (result, item_results, values) = core.node.apply_entry(Term(term), request, now);
+            self.logged_access.lock().applied_count += 1;
+            self.watch_last_entry(core);
+            outputs.push((result, item_results));
+            garbage.push(values);
+        });
         if garbage.iter().any(|values| !values.is_empty()) {
             self.runtime.spawn_blocking(move || drop(garbage));
         }
@@ -309,12 +321,11 @@ impl StateMachine for Machine {
     }
 
     fn capture_snapshot(&self) -> Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send> {
-        let tables = self.core.lock().node.get_state().map(|state| Tables::clone(state));
+        let tables = self.core.read().node.get_state().map(|state| Tables::clone(state));
         Box::new(move |writer| tables.ok_or_else(|| io::Error::other("no state is loaded"))?.write_snapshot(writer))
     }
 
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
-        let _context = self.runtime.enter();
         let state = State::from(Tables::read_snapshot(reader).map_err(io::Error::other)?);
         self.endpoint.set_revoked_serials(state.revoked_serials.iter().cloned().collect());
         drop(self.update(|core, _| {

@@ -73,10 +73,6 @@ impl Store {
         request.feature_level = request.feature_level.max(LEVEL_3);
         self.wait_for_holds(&request.command).await;
         let weight = request.compute_weight();
-        let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);
-        if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {
-            return Err(StoreError::Overloaded);
-        }
         let admission = &self.0.write_limits;
         let permit = admission.writes.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)?;
         admission.uploads.record_proposal(&request.command);

@@ -37,5 +37,5 @@ pub use https_probe::CertificateVerdict;
 pub use identity::{ExpectedPeer, Identity, Role, normalize_serial};
 pub use link::{Link, Receiver, Sender, decode, encode};
 pub use listener::Listener;
-pub use outbox::Outbox;
+pub use outbox::{Outbox, write_by_link};
 pub use timer::Timer;

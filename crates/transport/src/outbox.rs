@@ -40,7 +40,7 @@ impl<M: Serialize> Outbox<M> {
 }
 
 /// Each link gets one write, so a writer that has fallen behind needs no more system calls for its backlog.
-fn write_by_link<M: Serialize>(mut messages: Vec<(Sender, M)>) {
+pub fn write_by_link<M: Serialize>(mut messages: Vec<(Sender, M)>) {
     messages.sort_by_key(|(sender, _)| Arc::as_ptr(&sender.0));
     for run in messages.chunk_by(|(left, _), (right, _)| Arc::ptr_eq(&left.0, &right.0)) {
         let (sender, _) = &run[0];

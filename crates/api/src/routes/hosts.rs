@@ -14,7 +14,7 @@ use epochwall_state::State;
 use epochwall_state::command::Command;
 use epochwall_store::Store;
 use epochwall_store_core::Replica;
-use epochwall_store_core::leader::{Leader, Liveness};
+use epochwall_store_core::leader::{Leader, LeaderView, Liveness};
 use tokio::time::{Instant, timeout_at};
 
 use super::ROWS_PER_LOCK;
@@ -232,7 +232,7 @@ fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -
     }
 }
 
-fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) -> Host {
+fn describe_host(leader: &LeaderView, state: &Replica, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
     let status = leader.get_host_status(state, index, now);
     let certificate = state.certificates.get(&format!("agent/{}", host.id));

@@ -35,7 +35,7 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let is_status = call.uri.path() == CLUSTER_PATH;
     // Each check that admits the request follows a reading of these.
     let mut eras = call.api.store.get_eras();
-    let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
+    let get_suspension = || call.api.store.get_suspension();
     if !is_status && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
         let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;

@@ -26,6 +26,11 @@ fn get_early_floor_limit(session_count: usize) -> usize {
     (session_count / 100).max(4)
 }
 
+/// Returns a number of hosts that lack a change from which none of them gets an early floor or probation.
+pub fn count_mass_lateness_hosts(session_count: usize) -> usize {
+    get_early_floor_limit(session_count) + 1
+}
+
 pub(super) fn get_query_interval(host_count: usize) -> Duration {
     QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * host_count.az::<u32>()
 }
@@ -410,6 +415,11 @@ impl Floors {
     /// Returns since when `host` has been below a floor without progress, unless its relays or its builds are the cause.
     pub fn get_stall_start(&self, host: HostIndex) -> Option<Time> {
         self.hosts.get(&host).filter(|tracker| tracker.is_at_fault)?.stuck_since
+    }
+
+    pub fn find_next_fence_time(&self, now: Time) -> Option<Time> {
+        let answers = self.hosts.values().filter(|tracker| !tracker.is_fenced()).flat_map(|tracker| &tracker.answers);
+        answers.filter_map(|answer| answer.approvals_end_at).filter(|&end| end > now).min()
     }
 
     /// Returns the hosts that are below their floors, or have not reported that they meet them.

@@ -22,6 +22,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::messages::{Member, SetKind};
 use epochwall_protocol::{HistoryId, HostIndex, LinkId, Revision, SessionId, Time};
 use floors::Floors;
+pub use floors::count_mass_lateness_hosts;
 use membership::Membership;
 
 use super::datagram::SerialDigest;
@@ -326,6 +327,11 @@ impl Fencer {
     /// Returns the hosts whose floors rise before [`LISTING_DELAY`](super::LISTING_DELAY): those on probation, and those below a floor.
     pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
         table.list_probation_hosts().chain(self.floors.list_watched_hosts()).collect()
+    }
+
+    /// Returns the next time after `now` at which a witness's approvals below a floor end, so that a tick may end a fence.
+    pub fn find_next_fence_time(&self, now: Time) -> Option<Time> {
+        self.floors.find_next_fence_time(now)
     }
 
     pub fn poll_action(&mut self) -> Option<FencerAction> {

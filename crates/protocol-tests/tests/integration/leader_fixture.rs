@@ -9,8 +9,9 @@ use epochwall_protocol::messages::*;
 use epochwall_protocol::{Epoch, HostIndex, LinkId, Location, Revision, Term, Time};
 use epochwall_state::State;
 use epochwall_state::command::Command;
-use epochwall_store_core::leader::{Condition, Leader, LeaderConfig, Resolution, WatchId};
-use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, Replica, StoreAction, StoreNode};
+use epochwall_store_core::leader::{Condition, LeaderConfig, LeaderView, Resolution, WatchId};
+use epochwall_store_core::shard::ShardCount;
+use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, Replica, ShardedNode, StoreAction};
 
 use crate::fixture::*;
 
@@ -22,7 +23,7 @@ pub const SECONDARY: LinkId = 1;
 pub type Sent = (LinkId, HostIndex, Revision, Revision);
 
 pub struct LeaderFixture {
-    pub node: StoreNode,
+    pub node: ShardedNode,
     term: Term,
     pub now: Time,
     /// The relays that answer pings.
@@ -50,7 +51,10 @@ impl LeaderFixture {
             fixture.accept(put_vm(vm, policies));
             fixture.accept(place_vm(vm, host, Epoch::ZERO));
         }
-        let mut node = StoreNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32] }, limit_bytes);
+        let mut node = ShardedNode::new(
+            LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32], shard_count: ShardCount::from_limit(2) },
+            limit_bytes,
+        );
         node.restore_state(fixture.state);
         for link in [PRIMARY, SECONDARY] {
             node.handle_relay_link_opened(link, parse_id(&format!("relay-{link}")), false, Time::ZERO);
@@ -93,7 +97,7 @@ impl LeaderFixture {
         }
     }
 
-    pub fn get_leader(&self) -> (&Leader, &Replica) {
+    pub fn get_leader(&self) -> (LeaderView<'_>, &Replica) {
         self.node.get_leader().unwrap()
     }
 

@@ -20,7 +20,8 @@ use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::{Condition, LeaderConfig, Suspension};
-use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, EffectLog, StoreAction, StoreNode};
+use epochwall_store_core::shard::ShardCount;
+use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, EffectLog, ShardedNode, StoreAction};
 
 use crate::fixture::*;
 
@@ -31,7 +32,7 @@ const RELAY_LINK: LinkId = 3;
 
 /// One store node whose proposals commit at once, one relay with every host, and three dedicated witnesses.
 struct World {
-    node: StoreNode,
+    node: ShardedNode,
     term: Term,
     witnesses: Vec<Witness>,
     /// The first this many witnesses reach the store node.
@@ -122,7 +123,7 @@ impl World {
     }
 
     fn get_suspension(&self) -> Option<&Suspension> {
-        self.node.get_leader().unwrap().0.get_suspension()
+        self.node.get_leader().unwrap().0.leader.get_suspension()
     }
 
     fn is_stopped(&self) -> bool {
@@ -237,9 +238,12 @@ impl World {
     }
 }
 
-fn create_node() -> StoreNode {
+fn create_node() -> ShardedNode {
     let fencer = FencerConfig { witness_limit: 3, ..FencerConfig::default() };
-    StoreNode::new(LeaderConfig { fencer, secret: [1; 32] }, EFFECT_LOG_LIMIT_BYTES)
+    ShardedNode::new(
+        LeaderConfig { fencer, secret: [1; 32], shard_count: ShardCount::from_limit(2) },
+        EFFECT_LOG_LIMIT_BYTES,
+    )
 }
 
 fn advance_position(position: Position) -> Position {

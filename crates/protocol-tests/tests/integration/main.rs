@@ -23,6 +23,7 @@ mod replay;
 mod requests;
 mod revocations;
 mod rule_writes;
+mod shards;
 mod shared_ids;
 mod sizes;
 mod store;

@@ -69,6 +69,13 @@ pub enum RelayToStore {
     EarlierStore,
 }
 
+impl RelayToStore {
+    /// Returns whether this answers a ping or an effect, which proves that the link works in both directions.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Pong { .. }) || matches!(self, Self::Hosts(batch) if !batch.confirmations.is_empty())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub history: HistoryId,

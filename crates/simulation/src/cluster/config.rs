@@ -17,6 +17,8 @@ pub struct Config {
     pub has_initial_slots: bool,
     pub host_count: usize,
     pub fencer: FencerConfig,
+    /// Of each leader. A power of two.
+    pub shard_count: usize,
     pub has_zones: bool,
     /// The initial one. Only a submitted `RaiseFeatureLevel` raises it.
     pub feature_level: FeatureLevel,
@@ -55,6 +57,7 @@ impl Default for Config {
             has_initial_slots: true,
             host_count: 3,
             fencer: FencerConfig::default(),
+            shard_count: 2,
             has_zones: false,
             feature_level: FEATURE_LEVEL,
             lease: Duration::from_secs(5),

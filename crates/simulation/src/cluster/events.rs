@@ -46,6 +46,7 @@ pub(super) enum Input {
     Append(Box<Request>),
     Commit,
     Apply,
+    ResumeShards,
     IndexBuilt(u64, RuleSet),
     PeerContacted(Id, Epoch),
 }
@@ -108,6 +109,7 @@ impl Cluster {
             Input::Append(request) => self.append_entry(node, *request),
             Input::Commit => self.commit_entries(node),
             Input::Apply => self.apply_entries(node),
+            Input::ResumeShards => self.drive_store(node, |_, _| {}),
             Input::IndexBuilt(build, rules) => self.finish_build(node, build, rules),
             Input::PeerContacted(vm, epoch) => {
                 self.drive_agent(node, |agent, now| agent.handle_peer_contacted(&vm, epoch, now));

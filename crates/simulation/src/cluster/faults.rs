@@ -34,6 +34,8 @@ pub enum Fault {
     StalledDisk(NodeId),
     /// A store node applies nothing.
     StalledApply(NodeId),
+    /// A store node's shard with this index handles no message and no timeout.
+    StalledShard(NodeId, usize),
     /// A store node's proposals wait before they reach its log, possibly until a later term.
     StalledProposals(NodeId),
     StalledBuilds(NodeId),
@@ -78,6 +80,9 @@ impl Cluster {
             }
             Fault::Paused(node) => self.nodes[node].is_paused = false,
             Fault::Duplicated(host) => self.stop_node(host + self.config.host_count, Exit::Crash),
+            Fault::StalledShard(node, _) if self.nodes[node].is_running => {
+                self.schedule_soon(node, Input::ResumeShards)
+            }
             _ => self.update_reachability(),
         }
         self.release_held_events();

@@ -144,7 +144,7 @@ impl Cluster {
 
     pub fn get_suspension(&self) -> Option<&Suspension> {
         let node = self.get_leader().filter(|&node| self.is_responsive(node))?;
-        self.stores[node].machine.as_ref()?.get_leader()?.0.get_suspension()
+        self.stores[node].machine.as_ref()?.get_leader()?.0.leader.get_suspension()
     }
 
     pub fn is_log_verified(&self) -> bool {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use epochwall_protocol::{Revision, Term, Time};
 use epochwall_state::command::{Command, Request};
 use epochwall_state::{State, Tables};
-use epochwall_store_core::StoreNode;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -223,7 +222,8 @@ impl Cluster {
                 && !self.has_fault(Fault::StalledDisk(node))
         };
         if self.list_stores().all(is_stored)
-            && let Some((leader, replica)) = self.stores[leader].machine.as_mut().and_then(StoreNode::get_leader_mut)
+            && let Some((leader, replica)) =
+                self.stores[leader].machine.as_mut().and_then(|machine| machine.get_leader_mut())
         {
             leader.record_stored_revision(replica.revision);
         }

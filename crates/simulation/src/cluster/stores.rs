@@ -1,12 +1,15 @@
 //! The runtime of a store node: it passes committed entries and Raft's status to the state machine.
 
+use std::time::Duration;
+
 use epochwall_lease::{LeaseCommand, SlotCommand};
 use epochwall_protocol::messages::SetKind;
 use epochwall_protocol::{LinkId, Revision, Term, Time};
 use epochwall_state::Tables;
 use epochwall_state::command::Command;
 use epochwall_store_core::leader::{DeliveryStatistics, LeaderConfig};
-use epochwall_store_core::{StoreAction, StoreNode};
+use epochwall_store_core::shard::ShardCount;
+use epochwall_store_core::{ShardedNode, StoreAction};
 use rand::Rng;
 
 use super::events::Machine;
@@ -16,12 +19,14 @@ use super::{Cluster, Fault, Input, NodeId};
 
 /// A follower that is further behind may be sent a snapshot.
 const SNAPSHOT_LAG: Revision = Revision(5);
+/// A message between two threads takes this fraction of the time of one between two nodes.
+const SHARD_DELAY_DIVISOR: u32 = 4;
 
 #[derive(Debug)]
 pub(super) struct Store {
     /// The state from which the node restarts.
     snapshot: Tables,
-    pub machine: Option<StoreNode>,
+    pub machine: Option<ShardedNode>,
     /// The last revision that the node knows to be committed.
     pub commit_revision: Revision,
     /// The term in which the node's Raft believes that it leads. The state machine learns of a change later.
@@ -41,7 +46,7 @@ impl Store {
         *self = Self::new(self.snapshot.clone());
     }
 
-    fn get_machine(&mut self) -> &mut StoreNode {
+    fn get_machine(&mut self) -> &mut ShardedNode {
         self.machine.as_mut().expect("only a running node gets events")
     }
 
@@ -52,8 +57,12 @@ impl Store {
 
 impl Cluster {
     pub(super) fn start_store(&mut self, node: NodeId) {
-        let config = LeaderConfig { fencer: self.config.fencer, secret: self.random.random() };
-        self.stores[node].machine = Some(StoreNode::new(config, self.config.effect_log_limit_bytes));
+        let config = LeaderConfig {
+            fencer: self.config.fencer,
+            secret: self.random.random(),
+            shard_count: ShardCount::from_limit(self.config.shard_count),
+        };
+        self.stores[node].machine = Some(ShardedNode::new(config, self.config.effect_log_limit_bytes));
         self.load_snapshot(node);
     }
 
@@ -118,18 +127,31 @@ impl Cluster {
         }
     }
 
-    pub(super) fn drive_store(&mut self, node: NodeId, handle: impl FnOnce(&mut StoreNode, Time)) {
+    pub(super) fn drive_store(&mut self, node: NodeId, handle: impl FnOnce(&mut ShardedNode, Time)) {
         let (now, before) = (self.read_clock(node), self.stores[node].get_statistics());
+        for shard in 0..self.config.shard_count {
+            let (delay, is_paused) = (self.generate_shard_delay(), self.has_fault(Fault::StalledShard(node, shard)));
+            self.stores[node].get_machine().set_shard_delay(shard, delay);
+            self.stores[node].get_machine().set_shard_paused(shard, is_paused);
+        }
         handle(self.stores[node].get_machine(), now);
+        while let Some(action) = self.stores[node].get_machine().poll_action(now) {
+            self.perform_store_action(node, action);
+        }
         if let Some((before, after)) = before.zip(self.stores[node].get_statistics()) {
             (before.retransmission_count..after.retransmission_count).for_each(|_| self.count("retransmissions"));
             (before.state_count..after.state_count).for_each(|_| self.count("whole states"));
         }
-        while let Some(action) = self.stores[node].get_machine().poll_action(now) {
-            self.perform_store_action(node, action);
-        }
         let deadline = self.stores[node].get_machine().get_next_deadline();
         self.set_timer(node, Machine::Store, deadline);
+    }
+
+    /// Half of the messages between a leader and a shard are handled before any other event.
+    fn generate_shard_delay(&mut self) -> Duration {
+        match self.random.random_bool(0.5) {
+            true => Duration::ZERO,
+            false => self.generate_latency() / SHARD_DELAY_DIVISOR,
+        }
     }
 
     fn perform_store_action(&mut self, node: NodeId, action: StoreAction) {
@@ -172,6 +194,7 @@ impl Cluster {
                     self.elect_leader(successor);
                 }
             }
+            StoreAction::SendToShard(..) => unreachable!("a ShardedNode passes those on itself"),
             StoreAction::LogRefusedSession(refusal) => panic!("every simulated agent has the highest level: {refusal}"),
             // Each caller waits on every later leader too.
             StoreAction::CancelWatches | StoreAction::TransferLeadership(_) | StoreAction::LogWithheldState { .. } => {}

@@ -15,7 +15,8 @@ use epochwall_protocol::{Epoch, LinkId, Revision, Term, Time};
 use epochwall_state::command::{Command, Request};
 use epochwall_state::{Decision, State, Tables};
 use epochwall_store_core::leader::{Condition, LeaderConfig};
-use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_store_core::shard::ShardCount;
+use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, ShardedNode, StoreAction};
 
 use super::host::{Host, Output};
 use super::leases::{add_floor, install_witness};
@@ -48,7 +49,7 @@ pub struct World {
     budget: Bounds,
     log_fingerprint: u64,
     /// Its state follows from the log, the proposals, the effects in flight and the agents' last reports.
-    store: Arc<StoreNode>,
+    store: Arc<ShardedNode>,
     /// The witness never learns of the floor that ends a session, so that session's agent keeps acting.
     leases: Arc<LeaseTable>,
     /// The effects on the way to each host's relay.
@@ -96,8 +97,9 @@ impl World {
         install_witness(&mut state);
         let (mut oracle, leases) = (Oracle::default(), Arc::new(state.leases.clone()));
         oracle.ledger.history = state.history;
-        let config = LeaderConfig { fencer: FencerConfig::default(), secret: [0; 32] };
-        let mut store = StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES);
+        let config =
+            LeaderConfig { fencer: FencerConfig::default(), secret: [0; 32], shard_count: ShardCount::from_limit(2) };
+        let mut store = ShardedNode::new(config, EFFECT_LOG_LIMIT_BYTES);
         store.restore_state(state);
         store.handle_raft_status(Some(TERM), Vec::new(), NOW);
         drop(store.apply_entry(TERM, None, NOW));
@@ -407,7 +409,7 @@ impl World {
         if vm.and_then(|vm| vm.get_open_migration()).is_none_or(|migration| migration.epoch == self.recovered_epoch) {
             return;
         }
-        let (mut store, tick_at) = (StoreNode::clone(&self.store), NOW + LEADER_TICK_INTERVAL);
+        let (mut store, tick_at) = (ShardedNode::clone(&self.store), NOW + LEADER_TICK_INTERVAL);
         store.handle_timeout(tick_at);
         while let Some(action) = store.poll_action(tick_at) {
             if let StoreAction::Propose(command @ Command::RecoverSource { epoch, .. }) = action {

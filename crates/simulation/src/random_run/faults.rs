@@ -31,6 +31,7 @@ pub(super) enum Kind {
     /// A host and the leader lose the rest of the cluster.
     PartitionWithLeader,
     StallStore,
+    StallShard,
     StallBuilds,
     /// A host stalls again and again, which leads to probation.
     Stutter,
@@ -114,6 +115,7 @@ impl Run {
                     choose(&mut cluster.random, &[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals]);
                 vec![stall(choose(&mut cluster.random, &[store, leader]))]
             }
+            Kind::StallShard => vec![Fault::StalledShard(leader, host % cluster.config.shard_count)],
             Kind::StallBuilds => vec![Fault::StalledBuilds(host)],
             Kind::Stutter => return self.inject_stutter(host),
             Kind::SlowRelay => vec![Fault::SlowRelay(relay)],
@@ -238,6 +240,7 @@ impl Run {
             2 | 3 => vec![list_failures(node)[variant]],
             4..7 => list_role_cuts(cluster, node),
             7 => vec![[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals][variant](node % stores.end)],
+            8 if variant == 1 => vec![Fault::StalledShard(leader, node % cluster.config.shard_count)],
             8 if variant == 0 => return self.change_lease(&[2_000, 5_000, 10_000]),
             _ => {
                 self.quiet_until = cluster.get_time() + TRANSFER_PERIOD;

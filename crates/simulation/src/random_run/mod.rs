@@ -124,6 +124,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         has_initial_slots: random.random(),
         host_count,
         fencer: FencerConfig { witness_limit: choose(random, &[3, 3, 5]), ..defaults.fencer },
+        shard_count: choose(random, &[1, 2, 2, 4]),
         has_zones: random.random(),
         relay_capacity,
         embedded_relay_capacity,

@@ -30,6 +30,7 @@ mod revocations;
 mod revoked_hosts;
 mod scenario;
 mod sessions;
+mod shards;
 mod slot_model;
 mod stride_model;
 mod table_gaps;

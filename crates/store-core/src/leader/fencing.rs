@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochwall_lease::{
-    AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SerialDigest,
-};
+use epochwall_lease::{AwaitedChanges, Fencer, FencerConfig, FencerInput, LateHost, SerialDigest};
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::lineage::Continuity;
@@ -15,9 +13,10 @@ use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Time};
 use epochwall_state::{Grant, State};
 
 use super::acknowledgements::Acknowledgements;
-use super::delivery::Deliveries;
+use super::probes::Probes;
 use super::reports::Reports;
 use super::routes::Routes;
+use crate::shard::messages::HostProgress;
 
 /// A request for a session counts until this many of its repeats are missing.
 const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
@@ -27,19 +26,9 @@ const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// What the leader knows of the hosts' progress.
 pub(super) struct Progress<'a> {
     pub acknowledgements: &'a Acknowledgements,
-    pub deliveries: &'a Deliveries,
+    pub probes: &'a Probes,
     pub reports: &'a Reports,
     pub routes: &'a Routes,
-}
-
-impl Progress<'_> {
-    /// Returns the revision through which the host itself has reported every change enforced.
-    pub fn get_enforced_revision(&self, state: &State, host: HostIndex) -> Revision {
-        match self.reports.find_live_report(state, host).filter(|report| !report.lagging.is_empty()) {
-            Some(report) => report.get_enforced_revision(),
-            None => self.deliveries.get_received(host),
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -81,21 +70,21 @@ impl Fencing {
         self.fencer.handle_session_end(host);
     }
 
-    pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
+    /// Returns the hosts whose progress the next [`Self::handle_tick`] needs, even if they are not late.
+    pub fn list_watched_hosts(&mut self, state: &State, now: Time) -> BTreeSet<HostIndex> {
         self.open_requests.retain(|_, time| now < *time + SESSION_RETRY_INTERVAL * MISSED_OPEN_REQUEST_LIMIT);
         self.update_revocations(state, now);
-        self.update_revoked_digests(state, now);
-        let mut hosts: BTreeSet<_> = self.fencer.list_watched_hosts(&state.leases);
-        hosts.extend(
-            now.checked_sub(LISTING_DELAY)
-                .into_iter()
-                .flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)),
-        );
+        let mut hosts = self.fencer.list_watched_hosts(&state.leases);
         hosts.extend(self.open_requests.keys().chain(self.revocations.keys()));
-        let late_hosts: Vec<_> = hosts
-            .into_iter()
+        hosts
+    }
+
+    pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
+        self.update_revocations(state, now);
+        self.update_revoked_digests(state, now);
+        let late_hosts: Vec<_> = (progress.probes.list_hosts())
             .filter(|_| !self.is_paused)
-            .filter_map(|host| self.describe_host(state, progress, host, now))
+            .filter_map(|probed| self.describe_host(state, progress, probed))
             .collect();
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
             SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
@@ -176,23 +165,18 @@ impl Fencing {
     }
 
     /// Returns `None` if nothing waits on the host.
-    fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex, now: Time) -> Option<LateHost> {
-        let session = state.get_session_id(host)?;
-        let revisions = progress.acknowledgements.get_awaited_revisions(host);
+    fn describe_host(&self, state: &State, progress: &Progress, probed: &HostProgress) -> Option<LateHost> {
+        let &HostProgress { host, received, awaited: changes, .. } = probed;
+        let session = state.get_session_id(host).filter(|&session| session == probed.session)?;
         let revocation = self.revocations.get(&host).copied();
-        let oldest_change = revisions
-            .first()
-            .and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
-        let is_overdue = |&revision: &Revision| {
-            progress.acknowledgements.get_start_time(revision).is_some_and(|time| now >= time + BACKLOG_TIMEOUT)
-        };
-        let overdue_revisions = &revisions[..revisions.partition_point(is_overdue)];
+        let oldest_change = changes.map(|changes| (changes.oldest, changes.since));
+        let newest_change = changes.map(|changes| changes.newest);
         let awaited = oldest_change.into_iter().chain(revocation).min().map(|(oldest, since)| AwaitedChanges {
             oldest,
             since,
-            overdue: overdue_revisions.last().copied().unwrap_or(oldest),
-            newest: revisions.last().copied().max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
-            received: progress.deliveries.get_received(host),
+            overdue: changes.and_then(|changes| changes.overdue).unwrap_or(oldest),
+            newest: newest_change.max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
+            received,
         });
         let blocks_recovery = awaited.is_some() && state.lineage.continuity == Continuity::Recovered;
         let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;
@@ -202,7 +186,7 @@ impl Fencing {
             host,
             session,
             failure_domain: state.get_host(host).failure_domain.as_str().into(),
-            reported_revision: progress.get_enforced_revision(state, host),
+            reported_revision: progress.reports.get_enforced_revision(state, host, received),
             is_path_healthy,
             is_revoked: !has_working_route && self.is_host_revoked(state, host, session),
             awaited,

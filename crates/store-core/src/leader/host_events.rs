@@ -1,54 +1,47 @@
 //! Passes what the hosts say through a relay to the leader's components.
 
-use epochwall_protocol::messages::{HostBatch, HostEvent, Report, SessionRequest};
-use epochwall_protocol::{HostIndex, LinkId, Time};
+use std::sync::Arc;
+
+use epochwall_protocol::lineage::Position;
+use epochwall_protocol::messages::{
+    Delivery, Effect, EffectKind, HostBatch, HostEvent, HostState, RelayTiming, Report, RuleChanges, SessionRequest,
+    StoreToRelay,
+};
+use epochwall_protocol::{HostIndex, LinkId, Revision, Time};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 
-use super::routes::Route;
-use super::{LastHop, Leader};
+use super::Leader;
+use crate::host_routes::Route;
+use crate::shard::ToShard;
+use crate::shard::messages::{Receipt, ShardCommand};
 use crate::{Replica, StoreAction};
 
+type Timings = Arc<[(Revision, RelayTiming)]>;
+
 impl Leader {
-    pub(crate) fn handle_host_batch(&mut self, replica: &Replica, link: LinkId, batch: HostBatch, now: Time) {
+    pub(crate) fn handle_host_batch(&mut self, replica: &Replica, link: LinkId, mut batch: HostBatch, now: Time) {
         let Some(relay) = self.routes.find_relay(link) else { return };
-        let state = &replica.state;
-        let describe_hop = |leader: &Self, host| LastHop::Report {
-            host,
-            relay: link,
-            is_retransmitted: leader.deliveries.is_retransmitting(host),
-        };
-        let event_count = batch.events.len();
-        for (slot, event) in batch.events {
-            let route = Route { relay, slot };
-            let hop = self.routes.find_host(route).map(|host| describe_hop(self, host));
-            self.handle_host_event(replica, route, event, now);
-            self.resolve_watches(state, hop, &batch.timings, now);
+        let (events, timings) = (std::mem::take(&mut batch.events), Timings::from(&batch.timings[..]));
+        let event_count = events.len();
+        for (slot, event) in events {
+            self.handle_host_event(replica, Route { relay, slot }, event, &timings, now);
         }
-        for confirmation in batch.confirmations.iter().filter(|confirmation| confirmation.revision <= state.revision) {
-            for &slot in &confirmation.slots {
-                let Some(host) = self.routes.find_host(Route { relay, slot }) else { continue };
-                self.acknowledgements.confirm_changes(host, confirmation.revision, &[]);
-                self.preparations.confirm_host(host, confirmation.revision, &[]);
-                if self.acknowledgements.has_completed() {
-                    self.resolve_watches(state, Some(describe_hop(self, host)), &batch.timings, now);
-                }
-                self.deliveries.record_received(&replica.effects, host, confirmation.revision, now);
-            }
+        if !batch.confirmations.is_empty() {
+            self.shards.broadcast_command(&ToShard::from_confirmations(link, batch).0);
         }
-        self.resolve_watches(state, None, &[], now);
-        self.deliveries.send_states(replica, &self.routes, event_count, now);
+        self.send_states(replica, event_count, now);
     }
 
-    fn handle_host_event(&mut self, replica: &Replica, route: Route, event: HostEvent, now: Time) {
+    fn handle_host_event(&mut self, replica: &Replica, route: Route, event: HostEvent, timings: &Timings, now: Time) {
         let state = &replica.state;
         match (event, self.routes.find_host(route)) {
-            (HostEvent::Attached { host, is_primary }, _) => self.routes.attach_host(state, route, host, is_primary),
+            (HostEvent::Attached { host, is_primary }, _) => {
+                self.routes.attach_host(&mut self.shards, state, route, host, is_primary)
+            }
             (HostEvent::Detached, host) => {
                 host.into_iter().for_each(|host| self.observations.record_route_loss(host, now));
-                if let Some(host) = self.routes.detach_host(route) {
-                    self.deliveries.resume_host(replica, &mut self.routes, host, now);
-                }
+                self.routes.detach_host(&mut self.shards, route);
             }
             (HostEvent::Abandoned(session), _) => {
                 if let Some(id) = self.routes.find_host_id(state, route) {
@@ -61,8 +54,8 @@ impl Leader {
                 }
                 match host {
                     _ if self.get_suspension().is_some() => {}
-                    Some(host) => self.deliveries.queue_state(host),
-                    None if report.session.history == state.history => self.deliveries.send_empty_state(state, route),
+                    Some(host) => self.states.queue_state(host),
+                    None if report.session.history == state.history => self.send_empty_state(state, route),
                     None => {}
                 }
             }
@@ -76,16 +69,26 @@ impl Leader {
                     }
                     self.propose(Command::EndSession { host, session: session.id });
                 }
-                false => self.deliveries.queue_state(host),
+                false => self.states.queue_state(host),
             },
-            (HostEvent::Report(report), Some(host)) => self.handle_report(replica, host, route, report, now),
+            (HostEvent::Report(report), Some(host)) => self.handle_report(state, host, route, report, timings, now),
             // The host first connected after the backup that this history was restored from.
             (HostEvent::End(session) | HostEvent::Report(Report { session, .. }), None) => {
                 if session.history < state.history {
-                    self.deliveries.send_empty_state(state, route);
+                    self.send_empty_state(state, route);
                 }
             }
         }
+    }
+
+    /// Tells the agent of a host that the state does not know that it has no session.
+    fn send_empty_state(&mut self, state: &State, route: Route) {
+        let host_state = HostState { session: None, rules: RuleChanges::default(), lineage: state.lineage.copy_eras() };
+        let Position { history, era, revision, .. } = state.get_position();
+        let effect = Arc::new(Effect { history, era, revision, kind: EffectKind::Host(Box::new(host_state)) });
+        let delivery = Delivery { effect, targets: vec![(route.slot, revision - Revision::ZERO)] };
+        let link = self.routes.get_link(route.relay);
+        self.actions.push_back(StoreAction::SendToRelay(link, StoreToRelay::Deliver(vec![delivery])));
     }
 
     fn handle_open(&mut self, state: &State, route: Route, request: SessionRequest, now: Time) {
@@ -98,7 +101,7 @@ impl Leader {
             && !live.is_abandoned_by(&request)
         {
             return match live.nonce == request.nonce {
-                true => self.deliveries.queue_state(host),
+                true => self.states.queue_state(host),
                 false => self.fencing.record_open_request(host, now),
             };
         }
@@ -113,14 +116,21 @@ impl Leader {
         }
     }
 
-    fn handle_report(&mut self, replica: &Replica, host: HostIndex, route: Route, report: Report, now: Time) {
-        let state = &replica.state;
+    fn handle_report(
+        &mut self,
+        state: &State,
+        host: HostIndex,
+        route: Route,
+        report: Report,
+        timings: &Timings,
+        now: Time,
+    ) {
         if report.session.history == state.history && report.received > state.revision {
             return;
         }
         if !state.is_session_live(host, report.session) {
             if report.session.history <= state.history {
-                self.deliveries.queue_state(host);
+                self.states.queue_state(host);
             }
             return;
         }
@@ -128,15 +138,17 @@ impl Leader {
             self.verification.record_return(host);
         }
         self.host_levels.record_report(state, host, &report);
-        self.acknowledgements.confirm_changes(host, report.received, &report.lagging);
-        self.preparations.confirm_host(host, report.received, &report.preparing);
-        self.deliveries.record_received(&replica.effects, host, report.received, now);
-        if self.routes.record_session(host, route, report.session.id) {
-            match self.routes.is_primary(host, route) {
-                true => self.deliveries.resume_host(replica, &mut self.routes, host, now),
-                false => self.deliveries.schedule_resumption(replica, host, now),
-            }
-        }
+        self.routes.record_session(host, route, report.session.id);
+        let receipt = Receipt {
+            host,
+            route,
+            session: report.session.id,
+            received: report.received,
+            lagging: report.lagging.clone(),
+            preparing: report.preparing.clone(),
+            timings: timings.clone(),
+        };
+        self.shards.send_for_host(host, ShardCommand::Report(Box::new(receipt)));
         if self.reports.record_report(host, report) {
             self.watches.check_host(state, &self.reports, host);
             self.placements.check_host(state, &self.reports, host);

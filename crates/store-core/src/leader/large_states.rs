@@ -19,7 +19,7 @@ const TRANSFER_TIME_PER_KIB: Duration = Duration::from_micros(50);
 /// The timeout of a state doubles at most this often while the host confirms none.
 const DOUBLING_LIMIT: u32 = 3;
 
-pub(super) fn estimate_transfer_time(size_bytes: usize) -> Duration {
+pub(crate) fn estimate_transfer_time(size_bytes: usize) -> Duration {
     TRANSFER_TIME_PER_KIB * (size_bytes >> 10).saturating_as::<u32>()
 }
 

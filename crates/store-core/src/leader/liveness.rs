@@ -91,10 +91,8 @@ impl Leader {
         let changed_at =
             session_times.get(&host).into_iter().chain(route_loss_times.get(&host)).fold(relay_loss_time, Ord::max);
         let unreachable_since = (!self.is_session_active(state, host)).then_some(*changed_at);
-        let received = self.deliveries.get_received(host);
-        let awaited_revisions = self.acknowledgements.get_awaited_revisions(host);
-        let awaited_since = (awaited_revisions.iter().find(|&&revision| revision > received))
-            .and_then(|&revision| self.acknowledgements.get_start_time(revision));
+        let probed = self.probes.find_host(host).filter(|probed| Some(probed.session) == state.get_session_id(host));
+        let awaited_since = probed.filter(|_| !self.probes.is_round_slow()).and_then(|it| it.awaited?.unreceived_since);
         unreachable_since.into_iter().chain(awaited_since).any(|time| now >= time + state.leases.get_lease())
     }
 }

@@ -1,50 +1,54 @@
-//! What the Raft leader does besides replication: it delivers effects, decides when a change is acknowledged, retires
-//! grants and fences late hosts. All of its state is soft, and lasts for one term.
+//! What the Raft leader does besides replication: it has its [shards](crate::shard) deliver effects, decides when a change is
+//! acknowledged, retires grants and fences late hosts. All of its state is soft, and lasts for one term.
 //!
 //! Each submodule is a component with its own state. This one passes events between them.
 
 mod acknowledgements;
-mod delivery;
 mod directory;
 mod fencing;
-mod hedging;
 mod host_events;
 mod host_levels;
 mod large_states;
 mod liveness;
 mod overload;
 mod placements;
-mod preparations;
+mod probes;
 mod proposals;
 mod recovery;
 mod redirection;
 mod reports;
 mod routes;
+mod shard_events;
+mod shards;
+mod states;
 mod status;
 mod unlisted_sets;
 mod verification;
 mod watches;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
 use self::acknowledgements::Acknowledgements;
-use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
 use self::host_levels::HostLevels;
+pub(crate) use self::large_states::estimate_transfer_time;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
 use self::overload::BacklogLimit;
 use self::placements::Placements;
-use self::preparations::Preparations;
+use self::probes::{Probes, Waits};
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
 use self::redirection::Redirections;
 use self::reports::Reports;
 use self::routes::Routes;
-pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
+use self::shards::ShardLinks;
+use self::states::{STATE_BATCH_SIZE, StateContext, States};
+pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, LeaderView, RelayStatus};
 pub use self::unlisted_sets::find_open_slots_id;
 pub use self::verification::Suspension;
 use self::verification::Verification;
@@ -54,19 +58,25 @@ use epochwall_lease::{
     ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SlotState, WitnessRefusal, WitnessToStore,
 };
 use epochwall_protocol::lineage::Continuity;
-use epochwall_protocol::messages::{Delivery, Effect, Hello, Member, RelayTiming, SetId, SetKind, StoreToRelay};
+use epochwall_protocol::messages::{Delivery, Effect, Hello, Member, SetId, SetKind, StoreToRelay};
 use epochwall_protocol::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
 use epochwall_protocol::{Epoch, HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::Command;
-use epochwall_state::{Effects, State};
+use epochwall_state::{Change, Effects, State};
 
+use crate::shard::ShardCount;
+use crate::shard::messages::{Generation, ShardCommand};
 use crate::{Reach, RelayLinks, Replica, StoreAction};
+
+/// The ends of many leases cause no more frequent ticks than this.
+const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 pub struct LeaderConfig {
     pub fencer: FencerConfig,
     /// Random. It becomes the cluster's secret if the state has none.
     pub secret: ClusterSecret,
+    pub shard_count: ShardCount,
 }
 
 impl std::fmt::Debug for LeaderConfig {
@@ -82,12 +92,15 @@ pub struct Leader {
     /// 0 until the state records terms.
     announced_term: Term,
     routes: Routes,
-    deliveries: Deliveries,
+    shards: ShardLinks,
+    probes: Probes,
+    states: States,
     reports: Reports,
     observations: Observations,
     redirections: Redirections,
     acknowledgements: Acknowledgements,
-    preparations: Preparations,
+    /// The number of shards that each preparation waits for.
+    preparations: BTreeMap<Revision, usize>,
     watches: Watches,
     placements: Placements,
     recoveries: Recoveries,
@@ -102,7 +115,6 @@ pub struct Leader {
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
     backlog_limit: BacklogLimit,
-    is_overloaded: bool,
     tick_at: Time,
     ticked_at: Time,
     /// When the leader hands over, while another voter reaches far more relays, or the witnesses that this one lacks.
@@ -111,42 +123,46 @@ pub struct Leader {
 }
 
 impl Leader {
-    /// `state` must include the first entry of `term`. Every entry after it must be passed to [`Self::handle_applied`].
-    pub(crate) fn new(config: LeaderConfig, term: Term, state: &State, now: Time) -> Self {
+    /// `replica` must include the first entry of `term`. Every entry after it must be passed to [`Self::handle_applied`].
+    pub(crate) fn new(config: LeaderConfig, term: Term, generation: Generation, replica: &Replica, now: Time) -> Self {
+        let state = &replica.state;
+        let (acknowledgements, probes) = (Acknowledgements::default(), Probes::new(config.shard_count, now));
         let mut leader = Self {
             config,
             term,
             announced_term: state.lineage.get_term(),
             routes: Routes::default(),
-            deliveries: Deliveries::default(),
+            shards: ShardLinks::new(config.shard_count, generation),
+            states: States::default(),
             reports: Reports::default(),
             observations: Observations::new(now),
             redirections: Redirections::default(),
-            acknowledgements: Acknowledgements::default(),
-            preparations: Preparations::default(),
+            preparations: BTreeMap::new(),
             watches: Watches::default(),
             placements: Placements::new(state),
             recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
             host_levels: HostLevels::default(),
             fencing: Fencing::new(config.fencer, now),
-            verification: Verification::new(state, &Acknowledgements::default(), now),
+            verification: Verification::new(state, Waits { acknowledgements: &acknowledgements, probes: &probes }, now),
+            acknowledgements,
+            probes,
             secret_timer: ProposalTimer::default(),
             skip_timer: ProposalTimer::default(),
             expiry_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
             backlog_limit: BacklogLimit::new(now),
-            is_overloaded: false,
             tick_at: now,
             ticked_at: now,
             handover_at: None,
             actions: VecDeque::new(),
         };
-        leader.grow_hosts(state);
-        leader.deliveries.are_states_held = leader.verification.is_era_unknown_to_witnesses(state);
+        leader.start_shards(replica);
+        leader.reports.grow_hosts(state.hosts.len());
+        leader.states.are_held = leader.verification.is_era_unknown_to_witnesses(state);
         for (&revision, change) in &state.unacknowledged {
-            leader.acknowledgements.track_change(state, revision, change, now);
+            leader.track_change(state, revision, change, now);
         }
         for &revision in state.placement_outcomes.pending.keys() {
             leader.placements.watch_write(state, &leader.reports, revision);
@@ -167,7 +183,7 @@ impl Leader {
         let is_met = match &condition {
             Condition::Acknowledged(revision) if *revision > state.revision => false,
             Condition::Acknowledged(revision) if self.is_acknowledged(state, *revision) => true,
-            Condition::Prepared(revision) if !self.preparations.is_pending(*revision) => true,
+            Condition::Prepared(revision) if !self.preparations.contains_key(revision) => true,
             _ => return self.watches.add_watch(state, &self.reports, watch, condition),
         };
         self.actions.push_back(StoreAction::Resolve(watch, Resolution::from(is_met)));
@@ -177,8 +193,13 @@ impl Leader {
         self.watches.remove_watch(state, watch, condition);
     }
 
-    pub(crate) fn inherit_probations(&mut self, renewed_at: &std::collections::BTreeMap<HostIndex, Time>) {
+    pub(crate) fn inherit_probations(&mut self, renewed_at: &BTreeMap<HostIndex, Time>) {
         self.fencing.fencer.inherit_probations(renewed_at);
+    }
+
+    /// Returns the change at `revision` while it waits for a host or a prerequisite.
+    pub fn find_pending_change(&self, revision: Revision) -> Option<&Change> {
+        self.acknowledgements.find_change(revision)
     }
 
     /// Returns whether `revision` is applied and nothing that it changed is still awaited.
@@ -186,11 +207,6 @@ impl Leader {
         revision <= state.revision
             && !self.acknowledgements.is_pending(state.get_change_revision(revision))
             && self.get_suspension().is_none()
-    }
-
-    /// Returns whether changes are being committed faster than the hosts receive them.
-    pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded
     }
 
     /// Returns whether a further change, behind `uncommitted_count` others, would only lengthen a standing queue.
@@ -222,7 +238,7 @@ impl Leader {
     }
 
     /// See [`Fencer::get_witness_wait`](epochwall_lease::Fencer::get_witness_wait).
-    pub fn get_witness_wait(&self, now: Time) -> std::time::Duration {
+    pub fn get_witness_wait(&self, now: Time) -> Duration {
         self.fencing.fencer.get_witness_wait(now)
     }
 
@@ -241,21 +257,19 @@ impl Leader {
         self.fencing.fencer.list_refused_witnesses()
     }
 
-    pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
+    pub(crate) fn poll_action(&mut self) -> Option<StoreAction> {
         if let Some((watch, resolution)) = self.watches.poll_resolution() {
             return Some(StoreAction::Resolve(watch, resolution));
         }
-        if let Some((host, size_bytes)) = self.deliveries.withheld_states.pop_front() {
+        if let Some((host, size_bytes)) = self.states.withheld_states.pop_front() {
             return Some(StoreAction::LogWithheldState { host, size_bytes });
         }
-        self.actions.pop_front().or_else(|| {
-            let (relay, batch) = self.deliveries.take_batch(now)?;
-            Some(StoreAction::SendToRelay(self.routes.get_link(relay), StoreToRelay::Deliver(batch)))
-        })
+        // What a relay must know before an effect precedes the shards' messages, from which that effect follows.
+        self.actions.pop_front().or_else(|| self.shards.poll_action())
     }
 
     pub(crate) fn get_next_deadline(&self) -> Time {
-        self.deliveries.get_next_deadline().map_or(self.tick_at, |deadline| deadline.min(self.tick_at))
+        self.states.get_next_deadline().map_or(self.tick_at, |deadline| deadline.min(self.tick_at))
     }
 
     pub(crate) fn handle_timeout(
@@ -278,15 +292,17 @@ impl Leader {
             }
             self.verify_history(&replica.state, now);
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
-            self.is_overloaded = overload::is_overloaded(&replica.state, &self.get_progress(), now);
             self.make_proposals(&replica.state, now);
             let expiry = replica.acknowledged.plan_expiry(replica, now);
             self.actions.extend(expiry.filter(|_| self.expiry_timer.claim_proposal(now)).map(StoreAction::Propose));
-            self.fence_late_hosts(replica, voters, now);
-            self.preparations.expire_waits(&self.deliveries, now);
-            self.resolve_watches(&replica.state, None, &[], now);
+            let Self { probes, shards, fencing, .. } = self;
+            let lacks_answers = probes.handle_tick(replica, shards, || fencing.list_watched_hosts(replica, now), now);
+            // The witnesses are managed, and silent hosts fenced, without a silent shard.
+            if lacks_answers {
+                self.fence_late_hosts(replica, voters, now);
+            }
         }
-        self.deliveries.handle_timeout(replica, &mut self.routes, now);
+        self.send_states(replica, STATE_BATCH_SIZE, now);
     }
 
     pub(crate) fn announce_leadership(&mut self, state: &State, link: LinkId) {
@@ -298,8 +314,8 @@ impl Leader {
         if (hello.history, hello.term) != (replica.state.history, self.term) {
             return;
         }
-        self.remove_relay(replica, link, now);
-        self.routes.add_relay(link, now);
+        self.remove_relay(link, now);
+        self.routes.add_relay(&mut self.shards, link, now);
         self.actions.extend(announce_revocations(&replica.state, link));
         self.actions.extend(announce_term(&replica.state, link));
         let (id, is_embedded) = peer;
@@ -309,8 +325,8 @@ impl Leader {
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Time) {
-        self.remove_relay(replica, link, now);
+    pub(crate) fn handle_link_closed(&mut self, link: LinkId, now: Time) {
+        self.remove_relay(link, now);
         self.fencing.fencer.handle_link_closed(link);
     }
 
@@ -326,12 +342,12 @@ impl Leader {
             self.verification.record_witness_status(&replica.state, id, status, now);
         }
         self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
-        self.perform_fencer_actions(&replica.state, now);
+        self.perform_fencer_actions(&replica.state);
     }
 
     pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {
         let state = &replica.state;
-        self.grow_hosts(state);
+        self.reports.grow_hosts(state.hosts.len());
         // They go first, so that a revoked host's links close before the entry's effect can reach it.
         if changed.has_new_witnesses {
             self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_revocations(state, link)));
@@ -339,22 +355,16 @@ impl Leader {
         if std::mem::replace(&mut self.announced_term, state.lineage.get_term()) != self.announced_term {
             self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_term(state, link)));
         }
-        self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
+        self.distribute_entry(replica, changed);
         for &host in &changed.sessions {
-            self.routes.register_host(state, host);
-            self.deliveries.queue_state(host);
+            self.routes.register_host(&mut self.shards, state, host);
+            self.states.queue_state(host);
             self.fencing.handle_session_change(host);
             self.reports.handle_session_change(host);
             self.observations.record_session_change(host, now);
-            self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
-            self.preparations.confirm_host(host, Revision::MAX, &[]);
-            self.resolve_watches(state, Some(LastHop::SessionEnd(host)), &[], now);
         }
         if let Some(change) = &changed.change {
-            self.acknowledgements.track_change(state, state.revision, change, now);
-        }
-        if let Some(entry) = replica.effects.find_entry(state.revision).filter(|_| changed.preparation.is_some()) {
-            self.preparations.track_preparation(entry.revision, entry.list_hosts().collect(), now);
+            self.track_change(state, state.revision, change, now);
         }
         self.placements.watch_write(state, &self.reports, state.revision);
         for (host, vm) in &changed.vms {
@@ -369,31 +379,31 @@ impl Leader {
 
     fn verify_history(&mut self, state: &State, now: Time) {
         let was_suspended = self.get_suspension().is_some();
-        self.actions
-            .extend(self.verification.handle_tick(state, &self.acknowledgements, now).map(StoreAction::Propose));
-        self.deliveries.are_states_held = self.verification.is_era_unknown_to_witnesses(state);
+        let waits = Waits { acknowledgements: &self.acknowledgements, probes: &self.probes };
+        self.actions.extend(self.verification.handle_tick(state, waits, now).map(StoreAction::Propose));
+        self.states.are_held = self.verification.is_era_unknown_to_witnesses(state);
         if was_suspended && self.get_suspension().is_none() {
             for revision in self.watches.list_watched_revisions() {
-                if self.is_acknowledged(state, revision) && !self.preparations.is_pending(revision) {
+                if self.is_acknowledged(state, revision) && !self.preparations.contains_key(&revision) {
                     self.watches.resolve_revision(revision, None);
                 }
             }
         }
     }
 
-    fn remove_relay(&mut self, replica: &Replica, link: LinkId, now: Time) {
+    fn remove_relay(&mut self, link: LinkId, now: Time) {
         let Some(relay) = self.routes.find_relay(link) else { return };
-        self.deliveries.remove_relay(relay);
         self.observations.record_relay_loss(now);
-        for host in self.routes.remove_relay(relay, now) {
-            self.deliveries.resume_host(replica, &mut self.routes, host, now);
-        }
+        self.routes.remove_relay(&mut self.shards, relay, now);
+    }
+
+    fn send_states(&mut self, replica: &Replica, count: usize, now: Time) {
+        let context = &mut StateContext { replica, routes: &self.routes, shards: &mut self.shards, now };
+        self.states.send_states(context, count);
     }
 
     fn evaluate_relays(&mut self, replica: &Replica, relays: &RelayLinks, now: Time) {
-        for host in self.routes.update_health(relays, now) {
-            self.deliveries.hedge_host(replica, &mut self.routes, host, now);
-        }
+        self.routes.update_health(&mut self.shards, relays, now);
         if let Some(directory) = self.directory.update_directory(&replica.state, relays, self.term, now) {
             let create_action = |(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
             self.actions.extend(self.routes.list_relays().map(create_action));
@@ -451,15 +461,20 @@ impl Leader {
     }
 
     fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
-        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        let Self { acknowledgements, probes, reports, routes, states, .. } = self;
         // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
-        self.fencing.is_paused = self.verification.is_stopped() || deliveries.are_states_held;
-        let progress = Progress { acknowledgements, deliveries, reports, routes };
-        self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
-        self.perform_fencer_actions(&replica.state, now);
+        self.fencing.is_paused = self.verification.is_stopped() || states.are_held;
+        let progress = Progress { acknowledgements, probes, reports, routes };
+        let can_blame_hosts = self.directory.can_blame_hosts(now) && !probes.is_round_slow();
+        self.fencing.handle_tick(&replica.state, &progress, can_blame_hosts, voters, now);
+        self.perform_fencer_actions(&replica.state);
+        // A change would otherwise wait for up to a tick beyond the lease.
+        if let Some(time) = self.fencing.fencer.find_next_fence_time(now) {
+            self.tick_at = self.tick_at.min(time.max(now + MIN_TICK_INTERVAL));
+        }
     }
 
-    fn perform_fencer_actions(&mut self, state: &State, now: Time) {
+    fn perform_fencer_actions(&mut self, state: &State) {
         let mut sessions = Vec::new();
         while let Some(action) = self.fencing.fencer.poll_action() {
             match action {
@@ -468,8 +483,7 @@ impl Leader {
                 // After a recovery, a claim may be of lost entries, and a fenced host may hold the only proof of them.
                 FencerAction::Enforced { .. } if state.lineage.continuity == Continuity::Recovered => {}
                 FencerAction::Enforced { host, session, revision } if state.get_session_id(host) == Some(session) => {
-                    self.acknowledgements.confirm_changes(host, revision, &[]);
-                    self.resolve_watches(state, Some(LastHop::Fence(host)), &[], now);
+                    self.shards.send_for_host(host, ShardCommand::Fence(host, revision));
                 }
                 FencerAction::Enforced { .. } => {}
                 FencerAction::Expire { host, session } => sessions.push((host, session)),
@@ -478,44 +492,6 @@ impl Leader {
         if !sessions.is_empty() {
             self.propose(Command::ExpireSessions { term: self.term, sessions });
         }
-    }
-
-    /// Resolves the watches of the changes and preparations that `last_hop` has completed.
-    fn resolve_watches(
-        &mut self,
-        state: &State,
-        last_hop: Option<LastHop>,
-        timings: &[(Revision, RelayTiming)],
-        now: Time,
-    ) {
-        for (revision, started_at) in self.acknowledgements.take_completed() {
-            let duration = now.saturating_sub(started_at);
-            // A change that has waited out a failed host says nothing about the load.
-            if !matches!(last_hop, Some(LastHop::SessionEnd(_) | LastHop::Fence(_))) {
-                self.backlog_limit.record_completion(duration);
-            }
-            if self.is_acknowledged(state, revision) {
-                let timing =
-                    timings.iter().find(|(other, _)| *other == revision).map(|&(_, timing)| timing).unwrap_or_default();
-                self.watches
-                    .resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop, timing }));
-            }
-        }
-        self.preparations
-            .take_completed()
-            .into_iter()
-            .for_each(|revision| self.watches.resolve_revision(revision, None));
-    }
-
-    fn get_progress(&self) -> Progress<'_> {
-        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
-        Progress { acknowledgements, deliveries, reports, routes }
-    }
-
-    fn grow_hosts(&mut self, state: &State) {
-        self.deliveries.grow_hosts(state.hosts.len());
-        self.reports.grow_hosts(state.hosts.len());
-        self.acknowledgements.grow_hosts(state.hosts.len());
     }
 
     fn propose(&mut self, command: Command) {

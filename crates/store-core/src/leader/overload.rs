@@ -1,18 +1,10 @@
 //! Detects that changes arrive faster than they can be distributed. [`BacklogLimit`] keeps the admitted ones quick, by
-//! refusing busy tenants. [`is_overloaded`] refuses every tenant, before hosts lag enough to lose their leases.
+//! refusing busy tenants.
 
 use std::time::Duration;
 
-use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW, OVERLOAD_DELAY};
-use epochwall_protocol::{HostIndex, Time};
-use epochwall_state::State;
-
-use super::fencing::Progress;
-
-/// With fewer changes waiting, a few wide ones or a failure explain the lateness, and refusing others would not help.
-const PENDING_CHANGE_COUNT: usize = 1024;
-/// With less than this fraction of the hosts late, those hosts are the cause.
-const LATE_HOST_DIVISOR: usize = 10;
+use epochwall_protocol::Time;
+use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW};
 
 /// Keeps the hosts busy. A smaller backlog is never the cause of slow changes.
 const MIN_BACKLOG_LIMIT: usize = 256;
@@ -55,18 +47,6 @@ impl BacklogLimit {
             self.limit = MIN_BACKLOG_LIMIT.max(self.limit.min(pending_count) / 4 * 3);
         }
     }
-}
-
-pub(super) fn is_overloaded(state: &State, progress: &Progress, now: Time) -> bool {
-    let Progress { acknowledgements, deliveries, routes, .. } = progress;
-    let lacks_change = |host: &HostIndex| {
-        let oldest = acknowledgements.get_awaited_revisions(*host).first();
-        oldest.is_some_and(|&revision| deliveries.get_received(*host) < revision)
-            && routes.list_routes(*host).next().is_some()
-    };
-    let count_late_hosts = |cutoff| acknowledgements.list_late_hosts(cutoff).into_iter().filter(lacks_change).count();
-    acknowledgements.list_pending_revisions().len() >= PENDING_CHANGE_COUNT
-        && now.checked_sub(OVERLOAD_DELAY).map_or(0, count_late_hosts) > state.count_sessions() / LATE_HOST_DIVISOR
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{GrantState, HandoffResult, Report};
-use epochwall_protocol::{Epoch, HostIndex};
+use epochwall_protocol::{Epoch, HostIndex, Revision};
 use epochwall_state::State;
 
 #[derive(Clone, Debug, Default)]
@@ -48,6 +48,15 @@ impl Reports {
     /// Returns the newest report of the host's live session.
     pub fn find_live_report(&self, state: &State, host: HostIndex) -> Option<&Report> {
         self.find_report(host).filter(|report| state.is_session_live(host, report.session))
+    }
+
+    /// Returns the revision through which the host itself has reported every change enforced. Its shard has `received`.
+    pub fn get_enforced_revision(&self, state: &State, host: HostIndex, received: Revision) -> Revision {
+        match self.find_live_report(state, host) {
+            Some(report) if report.lagging.is_empty() => received.max(report.received),
+            Some(report) => report.get_enforced_revision(),
+            None => received,
+        }
     }
 
     pub fn find_report(&self, host: HostIndex) -> Option<&Report> {

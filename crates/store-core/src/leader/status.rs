@@ -7,10 +7,11 @@ use epochwall_policy::Id;
 use epochwall_protocol::messages::{DropTimes, GrantState, Report};
 use epochwall_protocol::timing::RELAY_DISCONNECT_TIMEOUT;
 use epochwall_protocol::{HostIndex, Revision, Time};
-use epochwall_state::{PlacementOutcome, State};
+use epochwall_state::{Change, PlacementOutcome, State};
 
 use super::{Condition, Leader, Liveness};
 use crate::Replica;
+use crate::shard::{ActiveShard, ShardIndex, ShardReader};
 
 #[derive(Clone, Debug)]
 pub struct HostStatus {
@@ -61,39 +62,22 @@ pub struct DeliveryStatistics {
     pub state_count: u64,
 }
 
+/// The leader, with the queries that also read its shards. A shard can trail the leader, so a host may be further than they say.
+#[derive(Clone, Copy)]
+pub struct LeaderView<'a> {
+    pub leader: &'a Leader,
+    pub(crate) reader: &'a dyn ShardReader,
+}
+
+impl std::ops::Deref for LeaderView<'_> {
+    type Target = Leader;
+
+    fn deref(&self) -> &Leader {
+        self.leader
+    }
+}
+
 impl Leader {
-    pub fn get_host_status(&self, replica: &Replica, host: HostIndex, now: Time) -> HostStatus {
-        let state = &replica.state;
-        let report = self.reports.find_live_report(state, host);
-        let route = self.routes.find_primary_route(host);
-        let link = report.and(route).map(|route| self.routes.get_link(route.relay));
-        HostStatus {
-            relay: self
-                .directory
-                .get_relays()
-                .iter()
-                .find(|(_, relay)| Some(relay.link) == link)
-                .map(|((id, _), _)| id.clone()),
-            applied_revision: report.and_then(|report| self.get_applied_revision(replica, host, report)),
-            closed_gate_count: count_closed_gates(state, host, report),
-            dropped_vm_ms: self.reports.find_report(host).map(|report| report.dropped_vm_ms).unwrap_or_default(),
-            silence: self.fencing.fencer.get_silence(host, now),
-        }
-    }
-
-    /// Returns the revision before the host's first effect that it does not yet enforce.
-    fn get_applied_revision(&self, replica: &Replica, host: HostIndex, report: &Report) -> Option<Revision> {
-        let enforced = self.get_progress().get_enforced_revision(&replica.state, host);
-        let missing_effects = replica.effects.list_effects_after(host, enforced)?;
-        let revision = match missing_effects.first() {
-            Some(next) => next.effect.revision - 1,
-            None if report.lagging.is_empty() => replica.state.revision,
-            None => return None,
-        };
-        // An earlier leader may have had a newer report.
-        Some(revision).filter(|&revision| revision >= self.placements.inherited_through)
-    }
-
     /// Returns whether a condition on a VM is met, or `None` while it is undecided.
     pub fn evaluate_vm_condition(&self, state: &State, condition: &Condition) -> Option<bool> {
         super::watches::evaluate_vm_condition(state, &self.reports, condition)
@@ -102,35 +86,6 @@ impl Leader {
     /// Like [`find_outcome`](epochwall_state::PlacementOutcomes::find_outcome), with the outcomes that are not yet logged.
     pub fn find_placement_outcome(&self, state: &State, revision: Revision) -> Option<PlacementOutcome> {
         self.placements.find_outcome(state, revision)
-    }
-
-    /// Returns the target of the migration at `epoch` if its source may be forwarding, and the target has not reported
-    /// `version` of the VM's rules. After a cutover, that target would need the store to open its gate.
-    pub fn find_lagging_target(
-        &self,
-        replica: &Replica,
-        id: &Id,
-        (epoch, version): (epochwall_protocol::Epoch, Revision),
-        now: Time,
-    ) -> Option<HostIndex> {
-        let state = &replica.state;
-        let vm = state.vms.get(id)?;
-        let source = vm.find_grant(GrantState::Active)?;
-        let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
-        // A stopped target has no report. Like a crashed one, it has the rules of a staging that it has confirmed.
-        let is_confirmed = self.placements.find_outcome(state, epoch.to_revision()) == Some(PlacementOutcome::Ready);
-        if state.get_session_id(target).is_none() && is_confirmed && version <= epoch.to_revision() {
-            return None;
-        }
-        let source_report = self.reports.find_live_report(state, source.host);
-        let may_source_forward = source_report.is_none_or(|report| report.shows_open_gate(id, source.epoch))
-            && !matches!(self.get_liveness(state, source.host, now), Liveness::Silent | Liveness::Down);
-        let has_version = self.reports.find_live_report(state, target).is_some_and(|report| {
-            report.find_status(id).is_some_and(|status| status.epoch == epoch && status.is_ready)
-                && self.deliveries.get_received(target) >= version.min(replica.effects.get_last_revision(target))
-                && !report.lagging.iter().any(|range| range.contains(&version))
-        });
-        (may_source_forward && !has_version).then_some(target)
     }
 
     /// Returns whether the host's session has reported in this term, has a route, and may still be renewed.
@@ -176,22 +131,84 @@ impl Leader {
         self.fencing.fencer.list_witnesses(&state.leases, now)
     }
 
-    /// Returns whether a token's revocation at `revision` is sent to hosts, and none of them has received it yet.
-    pub fn awaits_notified_host(&self, state: &State, revision: Revision) -> bool {
-        let hosts = state.list_notified_hosts();
-        !hosts.is_empty() && hosts.into_iter().all(|host| self.deliveries.get_received(host) < revision)
-    }
-
-    pub fn get_delivery_statistics(&self) -> DeliveryStatistics {
-        DeliveryStatistics {
-            retransmission_count: self.deliveries.retransmission_count,
-            state_count: self.deliveries.state_count,
-        }
-    }
-
     /// Returns the revisions that are not yet acknowledged, oldest first.
     pub fn list_pending_revisions(&self) -> impl ExactSizeIterator<Item = Revision> {
         self.acknowledgements.list_pending_revisions()
+    }
+}
+
+impl LeaderView<'_> {
+    pub fn get_host_status(&self, replica: &Replica, host: HostIndex, now: Time) -> HostStatus {
+        let state = &replica.state;
+        let report = self.reports.find_live_report(state, host);
+        let route = self.routes.find_primary_route(host);
+        let link = report.and(route).map(|route| self.routes.get_link(route.relay));
+        HostStatus {
+            relay: self
+                .directory
+                .get_relays()
+                .iter()
+                .find(|(_, relay)| Some(relay.link) == link)
+                .map(|((id, _), _)| id.clone()),
+            applied_revision: report.and_then(|report| self.get_applied_revision(replica, host, report)),
+            closed_gate_count: count_closed_gates(state, host, report),
+            dropped_vm_ms: self.reports.find_report(host).map(|report| report.dropped_vm_ms).unwrap_or_default(),
+            silence: self.fencing.fencer.get_silence(host, now),
+        }
+    }
+
+    /// Returns the revision before the host's first effect that it does not yet enforce.
+    fn get_applied_revision(&self, replica: &Replica, host: HostIndex, report: &Report) -> Option<Revision> {
+        let enforced = self.reports.get_enforced_revision(&replica.state, host, self.get_received(host));
+        let missing_effects = replica.effects.list_effects_after(host, enforced)?;
+        let revision = match missing_effects.first() {
+            Some(next) => next.effect.revision - 1,
+            None if report.lagging.is_empty() => replica.state.revision,
+            None => return None,
+        };
+        // An earlier leader may have had a newer report.
+        Some(revision).filter(|&revision| revision >= self.placements.inherited_through)
+    }
+
+    /// Returns the target of the migration at `epoch` if its source may be forwarding, and the target has not reported
+    /// `version` of the VM's rules. After a cutover, that target would need the store to open its gate.
+    pub fn find_lagging_target(
+        &self,
+        replica: &Replica,
+        id: &Id,
+        (epoch, version): (epochwall_protocol::Epoch, Revision),
+        now: Time,
+    ) -> Option<HostIndex> {
+        let state = &replica.state;
+        let vm = state.vms.get(id)?;
+        let source = vm.find_grant(GrantState::Active)?;
+        let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
+        // A stopped target has no report. Like a crashed one, it has the rules of a staging that it has confirmed.
+        let is_confirmed = self.placements.find_outcome(state, epoch.to_revision()) == Some(PlacementOutcome::Ready);
+        if state.get_session_id(target).is_none() && is_confirmed && version <= epoch.to_revision() {
+            return None;
+        }
+        let source_report = self.reports.find_live_report(state, source.host);
+        let may_source_forward = source_report.is_none_or(|report| report.shows_open_gate(id, source.epoch))
+            && !matches!(self.get_liveness(state, source.host, now), Liveness::Silent | Liveness::Down);
+        let has_version = self.reports.find_live_report(state, target).is_some_and(|report| {
+            report.find_status(id).is_some_and(|status| status.epoch == epoch && status.is_ready)
+                && self.get_received(target) >= version.min(replica.effects.get_last_revision(target))
+                && !report.lagging.iter().any(|range| range.contains(&version))
+        });
+        (may_source_forward && !has_version).then_some(target)
+    }
+
+    /// Returns whether a token's revocation at `revision` is sent to hosts, and none of them has received it yet.
+    pub fn awaits_notified_host(&self, state: &State, revision: Revision) -> bool {
+        let hosts = state.list_notified_hosts();
+        !hosts.is_empty() && hosts.into_iter().all(|host| self.get_received(host) < revision)
+    }
+
+    pub fn get_delivery_statistics(&self) -> DeliveryStatistics {
+        let count_retransmissions = |shard| self.query_shard(shard, ActiveShard::get_retransmission_count);
+        let retransmission_count = (0..self.shards.count.get()).filter_map(count_retransmissions).sum();
+        DeliveryStatistics { retransmission_count, state_count: self.states.sent_count }
     }
 
     /// Returns `None` unless the change is still awaited.
@@ -199,14 +216,34 @@ impl Leader {
         if self.is_acknowledged(state, revision) {
             return None;
         }
-        let (holder_count, hosts) =
-            self.acknowledgements.list_awaited_hosts(state.get_change_revision(revision)).unwrap_or_default();
+        let list_shard_hosts = |shard, revision, change: &Change| {
+            let holders = change.holders.iter().filter(|&host| self.shards.count.get_shard(host) == shard);
+            self.query_shard(shard, |shard| shard.list_awaited_hosts(revision))
+                .flatten()
+                .unwrap_or_else(|| holders.collect())
+        };
+        let (holder_count, hosts) = self
+            .acknowledgements
+            .list_awaited_hosts(state.get_change_revision(revision), list_shard_hosts)
+            .unwrap_or_default();
         let describe_host = |host: HostIndex| {
             let status = self.fencing.fencer.get_host_status(&state.leases, host, now);
             let blocking_witnesses = status.into_iter().flat_map(|status| status.blocking_witnesses).collect();
             AwaitedHost { id: state.get_host(host).id.clone(), blocking_witnesses }
         };
         Some(ChangeStatus { revision, holder_count, awaited_hosts: hosts.into_iter().map(describe_host).collect() })
+    }
+
+    /// Returns the revision through which the host has reported its effects received to this leader, or 0.
+    fn get_received(&self, host: HostIndex) -> Revision {
+        self.query_shard(self.shards.count.get_shard(host), |shard| shard.get_received(host)).unwrap_or_default()
+    }
+
+    /// Returns `None` until the shard has started.
+    fn query_shard<T>(&self, index: ShardIndex, query: impl Fn(&ActiveShard) -> T) -> Option<T> {
+        let mut result = None;
+        self.reader.read_shard(index, &mut |shard| result = shard.find_active(self.shards.generation).map(&query));
+        result
     }
 }
 

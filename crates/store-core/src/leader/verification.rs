@@ -19,7 +19,7 @@ use epochwall_protocol::{HistoryId, HostIndex, Time, add_drift_margin};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 
-use super::acknowledgements::Acknowledgements;
+use super::probes::Waits;
 use super::proposals::ProposalTimer;
 use super::unlisted_sets::UnlistedSets;
 
@@ -125,7 +125,7 @@ pub(crate) struct Verification {
 }
 
 impl Verification {
-    pub(super) fn new(state: &State, acknowledgements: &Acknowledgements, now: Time) -> Self {
+    pub(super) fn new(state: &State, waits: Waits, now: Time) -> Self {
         let mut verification = Self {
             unlisted_sets: UnlistedSets::new(state, now),
             started_at: now,
@@ -142,7 +142,7 @@ impl Verification {
             retirement_timer: ProposalTimer::default(),
             suspension: None,
         };
-        verification.update_suspension(state, acknowledgements, now);
+        verification.update_suspension(state, waits, now);
         verification
     }
 
@@ -275,19 +275,14 @@ impl Verification {
     }
 
     /// Returns the entry, if one is due, that ends the suspension or makes it final.
-    pub(super) fn handle_tick(
-        &mut self,
-        state: &State,
-        acknowledgements: &Acknowledgements,
-        now: Time,
-    ) -> Option<Command> {
-        self.update_suspension(state, acknowledgements, now).filter(|command| match command {
+    pub(super) fn handle_tick(&mut self, state: &State, waits: Waits, now: Time) -> Option<Command> {
+        self.update_suspension(state, waits, now).filter(|command| match command {
             Command::Lease(_) => self.retirement_timer.claim_proposal(now),
             _ => self.timer.claim_proposal(now),
         })
     }
 
-    fn update_suspension(&mut self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Command> {
+    fn update_suspension(&mut self, state: &State, waits: Waits, now: Time) -> Option<Command> {
         self.is_new_leader = now < self.started_at + RESTART_WINDOW;
         self.is_starting &= self.is_new_leader;
         self.history_started_at.take_if(|time| now >= *time + RESTART_WINDOW);
@@ -299,7 +294,7 @@ impl Verification {
         let has_era = |member: &Member| self.era_holders.contains(&build_key(state, member));
         let unlisted_suspension = self.unlisted_sets.find_suspension(state, has_era, now);
         let fenced_set = state.leases.find_unlisted_set().filter(|_| unlisted_suspension.is_none());
-        self.suspension = self.find_suspension(state, acknowledgements, unlisted_suspension, now);
+        self.suspension = self.find_suspension(state, waits, unlisted_suspension, now);
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
             (Some(Suspension::Stopping(proof)), _) => match self.plan_restart(state, proof.position) {
@@ -326,7 +321,7 @@ impl Verification {
     fn find_suspension(
         &self,
         state: &State,
-        acknowledgements: &Acknowledgements,
+        waits: Waits,
         unlisted_suspension: Option<Suspension>,
         now: Time,
     ) -> Option<Suspension> {
@@ -356,7 +351,7 @@ impl Verification {
             None => {}
         }
         if *continuity == Continuity::Recovered {
-            if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.find_first_entry_of_era()) {
+            if let Some(hosts) = waits.list_awaited_hosts(state.find_first_entry_of_era()) {
                 let hosts = hosts.into_iter().take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone());
                 return Some(Suspension::Hosts(hosts.collect()));
             }

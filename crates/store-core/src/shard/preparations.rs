@@ -15,12 +15,8 @@ pub(super) struct Preparations {
 }
 
 impl Preparations {
-    pub fn track_preparation(&mut self, revision: Revision, hosts: BTreeSet<HostIndex>, now: Time) {
-        self.pending.insert(revision, (hosts, now));
-    }
-
-    pub fn is_pending(&self, revision: Revision) -> bool {
-        self.pending.contains_key(&revision)
+    pub fn track_preparation(&mut self, revision: Revision, hosts: impl Iterator<Item = HostIndex>, now: Time) {
+        self.pending.insert(revision, (hosts.collect(), now));
     }
 
     /// Stops waiting for `host` in every preparation up to `received` that is not in `preparing`.
@@ -42,7 +38,7 @@ impl Preparations {
         }
     }
 
-    pub fn take_completed(&mut self) -> Vec<Revision> {
-        self.pending.extract_if(.., |_, (hosts, _)| hosts.is_empty()).map(|(revision, _)| revision).collect()
+    pub fn take_completed(&mut self) -> impl Iterator<Item = Revision> {
+        self.pending.extract_if(.., |_, (hosts, _)| hosts.is_empty()).map(|(revision, _)| revision)
     }
 }

@@ -1,4 +1,4 @@
-//! How long the leader waits for a host before it sends an entry's effects again, through the host's other relay.
+//! How long a shard waits for a host before it sends an entry's effects again, through the host's other relay.
 
 use std::time::Duration;
 

@@ -1,0 +1,175 @@
+//! All that a shard and the leader tell each other. Each direction is reliable and ordered, and may be delayed without limit.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_protocol::messages::{ChainedEffect, Confirmation, Effect, HostBatch, RelayTiming};
+use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
+use epochwall_state::Change;
+
+use super::Partition;
+use crate::effect_log::{EntryEffects, RecentEntries};
+use crate::host_routes::{RelayHealth, RelayIndex, Route};
+use crate::leader::LastHop;
+
+/// Numbers the leaders that one store node has started. A term can have several.
+pub type Generation = u64;
+
+/// Only this crate creates and reads these.
+#[derive(Clone, Debug)]
+pub struct ToShard(pub(crate) ShardCommand);
+
+#[derive(Clone, Debug)]
+pub struct ToLeader {
+    pub(crate) generation: Generation,
+    pub(crate) shard: super::ShardIndex,
+    pub(crate) event: ShardEvent,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ShardCommand {
+    /// Replaces all of the shard's state.
+    Start(Box<ShardStart>),
+    Stop,
+    /// Every shard gets every entry.
+    Entry(Arc<AppliedEntry>),
+    /// Has the shard answer with [`ShardEvent::Confirmed`]. It follows the change's entry, in revision order.
+    Track(Revision, Arc<Change>),
+    /// The host forwards nothing under state older than this revision.
+    Fence(HostIndex, Revision),
+    AddRelay(RelayIndex, LinkId),
+    RemoveRelay(RelayIndex),
+    SetHealth(RelayIndex, RelayHealth),
+    Attach {
+        host: HostIndex,
+        route: Route,
+        is_primary: bool,
+    },
+    Detach {
+        host: HostIndex,
+        route: Route,
+    },
+    Report(Box<Receipt>),
+    Confirmations(Arc<Confirmations>),
+    /// Has the shard send a whole state on every route, and resume the host if it has not confirmed that after `timeout`.
+    SendState {
+        host: HostIndex,
+        effect: Arc<Effect>,
+        timeout: Duration,
+        is_large: bool,
+    },
+    /// Answers [`ShardEvent::ChainMissing`] with the oldest of the host's missing effects.
+    SendBacklog(HostIndex, Vec<ChainedEffect>),
+    /// Has the shard resume the host after this time, unless it is current by then.
+    RetryAfter(HostIndex, Duration),
+    Probe(Probe),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ShardStart {
+    pub generation: Generation,
+    pub partition: Partition,
+    pub revision: Revision,
+    pub host_count: usize,
+    /// The live session and the last effect of each of the partition's hosts.
+    pub hosts: Vec<(Option<SessionId>, Revision)>,
+    pub entries: RecentEntries,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct AppliedEntry {
+    pub revision: Revision,
+    pub host_count: usize,
+    pub effects: Option<Arc<EntryEffects>>,
+    /// The effect log has dropped the entries through this revision.
+    pub log_start: Revision,
+    /// The hosts whose session opened or ended, each with its live one.
+    pub sessions: Vec<(HostIndex, Option<SessionId>)>,
+    pub ends_every_chain: bool,
+    /// Has the shard answer with [`ShardEvent::Prepared`].
+    pub is_preparation: bool,
+}
+
+/// What a report of the host's live session, in this lineage, says of its effects.
+#[derive(Clone, Debug)]
+pub(crate) struct Receipt {
+    pub host: HostIndex,
+    pub route: Route,
+    pub session: SessionId,
+    pub received: Revision,
+    pub lagging: Vec<RangeInclusive<Revision>>,
+    pub preparing: Vec<Revision>,
+    pub timings: Arc<[(Revision, RelayTiming)]>,
+}
+
+/// The part of a relay's batch that the leader need not see.
+#[derive(Clone, Debug)]
+pub(crate) struct Confirmations {
+    pub link: LinkId,
+    pub groups: Vec<Confirmation>,
+    pub timings: Vec<(Revision, RelayTiming)>,
+}
+
+impl ToShard {
+    /// Returns the message that [`StoreNode::handle_relay_message`](crate::StoreNode::handle_relay_message) would send every
+    /// shard for a `batch` without events. A caller may send it instead, once every earlier message on `link` has been handled
+    /// and its actions carried out: an earlier report may prove that the confirmations are of lost entries.
+    pub fn from_confirmations(link: LinkId, batch: HostBatch) -> Self {
+        debug_assert!(batch.events.is_empty(), "the leader must see the {} events", batch.events.len());
+        let confirmations = Confirmations { link, groups: batch.confirmations, timings: batch.timings };
+        Self(ShardCommand::Confirmations(Arc::new(confirmations)))
+    }
+}
+
+/// Asks for [`ShardEvent::LateHosts`]. The answer follows every confirmation that preceded the question.
+#[derive(Clone, Debug)]
+pub(crate) struct Probe {
+    /// These hosts are described even if they are not late. Sorted.
+    pub watched_hosts: Vec<HostIndex>,
+    /// The answer has this many of the late hosts that lack a change, and as many of the others, or all if there are fewer.
+    pub sample_size: usize,
+    /// It also has every host that a change has awaited for this long.
+    pub sampling_timeout: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ShardEvent {
+    /// The change awaits none of the shard's hosts any more. `last_hop` is `None` if it never did.
+    Confirmed {
+        revision: Revision,
+        last_hop: Option<LastHop>,
+        timing: RelayTiming,
+    },
+    /// The preparation awaits none of the shard's hosts any more.
+    Prepared(Revision),
+    /// The shard's effect log has no short chain from `received` to the host's last effect.
+    ChainMissing {
+        host: HostIndex,
+        received: Revision,
+    },
+    /// The host has confirmed a large whole state.
+    StateReceived(HostIndex, Revision),
+    LateHosts(Vec<HostProgress>),
+}
+
+/// A host with a live session, as of a probe.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HostProgress {
+    pub host: HostIndex,
+    pub session: SessionId,
+    pub received: Revision,
+    pub awaited: Option<AwaitedRange>,
+}
+
+/// The changes that await one host. Each wait counts from when the shard sent the change.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AwaitedRange {
+    pub oldest: Revision,
+    pub since: Time,
+    /// The newest change that has waited for [`BACKLOG_TIMEOUT`](epochwall_lease::BACKLOG_TIMEOUT).
+    pub overdue: Option<Revision>,
+    pub newest: Revision,
+    /// Since when the oldest change that the host has not received has waited.
+    pub unreceived_since: Option<Time>,
+}
