@@ -28,6 +28,11 @@ impl AgentNode {
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }
+        self.position_file.start_writing();
+        let session = core.agent.get_session_terms().map(|terms| (terms.history, terms.host));
+        if session.is_some() && std::mem::replace(&mut core.published_session, session) != session {
+            self.session.send_replace(session);
+        }
         let deadline = core.agent.get_next_deadline();
         if core.deadline.replace(deadline) != Some(deadline) {
             self.timer.set_delay(deadline.saturating_sub(now));

@@ -3,6 +3,7 @@
 //! In the steady state the answers to a renewal wait in the socket until the next deadline, which saves their wake-ups.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_agent_core::Agent;
 use epochwall_clock::read_lease_clock;
@@ -10,11 +11,17 @@ use epochwall_protocol::Time;
 
 use crate::{AgentNode, Index};
 
+/// An expiry that is handled within this time has followed no stall, so it needs no second look at the sockets.
+const PROMPT_EXPIRY_LIMIT: Duration = Duration::from_millis(2);
+
 impl AgentNode {
     pub(crate) async fn run_timer(self: Arc<Self>) {
         while self.timer.wait_for_expiry().await.is_ok() {
             // Lets waiting messages go first, so that a link whose answer has arrived does not time out.
-            tokio::task::yield_now().await;
+            let deadline = self.core.lock().deadline;
+            if deadline.is_none_or(|deadline| read_lease_clock() > deadline + PROMPT_EXPIRY_LIMIT) {
+                tokio::task::yield_now().await;
+            }
             self.core.lock().deadline = None;
             self.handle_timeout();
         }

@@ -14,6 +14,7 @@ mod logging;
 #[cfg(test)]
 mod memory_tests;
 mod position_file;
+mod position_record;
 mod queries;
 mod relay_links;
 mod release_file;
@@ -42,11 +43,11 @@ pub use epochwall_clock::read_namespace_offset;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::WitnessView;
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{HistoryId, LinkId, Time};
 use epochwall_transport::{Endpoint, Listener, Sender, Service, Timer, services};
 use epochwall_witness::{LeaseSocket, RecordFile};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::{Notify, OnceCell, watch};
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
@@ -58,8 +59,6 @@ pub const SERVICES: &[Service] = &[services::HANDOFF, services::HOST_QUERY];
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTEN_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Bounds the time for which the witnesses know only a replaced certificate.
-const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
@@ -123,6 +122,8 @@ pub struct AgentNode {
     release_file: release_file::ReleaseFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
+    /// The history of the last session, and the host's index in it.
+    session: watch::Sender<Option<(HistoryId, u32)>>,
     is_stopping: AtomicBool,
     shutdown: OnceCell<()>,
 }
@@ -139,12 +140,24 @@ struct AgentCore {
     traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
+    /// The value of [`AgentNode::session`], which this saves each event from locking.
+    published_session: Option<(HistoryId, u32)>,
 }
 
 impl AgentCore {
     fn new(agent: Agent<Index>, table_files: TableFiles) -> Self {
         let (tables, relay_links, source_links, transfers, traffic) = Default::default();
-        Self { agent, tables, relay_links, source_links, transfers, table_files, traffic, deadline: None }
+        Self {
+            agent,
+            tables,
+            relay_links,
+            source_links,
+            transfers,
+            table_files,
+            traffic,
+            deadline: None,
+            published_session: None,
+        }
     }
 }
 
@@ -191,7 +204,9 @@ impl AgentNode {
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
         }
-        let position_file = position_file::PositionFile::open(&config.data_directory);
+        let (current_directory, earlier_directories) = table_files.get_runtime_directories();
+        let position_file =
+            position_file::PositionFile::open(&config.data_directory, current_directory, earlier_directories);
         let session_history = position_file.get_position().map(|position| position.history);
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);
@@ -218,6 +233,7 @@ impl AgentNode {
             core: Mutex::new(AgentCore::new(agent, table_files)),
             timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
+            session: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
             shutdown: OnceCell::new(),
         }))
@@ -226,7 +242,6 @@ impl AgentNode {
     fn spawn_tasks(self: &Arc<Self>) {
         tokio::spawn(self.clone().run_timer());
         tokio::spawn(self.record_file.write_views());
-        tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.release_file.write_releases());
         tokio::spawn(self.clone().clean_table_files());
@@ -235,14 +250,11 @@ impl AgentNode {
     }
 
     async fn follow_certificate(self: Arc<Self>) {
-        let mut known_serial = String::new();
-        loop {
-            let serial = self.endpoint.get_certificate_status().serial;
-            if serial != known_serial {
-                self.update(|agent, now| agent.set_certificate_serial(&serial, now));
-                known_serial = serial;
-            }
-            tokio::time::sleep(CERTIFICATE_CHECK_INTERVAL).await;
+        let mut reloads = self.endpoint.subscribe_to_reloads();
+        reloads.mark_changed();
+        while reloads.changed().await.is_ok() {
+            let serial = self.endpoint.get_identity().serial;
+            self.update(|agent, now| agent.set_certificate_serial(&serial, now));
         }
     }
 
@@ -274,11 +286,17 @@ impl AgentNode {
         self.flush_transfers().await;
         self.update(Agent::shut_down);
         self.resources.lock.flush_secrets();
+        self.position_file.close();
         self.core.lock().save_tables();
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {
             tracing::warn!("the session did not end within {SHUTDOWN_TIMEOUT:?}; it will expire with its lease");
         }
+    }
+
+    /// The receiver has the history of the last session, and the host's index in it.
+    pub fn subscribe_to_session(&self) -> watch::Receiver<Option<(HistoryId, u32)>> {
+        self.session.subscribe()
     }
 
     pub fn get_datapath(&self) -> &Datapath {

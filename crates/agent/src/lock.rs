@@ -59,7 +59,7 @@ impl DirectoryLock {
                 tracing::warn!(%error, "cannot write {FILE_NAME}; after a crash, the next agent will wait for one lease");
             }
         };
-        Ok(Self { file, identity, writes: WriteQueue::start("secret-writer", 1, write_record)? })
+        Ok(Self { file, identity, writes: WriteQueue::new("secret-writer", 1, write_record) })
     }
 
     pub(crate) fn get_boot_id(&self) -> &str {

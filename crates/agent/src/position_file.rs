@@ -1,131 +1,194 @@
 //! Keeps the host's position on its disk, so that it can prove to a store that has lost entries that they existed.
 //!
-//! The file is overwritten in place, within one sector, with four little-endian integers and a digest of them. No report
-//! waits for it: a stalled disk must not delay changes or leases.
+//! Each position goes to a [record in the runtime directory](crate::position_record) before its report, which costs no
+//! system call and outlives a crash. A thread copies it to the disk: at once after an idle second, and otherwise once per
+//! second. No report waits for that, because a stalled disk must not delay changes or leases.
+//!
+//! The file is overwritten in place, within one sector, with four little-endian integers and a digest of them.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use epochwall_protocol::compute_digest;
 use epochwall_protocol::lineage::Position;
-use epochwall_protocol::{Revision, Term, compute_digest};
-use tokio::sync::{Notify, watch};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::position_record::{PositionFields, PositionRecord, decode_position, encode_position, read_record};
 
 const FILE_NAME: &str = "position";
-const FIELD_BYTES: usize = 4 * size_of::<u64>();
+const FIELD_BYTES: usize = size_of::<PositionFields>();
 /// The least time between two synchronizations, and between two attempts after an error.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a stopping agent waits for the last write.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub struct PositionFile {
+pub struct PositionFile(Arc<Shared>);
+
+struct Shared {
     path: PathBuf,
-    position: watch::Sender<Option<Position>>,
+    /// Never held during an operation on the disk.
+    state: Mutex<State>,
+    /// Notified when [`State::needs_prompt_write`] becomes true, and after such a write.
+    state_changed: Condvar,
+}
+
+struct State {
+    position: Option<Position>,
+    /// What the file has, be it durable or not.
+    written_position: Option<Position>,
+    record: RecordState,
+    has_writer: bool,
+    has_durable_name: bool,
+}
+
+enum RecordState {
+    /// It is mapped in this directory with the first position, because a successor must not write before its takeover.
+    Unmapped(PathBuf),
+    Mapped(PositionRecord),
+    Unavailable,
+}
+
+/// Whether `newer` only adds entries to `older`. A record counts only then, so deleting the file discards the position.
+fn is_continuation(older: Position, newer: Position) -> bool {
+    (older.history, older.era) == (newer.history, newer.era)
+        && (older.revision, older.term) <= (newer.revision, newer.term)
+}
+
+impl State {
+    /// Whether the next process would not find `position` after a crash.
+    fn needs_prompt_write(&self) -> bool {
+        let is_recorded = matches!(self.record, RecordState::Mapped(_))
+            && self.written_position.zip(self.position).is_some_and(|(older, newer)| is_continuation(older, newer));
+        self.position != self.written_position && !is_recorded
+    }
 }
 
 impl PositionFile {
-    /// A missing or damaged file holds no position.
-    pub fn open(data_directory: &Path) -> Self {
+    /// A missing or damaged file holds no position. `earlier_directories` are the runtime directories of earlier processes.
+    pub fn open(data_directory: &Path, runtime_directory: Option<&Path>, earlier_directories: &[PathBuf]) -> Self {
         let path = data_directory.join(FILE_NAME);
-        Self { position: watch::Sender::new(read_position(&path)), path }
+        let written_position = read_position(&path);
+        let records = earlier_directories.iter().map(PathBuf::as_path).chain(runtime_directory).filter_map(read_record);
+        let select_newer = |older, newer| if is_continuation(older, newer) { newer } else { older };
+        let state = State {
+            position: written_position.map(|position| records.fold(position, select_newer)),
+            written_position,
+            record: runtime_directory.map_or(RecordState::Unavailable, |path| RecordState::Unmapped(path.to_owned())),
+            has_writer: false,
+            has_durable_name: false,
+        };
+        Self(Arc::new(Shared { path, state: Mutex::new(state), state_changed: Condvar::new() }))
     }
 
     pub fn get_position(&self) -> Option<Position> {
-        *self.position.borrow()
+        self.0.state.lock().position
     }
 
+    /// Call [`Self::start_writing`] once the report of `position` has been sent.
     pub fn set_position(&self, position: Position) {
-        self.position.send_if_modified(|current| current.replace(position) != Some(position));
+        let mut state = self.0.state.lock();
+        if state.position.replace(position) == Some(position) {
+            return;
+        }
+        if let RecordState::Unmapped(directory) = &state.record {
+            let record = PositionRecord::map(directory).inspect_err(|error| {
+                tracing::warn!(%error, "cannot record the position in --runtime-directory; each change wakes a thread")
+            });
+            state.record = record.map_or(RecordState::Unavailable, RecordState::Mapped);
+        }
+        if let RecordState::Mapped(record) = &state.record {
+            record.store_position(position);
+        }
     }
 
-    /// Returns the task that writes each new position at once and synchronizes it soon, until `self` is dropped.
-    pub fn write_positions(&self) -> impl Future<Output = ()> + use<> {
-        let (path, mut positions) = (self.path.clone(), self.position.subscribe());
-        if *positions.borrow() != read_position(&path) {
-            positions.mark_changed();
+    /// Makes the disk follow the position. If the system refuses a thread, the next call tries again.
+    pub fn start_writing(&self) {
+        let mut state = self.0.state.lock();
+        if state.has_writer && state.needs_prompt_write() {
+            self.0.state_changed.notify_all();
+        } else if !state.has_writer && state.position != state.written_position {
+            let shared = self.0.clone();
+            let thread = std::thread::Builder::new().name("position-writer".into());
+            state.has_writer = thread.spawn(move || shared.write_positions()).is_ok();
         }
-        async move {
-            let written = Notify::new();
-            let write_changes = async {
-                while positions.changed().await.is_ok() {
-                    let Some(position) = *positions.borrow_and_update() else { continue };
-                    if run_file_operation(&path, move |path| write_position(path, position)).await {
-                        written.notify_one();
-                    } else {
-                        tokio::time::sleep(SYNC_INTERVAL).await;
-                        positions.mark_changed();
-                    }
+    }
+
+    /// For an agent that stops. The record is removed once the file has its position.
+    pub fn close(&self) {
+        let record = std::mem::replace(&mut self.0.state.lock().record, RecordState::Unavailable);
+        self.start_writing();
+        let mut state = self.0.state.lock();
+        self.0.state_changed.wait_while_for(&mut state, |state| state.needs_prompt_write(), CLOSE_TIMEOUT);
+        match record {
+            _ if state.needs_prompt_write() => {}
+            RecordState::Unmapped(directory) => PositionRecord::remove_from(&directory),
+            RecordState::Mapped(record) => PositionRecord::remove_from(record.get_directory()),
+            RecordState::Unavailable => {}
+        }
+    }
+}
+
+impl Shared {
+    /// Returns once the position is durable and has not changed for [`SYNC_INTERVAL`].
+    fn write_positions(&self) {
+        let (mut file, mut state) = (None, self.state.lock());
+        let (mut sync_at, mut durable_position) = (Instant::now(), None);
+        while let Some(position) = state.position {
+            let now = Instant::now();
+            let (is_sync_due, has_durable_name) = (now >= sync_at, state.has_durable_name);
+            if is_sync_due && durable_position == Some(position) && state.written_position == Some(position) {
+                break;
+            }
+            let mut result = MutexGuard::unlocked(&mut state, || write_position(&self.path, &mut file, position));
+            if result.is_ok() {
+                (state.written_position, durable_position) = (Some(position), None);
+                self.state_changed.notify_all();
+            }
+            if let Some(file) = file.as_ref().filter(|_| is_sync_due && result.is_ok()) {
+                result = MutexGuard::unlocked(&mut state, || sync_file(&self.path, file, has_durable_name));
+                (sync_at, durable_position) = (now + SYNC_INTERVAL, result.is_ok().then_some(position));
+                state.has_durable_name |= result.is_ok();
+            }
+            match result {
+                Ok(()) => {
+                    _ = self.state_changed.wait_while_until(&mut state, |state| !state.needs_prompt_write(), sync_at)
                 }
-            };
-            let sync_changes = async {
-                let mut has_durable_name = false;
-                loop {
-                    written.notified().await;
-                    let sync = move |path: &Path| {
-                        File::open(path)?.sync_data()?;
-                        path.parent()
-                            .filter(|_| !has_durable_name)
-                            .map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-                    };
-                    has_durable_name |= run_file_operation(&path, sync).await;
-                    tokio::time::sleep(SYNC_INTERVAL).await;
-                }
-            };
-            tokio::select! {
-                () = write_changes => {}
-                () = sync_changes => {}
+                Err(error) => MutexGuard::unlocked(&mut state, || {
+                    tracing::warn!(%error, path = %self.path.display(), "cannot record the host's position");
+                    file = None;
+                    std::thread::sleep(SYNC_INTERVAL);
+                }),
             }
         }
+        state.has_writer = false;
     }
 }
 
-/// Returns whether `operation` succeeded.
-async fn run_file_operation(path: &Path, operation: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> bool {
-    let owned_path = path.to_owned();
-    let result =
-        tokio::task::spawn_blocking(move || operation(&owned_path)).await.unwrap_or_else(|error| Err(error.into()));
-    result
-        .inspect_err(|error| tracing::warn!(%error, path = %path.display(), "cannot record the host's position"))
-        .is_ok()
+/// Opens `file` unless it is open.
+fn write_position(path: &Path, file: &mut Option<File>, position: Position) -> io::Result<()> {
+    let file = match file {
+        Some(file) => file,
+        None => file.insert(File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?),
+    };
+    let fields = encode_position(position).map(u64::to_le_bytes);
+    file.write_all_at(&[fields.as_flattened(), &compute_digest(fields.as_flattened())].concat(), 0)
 }
 
-fn write_position(path: &Path, Position { history, era, revision, term }: Position) -> io::Result<()> {
-    let fields = [history, era, revision.0, term.0].map(u64::to_le_bytes).concat();
-    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    file.write_all_at(&[&fields[..], &compute_digest(&fields)].concat(), 0)
+fn sync_file(path: &Path, file: &File, has_durable_name: bool) -> io::Result<()> {
+    file.sync_data()?;
+    path.parent().filter(|_| !has_durable_name).map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
 fn read_position(path: &Path) -> Option<Position> {
     let bytes = std::fs::read(path).ok()?;
     let (fields, digest) = bytes.split_first_chunk::<FIELD_BYTES>()?;
-    let [history, era, revision, term] = std::array::from_fn(|index| u64::from_le_bytes(fields.as_chunks().0[index]));
-    digest.starts_with(&compute_digest(fields)).then_some(Position {
-        history,
-        era,
-        revision: Revision(revision),
-        term: Term(term),
-    })
+    let position = decode_position(std::array::from_fn(|index| u64::from_le_bytes(fields.as_chunks().0[index])));
+    digest.starts_with(&compute_digest(fields)).then_some(position)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_damaged_file_holds_no_position() {
-        let directory = tempfile::tempdir().unwrap();
-        let (path, position) =
-            (directory.path().join(FILE_NAME), Position { history: 1, era: 2, revision: Revision(3), term: Term(4) });
-        write_position(&path, position).unwrap();
-        assert_eq!(PositionFile::open(directory.path()).get_position(), Some(position));
-        let bytes = std::fs::read(&path).unwrap();
-        for index in 0..bytes.len() {
-            let mut damaged = bytes.clone();
-            damaged[index] ^= 1;
-            for content in [&damaged[..], &bytes[..index]] {
-                std::fs::write(&path, content).unwrap();
-                assert_eq!(read_position(&path), None);
-            }
-        }
-    }
-}
+mod tests;

@@ -79,6 +79,11 @@ impl TableFiles {
         Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new() }
     }
 
+    /// Returns the runtime directory of this process, and the others that an earlier one may have used.
+    pub fn get_runtime_directories(&self) -> (Option<&Path>, &[PathBuf]) {
+        (self.runtime_directory.as_deref(), &self.earlier_directories)
+    }
+
     /// Returns the files that earlier processes left, the older copy of a table first.
     pub fn list_table_files(&self) -> Vec<(Id, TableLabel, TableFile)> {
         let describe_file = |path: PathBuf| {
@@ -283,14 +288,16 @@ impl AgentCore {
             self.tables.keys().filter_map(|vm| files.get_labeled_path(vm).or_else(|| files.get_temporary_path(vm)));
         let used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
         let paths = files.runtime_directory.iter().flat_map(|directory| list_paths(directory));
-        paths.filter(|path| !used_paths.contains(path)).for_each(|path| drop(fs::remove_file(path)));
+        paths
+            .filter(|path| !used_paths.contains(path) && !path.ends_with(crate::position_record::RECORD_FILE_NAME))
+            .for_each(|path| drop(fs::remove_file(path)));
     }
 }
 
 impl AgentNode {
     pub(crate) async fn clean_table_files(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(CLEANUP_INTERVAL).await;
+            epochwall_transport::sleep_on_descriptor(CLEANUP_INTERVAL).await;
             let core = self.core.lock();
             core.remove_unused_table_files();
             core.tables.values().for_each(|table| table.expire_late_gap());

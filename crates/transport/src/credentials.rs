@@ -15,6 +15,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert, WantsServerCert, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use tokio::sync::watch;
 
 use crate::certificates::RenewalIssuer;
 use crate::handshake::list_protocol_names;
@@ -166,6 +167,8 @@ pub(crate) struct CredentialStore {
     config: TransportConfig,
     state: Mutex<StoreState>,
     registry: LinkRegistry,
+    /// Changes with each reload.
+    reloads: watch::Sender<()>,
 }
 
 struct StoreState {
@@ -185,7 +188,15 @@ impl CredentialStore {
         let loaded_stamps = read_file_stamps(config);
         let credentials = Arc::new(Credentials::load(config, own_expiry)?);
         let state = Mutex::new(StoreState { credentials, loaded_stamps, rejected_stamps: None });
-        Ok(Self { config: config.clone(), state, registry })
+        Ok(Self { config: config.clone(), state, registry, reloads: watch::Sender::new(()) })
+    }
+
+    pub(crate) fn get_config(&self) -> &TransportConfig {
+        &self.config
+    }
+
+    pub(crate) fn subscribe_to_reloads(&self) -> watch::Receiver<()> {
+        self.reloads.subscribe()
     }
 
     pub(crate) fn get_renewal_file(&self) -> PathBuf {
@@ -209,6 +220,7 @@ impl CredentialStore {
                     }
                     state.credentials = Arc::new(credentials);
                     state.loaded_stamps = stamps;
+                    self.reloads.send_replace(());
                 }
                 Err(error) if state.rejected_stamps.replace(stamps) != Some(stamps) => {
                     tracing::warn!(%error, "the changed TLS credentials are invalid; the previous ones stay in use");

@@ -7,6 +7,7 @@
 mod backoff;
 pub mod certificates;
 mod connection;
+mod credential_watcher;
 mod credentials;
 mod descriptors;
 mod endpoint;
@@ -38,4 +39,4 @@ pub use identity::{ExpectedPeer, Identity, Role, normalize_serial};
 pub use link::{Link, Receiver, Sender, decode, encode};
 pub use listener::Listener;
 pub use outbox::{Outbox, write_by_link};
-pub use timer::Timer;
+pub use timer::{Timer, sleep_on_descriptor};

@@ -52,6 +52,14 @@ impl Timer {
     }
 }
 
+/// For the long sleeps of a thread whose `epoll_wait` is to have no timeout. Without a free descriptor, it uses the runtime's timer.
+pub async fn sleep_on_descriptor(duration: Duration) {
+    let Ok(timer) = Timer::new() else { return tokio::time::sleep(duration).await };
+    timer.set_delay(duration);
+    // It fails only when the runtime shuts down.
+    let _ = timer.wait_for_expiry().await;
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Instant;

@@ -23,6 +23,8 @@ const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without a takeover, the wait covers only a process that was just killed.
 const KILLED_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// A thread for blocking work ends after this long without any, because one machine may run thousands of agents.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct AgentArgs {
@@ -46,22 +48,21 @@ pub struct AgentArgs {
 }
 
 pub fn run_agent(arguments: AgentArgs) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().thread_keep_alive(IDLE_THREAD_TIMEOUT).enable_all().build()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
         let endpoint =
             arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory), &arguments.relays).await?;
         let (agent, has_taken_over) = arguments.start_agent(endpoint.clone()).await?;
         let (renewed, seeds) = (agent.clone(), arguments.relays.clone());
-        let reported = agent.clone();
-        let get_session =
-            move || reported.read(|agent, _| agent.get_session_terms().map(|terms| (terms.history, terms.host)));
         let list_addresses = move || {
             renewed.read(|agent, _| {
                 agent.get_directory().relays.iter().map(|relay| &relay.address).chain(&seeds).cloned().collect()
             })
         };
-        tokio::spawn(run_agent_renewals(endpoint.clone(), list_addresses, get_session));
+        tokio::spawn(run_agent_renewals(endpoint.clone(), list_addresses, agent.subscribe_to_session()));
+        tokio::spawn(endpoint.clone().watch_credentials());
         let (monitored, metrics_address) = (agent.clone(), arguments.common.metrics_listen);
         let start_monitoring = move || {
             let (measured, checked) = (monitored.clone(), monitored.clone());

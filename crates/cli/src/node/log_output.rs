@@ -34,11 +34,10 @@ pub(super) fn limit_panic_output() {
 }
 
 /// Each call of `write` must pass one whole line, as the subscriber does.
-pub(super) struct LogOutput(Option<WriteQueue<Vec<u8>>>);
+pub(super) struct LogOutput(WriteQueue<Vec<u8>>);
 
 impl LogOutput {
-    /// Writes directly if no thread can be started.
-    pub fn start(format: LogFormat) -> Self {
+    pub fn new(format: LogFormat) -> Self {
         let write_line = move |line: Vec<u8>, dropped_count| {
             if dropped_count > 0 {
                 let message = format!("dropped {dropped_count} log lines while stderr was blocked");
@@ -50,16 +49,13 @@ impl LogOutput {
             }
             let _ = io::stderr().write_all(&line);
         };
-        Self(WriteQueue::start("log-writer", LINE_LIMIT, write_line).ok())
+        Self(WriteQueue::new("log-writer", LINE_LIMIT, write_line))
     }
 }
 
 impl Write for &LogOutput {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        match &self.0 {
-            Some(queue) => queue.write_item(line.to_vec()),
-            None => io::stderr().write_all(line)?,
-        }
+        self.0.write_item(line.to_vec());
         Ok(line.len())
     }
 

@@ -150,7 +150,7 @@ impl CommonArgs {
     fn start_logging(&self) {
         let library_level = if self.log_level > LevelFilter::DEBUG { self.log_level } else { LevelFilter::OFF };
         let filter = Targets::new().with_target("epochwall", self.log_level).with_default(library_level);
-        let output = std::sync::Arc::new(log_output::LogOutput::start(self.log_format));
+        let output = std::sync::Arc::new(log_output::LogOutput::new(self.log_format));
         let layer = tracing_subscriber::fmt::layer().with_writer(output).with_target(false);
         let layer =
             if self.log_format == LogFormat::Json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };

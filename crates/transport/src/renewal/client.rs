@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::seq::SliceRandom;
 use rustls::pki_types::CertificateDer;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::{CertificateStatus, MESSAGE_TIMEOUT, RenewalReply, read_unix_time};
 use crate::certificates::{CERTIFICATE_FILE_MODE, WriteMode, write_file};
-use crate::{Backoff, Endpoint, Link, Role, Service, services};
+use crate::{Backoff, Endpoint, Link, Role, Service, services, sleep_on_descriptor};
 
 /// Agents spread each contact over this time, so that 30,000 that start or become due together send 50 per second.
 const MAX_SPREAD: Duration = Duration::from_secs(600);
@@ -25,23 +26,24 @@ const REPORT_DELAY_PER_HOST: Duration = Duration::from_millis(20);
 /// Spaces the agents' reports of a changed serial. The rotation of a whole fleet takes half of the leader's 500 requests per second.
 const ROTATION_DELAY_PER_HOST: Duration = Duration::from_millis(4);
 /// Bounds the time until a replaced file or a step of the wall clock is noticed.
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Applies until an agent's first session. The leader can attribute a revoked serial to a host only after its report.
-const SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const SERVER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for an agent, which [watches](Endpoint::watch_credentials) the directories of its files.
+const AGENT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// The number of addresses that one attempt tries.
 const MAX_ADDRESS_COUNT: usize = 16;
 
 /// Never returns. `list_addresses` returns relays or store nodes.
 pub async fn run_renewals(endpoint: Endpoint, list_addresses: impl Fn() -> Vec<String>) {
-    run_agent_renewals(endpoint, list_addresses, || None).await;
+    run_agent_renewals(endpoint, list_addresses, watch::channel(None).1).await;
 }
 
-/// Like [`run_renewals`], and also reports to each new history. `get_session` returns the history and the host's index in it.
+/// Like [`run_renewals`], and also reports to each new history. `session` has the history and the host's index in it.
 pub async fn run_agent_renewals(
     endpoint: Endpoint,
     list_addresses: impl Fn() -> Vec<String>,
-    get_session: impl Fn() -> Option<(u64, u32)>,
+    mut session: watch::Receiver<Option<(u64, u32)>>,
 ) {
+    let mut reloads = endpoint.subscribe_to_reloads();
     let mut leader_address = None;
     let mut known_history = None;
     let mut is_reported = false;
@@ -69,7 +71,7 @@ pub async fn run_agent_renewals(
         is_reported = false;
         while endpoint.get_certificate_status() == status {
             let (now, unix_time) = (Instant::now(), read_unix_time());
-            if let Some((history, host_index)) = get_session()
+            if let Some((history, host_index)) = *session.borrow_and_update()
                 && known_history.replace(history) != Some(history)
             {
                 known_host_index = Some(host_index);
@@ -78,14 +80,15 @@ pub async fn run_agent_renewals(
             }
             let is_due = unix_time >= renewal_time;
             if now < attempt_time || (!is_due && now < report_time) {
-                let awaits_session = is_agent && known_history.is_none();
-                sleep(
-                    compute_spread(&status, unix_time)
-                        .div_f64(4.0)
-                        .min(if awaits_session { SESSION_CHECK_INTERVAL } else { MAX_CHECK_INTERVAL })
-                        .min(attempt_time.checked_duration_since(now).unwrap_or(Duration::MAX)),
-                )
-                .await;
+                let due_delay = report_time.saturating_duration_since(now).min(renewal_time.saturating_sub(unix_time));
+                let delay = (attempt_time.saturating_duration_since(now).max(due_delay))
+                    .min(compute_spread(&status, unix_time).div_f64(4.0))
+                    .min(if is_agent { AGENT_CHECK_INTERVAL } else { SERVER_CHECK_INTERVAL });
+                tokio::select! {
+                    () = sleep_on_descriptor(delay) => {}
+                    Ok(()) = session.changed() => {}
+                    Ok(()) = reloads.changed() => {}
+                }
                 continue;
             }
             match contact_leader(&endpoint, services::RENEWAL, is_due, &mut leader_address, list_addresses()).await {

@@ -63,6 +63,11 @@ impl Endpoint {
         self.credentials.get_current().status.clone()
     }
 
+    /// The receiver sees a change whenever the node starts to use other credentials.
+    pub fn subscribe_to_reloads(&self) -> tokio::sync::watch::Receiver<()> {
+        self.credentials.subscribe_to_reloads()
+    }
+
     /// Returns whether this node's key file has a renewal issuer.
     pub fn can_renew_certificates(&self) -> bool {
         self.credentials.get_current().issuer.is_some()
