@@ -54,7 +54,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Call this with the last view of a VM that leaves this host.
-    pub(super) fn record_completed_release(&mut self, id: &Id, vm: &HostedVm<I>) {
+    pub(super) fn record_completed_release(&mut self, id: &Id, vm: &HostedVm) {
         let (Some(session), Some(transfer)) = (self.get_session_key(), &vm.grants.transfer) else { return };
         let is_cut_over =
             vm.view.grants.iter().any(|grant| grant.epoch == transfer.epoch && matches!(grant.state, Pending | Active));

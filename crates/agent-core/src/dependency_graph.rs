@@ -27,26 +27,22 @@ pub(super) struct DependencyGraph {
     released_ids: BTreeSet<DependencyId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Dependencies {
-    /// The policies in evaluation order, and then the sets and groups that they name, sorted.
-    pub ids: Vec<DependencyId>,
+/// Identifies a policy together with the sets that its references mean for a VM.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PolicyKey {
+    pub policy: Id,
+    /// The VM's, if the policy names a group.
+    pub tenant: Option<Id>,
+}
+
+pub(super) struct PolicyLists {
+    /// In evaluation order.
+    pub keys: Vec<PolicyKey>,
     pub tiers: Tiers,
     /// The revision of the last change to the VM's specification or to the fleet's list.
     pub list_version: Revision,
     /// Of the fleet's list, and of the VM's.
     pub list_records: [RevocationRecord; 2],
-}
-
-/// Returns the positions of `id` in `items`, which are in the order of [`Dependencies::ids`]. A fleet policy that is also
-/// attached has two.
-pub(super) fn find_positions<T>(items: &[T], get_id: fn(&T) -> &DependencyId, id: &DependencyId) -> Vec<usize> {
-    let policy_count = items.partition_point(|item| matches!(get_id(item), DependencyId::Policy(_)));
-    if matches!(id, DependencyId::Policy(_)) {
-        return (0..policy_count).filter(|&position| get_id(&items[position]) == id).collect();
-    }
-    let index = items[policy_count..].binary_search_by(|item| get_id(item).cmp(id));
-    index.map(|index| policy_count + index).into_iter().collect()
 }
 
 impl DependencyGraph {
@@ -102,7 +98,7 @@ impl DependencyGraph {
 
     /// Returns each policy that applies to a VM with `view`, with the VM's tenant.
     pub fn list_uses(&self, view: &VmView) -> BTreeSet<(Id, Id)> {
-        self.fleet.policies.iter().chain(&view.policies).map(|policy| (policy.clone(), view.tenant.clone())).collect()
+        self.list_policies(view).map(|policy| (policy.clone(), view.tenant.clone())).collect()
     }
 
     /// Both sets are results of [`Self::list_uses`] for `vm`, or empty.
@@ -142,7 +138,7 @@ impl DependencyGraph {
     }
 
     /// Returns the policies that are or name `dependency`.
-    fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
+    pub fn list_using_policies<'a>(&'a self, dependency: &'a DependencyId) -> impl Iterator<Item = &'a Id> {
         let own_policy = if let DependencyId::Policy(policy) = dependency { Some(policy) } else { None };
         let referrers = dependency.to_reference().and_then(|reference| self.referrers.get(&reference));
         own_policy.into_iter().chain(referrers.into_iter().flatten())
@@ -159,20 +155,42 @@ impl DependencyGraph {
 
     /// Returns an upper bound of the number of dependencies of `view`, without visiting its references.
     pub fn estimate_dependency_count(&self, view: &VmView) -> usize {
-        let count_ids = |policy| 1 + self.references.get(policy).map_or(0, Vec::len);
-        view.policies.iter().chain(&self.fleet.policies).map(count_ids).sum()
+        self.list_policies(view).map(|policy| 1 + self.count_references(policy)).sum()
     }
 
-    pub fn resolve_dependencies(&self, view: &VmView) -> Dependencies {
-        let policies = self.fleet.policies.iter().chain(&view.policies);
-        let mut references: Vec<_> =
-            policies.clone().filter_map(|policy| self.references.get(policy)).flatten().collect();
-        // The stable sort merges the sorted lists.
-        references.sort();
-        references.dedup();
-        let sets = references.into_iter().map(|reference| DependencyId::resolve(reference, &view.tenant));
-        Dependencies {
-            ids: policies.cloned().map(DependencyId::Policy).chain(sets).collect(),
+    pub fn count_references(&self, policy: &Id) -> usize {
+        self.references.get(policy).map_or(0, Vec::len)
+    }
+
+    /// Returns the policies of a VM with `view`, in evaluation order.
+    pub fn list_policies<'a>(&'a self, view: &'a VmView) -> impl Iterator<Item = &'a Id> {
+        self.fleet.policies.iter().chain(&view.policies)
+    }
+
+    fn create_key(&self, policy: &Id, view: &VmView) -> PolicyKey {
+        let last_reference = self.references.get(policy).and_then(|references| references.last());
+        let tenant = matches!(last_reference, Some(Reference::Group(_))).then(|| view.tenant.clone());
+        PolicyKey { policy: policy.clone(), tenant }
+    }
+
+    /// Returns the keys of the policies of `view` that have references.
+    pub fn list_referring_keys(&self, view: &VmView) -> Vec<PolicyKey> {
+        let policies = self.list_policies(view).filter(|policy| self.references.contains_key(*policy));
+        policies.map(|policy| self.create_key(policy, view)).collect()
+    }
+
+    /// Returns the policy of `key`, and then the sets and groups that it names, sorted.
+    pub fn list_dependencies(&self, PolicyKey { policy, tenant }: &PolicyKey) -> impl Iterator<Item = DependencyId> {
+        // Without a group, no reference depends on the tenant.
+        let tenant = tenant.as_ref().unwrap_or(policy);
+        let references = self.references.get(policy).map_or(&[][..], Vec::as_slice);
+        let sets = references.iter().map(|reference| DependencyId::resolve(reference, tenant));
+        [DependencyId::Policy(policy.clone())].into_iter().chain(sets)
+    }
+
+    pub fn resolve_lists(&self, view: &VmView) -> PolicyLists {
+        PolicyLists {
+            keys: self.list_policies(view).map(|policy| self.create_key(policy, view)).collect(),
             tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
             list_version: view.spec_version.max(self.fleet.version),
             list_records: [

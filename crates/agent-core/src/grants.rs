@@ -195,7 +195,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(Transfer { peer, peer_version, .. }) = transfer.filter(|_| is_staged) else {
             return Err(ReleaseError::NotStaged { vm: id.clone(), epoch });
         };
-        let version = vm.grants.minimum_version;
+        let version = vm.get_minimum_version(&self.vms.shared);
         match *peer_version >= Some(version) {
             true => Ok(true),
             false => Err(ReleaseError::TargetBehind { vm: id.clone(), target: peer.host.clone(), version }),
@@ -205,16 +205,16 @@ impl<I: RuleIndex> Agent<I> {
     /// Returns the version at which a handoff for `epoch` would open the gate. Pass each value to the source's
     /// [`Self::handle_peer_version`]. This host keeps that version until it has a newer one, or is below its floor.
     pub fn get_staged_version(&self, vm: &Id, epoch: Epoch) -> Option<Revision> {
-        let has_epoch = |vm: &HostedVm<I>| {
-            vm.view.find_own_grant(epoch).is_some() || vm.grants.predecessors.is_earlier_epoch(epoch)
-        };
-        let version = self.vms.get(vm).filter(|vm| has_epoch(vm)).and_then(|vm| vm.versions.get_ready_version());
+        let has_epoch =
+            |vm: &HostedVm| vm.view.find_own_grant(epoch).is_some() || vm.grants.predecessors.is_earlier_epoch(epoch);
+        let version =
+            self.vms.get(vm).filter(|vm| has_epoch(vm)).and_then(|vm| vm.versions.get_ready_version(&self.vms.shared));
         // The sender of a late table waits for any version as the sign of its admission.
         version.or(self.table_records.get(vm).filter(|record| record.has_relay()).map(|_| Revision::ZERO))
     }
 
     pub fn handle_peer_version(&mut self, vm: &Id, epoch: Epoch, version: Option<Revision>) {
-        if let Some(transfer) = self.find_transfer(vm, epoch) {
+        if let Some(transfer) = self.vms.get_transfer_mut(vm).filter(|transfer| transfer.epoch == epoch) {
             transfer.peer_version = version;
         }
     }
@@ -224,7 +224,7 @@ impl<I: RuleIndex> Agent<I> {
     /// The log does not wait for a table that is slow to arrive. So a sender whose grant is removed after the cutover is
     /// still admitted, until its handoff ends the table or [`TABLE_DELIVERY_TIMEOUT`] has passed.
     pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> TransferAdmission {
-        let is_admitted = |vm: &HostedVm<I>| {
+        let is_admitted = |vm: &HostedVm| {
             let is_awaited = vm.grants.predecessors.is_awaited(sender, now);
             vm.view.get_newest_own_grant().is_some_and(|own| own.epoch == epoch)
                 && (vm.view.list_predecessors(epoch).any(|host| host == sender) || is_awaited)
@@ -317,11 +317,12 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when the VM's view has changed.
     pub(super) fn follow_grants(&mut self, id: &Id, now: Time) {
+        let current_version = self.vms[id].versions.get_current_version(&self.vms.shared);
         let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
         if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view) {
             // The release below hands the table on before any gate can open.
             vm.grants.permitted_epoch = Some(epoch);
-            vm.grants.minimum_version = vm.versions.get_current_version();
+            vm.grants.minimum_version = current_version;
         }
         let is_revoked = |epoch| vm.view.find_own_grant(epoch).is_none_or(|grant| grant.state == Revoked);
         if vm.grants.permitted_epoch.is_some_and(is_revoked) {
@@ -333,7 +334,7 @@ impl<I: RuleIndex> Agent<I> {
         if own.state == Active && own.epoch > grants.released_epoch {
             // The previous host's version cannot be later than this view's, whether a handoff stated none or a wrong one.
             let stated_version = grants.permitted_epoch.map_or(Revision::MAX, |_| grants.minimum_version);
-            grants.minimum_version = stated_version.min(vm.versions.get_current_version());
+            grants.minimum_version = stated_version.min(current_version);
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);

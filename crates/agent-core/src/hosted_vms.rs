@@ -8,34 +8,55 @@ use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{GrantState, RuleChanges, VmView};
 use epochwall_protocol::{Epoch, Revision};
 
-use super::RuleIndex;
 use super::cache::{DependencyCache, RecordedIndex};
-use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
-use super::grants::GrantTracker;
-use super::rule_versions::RuleVersions;
+use super::dependency_graph::DependencyGraph;
+use super::grants::{GrantTracker, Transfer};
+use super::rule_versions::{RuleVersions, SharedRules};
+use super::shared_policies::PolicyHandle;
 use super::turn_scheduler::TurnScheduler;
+use super::{IndexReplacement, RuleIndex};
 
 /// A VM with more dependencies gets one rule version for all effects of an update. So the cost of a backlog does not grow
 /// with the product of its length and the VM's dependencies.
 const EAGER_DEPENDENCY_LIMIT: usize = 64;
+/// The same holds for every VM while more than this many are outdated.
+const EAGER_VM_LIMIT: usize = 64;
 
 #[derive(Clone, Debug)]
-pub(super) struct HostedVm<I> {
+pub(super) struct HostedVm {
     pub view: VmView,
-    /// As of the newest rule version.
-    pub dependencies: Dependencies,
+    /// As estimated for the newest rule version.
+    dependency_count: usize,
+    /// While the gate is open, read its `minimum_version` through [`Self::get_minimum_version`].
     pub grants: GrantTracker,
-    pub versions: RuleVersions<I>,
+    pub versions: RuleVersions,
     /// The epoch of the gate that the datapath has.
     pub open_epoch: Option<Epoch>,
     /// The VM is from the predecessor of a takeover, and its gate has yet to reopen in this process.
     pub is_inherited: bool,
 }
 
-impl<I: RuleIndex> HostedVm<I> {
+/// What a VM needs after [`HostedVms::visit_pending_vms`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum VisitOutcome {
+    /// It has one active grant and an open, current gate, and waits for nothing.
+    Settled,
+    /// Only an index, a floor or a change of the VM itself can advance it.
+    Waiting,
+    /// Any event can advance it.
+    Pending,
+}
+
+impl HostedVm {
+    /// An edit in place raises the version of an open gate, and does not visit its VM.
+    pub fn get_minimum_version<I: RuleIndex>(&self, shared: &SharedRules<I>) -> Revision {
+        let gate_version = self.open_epoch.and_then(|_| self.versions.get_ready_version(shared));
+        self.grants.minimum_version.max(gate_version.unwrap_or(Revision::ZERO))
+    }
+
     /// Returns the cost of the next version, which replaces the present dependencies by those of the view.
     fn count_dependencies(&self, graph: &DependencyGraph) -> usize {
-        self.dependencies.ids.len().max(graph.estimate_dependency_count(&self.view))
+        self.dependency_count.max(graph.estimate_dependency_count(&self.view))
     }
 
     /// Whether the VM may stay outdated between events: its gate is costly to build, and no release, handoff or takeover
@@ -57,55 +78,80 @@ impl<I: RuleIndex> HostedVm<I> {
             && (self.open_epoch, self.grants.permitted_epoch) == (expected_epoch, expected_epoch)
             && !self.versions.is_empty()
     }
-
-    /// Whether the VM is unsettled only by its staged migration, so that an edit needs no new rule version.
-    fn is_staged_and_current(&self) -> bool {
-        self.is_staged_without_gate_change() && self.versions.is_settled()
-    }
 }
 
-/// Reads go through the map. Every mutable access but [`Self::replace_index`] marks its VM as unsettled.
+/// Reads go through the map. Every mutable access but [`Self::get_transfer_mut`] makes its VM pending.
 #[derive(Clone, Debug)]
 pub(super) struct HostedVms<I> {
-    vms: BTreeMap<Id, Box<HostedVm<I>>>,
-    /// Every other VM has one active grant and an open, current gate, and waits for nothing.
+    vms: BTreeMap<Id, Box<HostedVm>>,
+    /// The VMs that are not [`VisitOutcome::Settled`].
     unsettled_ids: BTreeSet<Id>,
-    /// The unsettled VMs that lack a rule version for the view, or whose gate waits for its turn to be rebuilt. Each has the
-    /// last revision that its newest version covers.
+    /// The unsettled VMs that are not [`VisitOutcome::Waiting`].
+    pending_ids: BTreeSet<Id>,
+    /// The pending VMs that lack a rule version for the view, or whose gate waits for its turn to be rebuilt. Each has the
+    /// last revision that its newest version covers. The newest version of every other VM has only current policies.
     outdated_revisions: BTreeMap<Id, Revision>,
+    open_count: usize,
+    /// A VM's status may have changed since the last call of [`Self::take_has_new_status`].
+    has_new_status: bool,
     /// For the deferrable VMs that migrate to this host, with a queue for each tenant. A source refuses the release of a
     /// VM whose version here is older than its own.
     incoming_scheduler: TurnScheduler<Id>,
     /// For the other deferrable VMs, with a single queue, because the host's report waits for the last of them.
     resident_scheduler: TurnScheduler<()>,
     pub graph: DependencyGraph,
+    pub shared: SharedRules<I>,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        let (vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph) =
-            Default::default();
-        Self { vms, unsettled_ids, outdated_revisions, incoming_scheduler, resident_scheduler, graph }
+        let (vms, unsettled_ids, pending_ids, outdated_revisions) = Default::default();
+        let (open_count, has_new_status, incoming_scheduler, resident_scheduler, graph, shared) = Default::default();
+        Self {
+            vms,
+            unsettled_ids,
+            pending_ids,
+            outdated_revisions,
+            open_count,
+            has_new_status,
+            incoming_scheduler,
+            resident_scheduler,
+            graph,
+            shared,
+        }
     }
 }
 
 impl<I> Deref for HostedVms<I> {
-    type Target = BTreeMap<Id, Box<HostedVm<I>>>;
+    type Target = BTreeMap<Id, Box<HostedVm>>;
 
     fn deref(&self) -> &Self::Target {
         &self.vms
     }
 }
 
-impl<I> HostedVms<I> {
-    pub fn get_mut(&mut self, id: &Id) -> Option<&mut HostedVm<I>> {
+impl<I: RuleIndex> HostedVms<I> {
+    pub fn get_mut(&mut self, id: &Id) -> Option<&mut HostedVm> {
+        self.vms.contains_key(id).then(|| self.mark_pending(id))?;
         let vm = self.vms.get_mut(id)?;
-        self.unsettled_ids.insert(id.clone());
+        vm.grants.minimum_version = vm.get_minimum_version(&self.shared);
         Some(vm)
     }
 
+    /// For a change that affects neither the VM's gate nor its status.
+    pub fn get_transfer_mut(&mut self, id: &Id) -> Option<&mut Transfer> {
+        self.vms.get_mut(id)?.grants.transfer.as_mut()
+    }
+
+    /// Returns each VM's view and grants, for a successor.
+    pub fn list_grants(&self) -> Vec<(Id, VmView, GrantTracker)> {
+        let copy_grants =
+            |vm: &HostedVm| GrantTracker { minimum_version: vm.get_minimum_version(&self.shared), ..vm.grants.clone() };
+        self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), copy_grants(vm))).collect()
+    }
+
     /// Adds the VM, or replaces its view. `previous_revision`, here and below, is that of the agent's view before the effect.
-    pub fn set_view(&mut self, id: &Id, mut view: VmView, previous_revision: Revision) -> &mut HostedVm<I> {
+    pub fn set_view(&mut self, id: &Id, mut view: VmView, previous_revision: Revision) -> &mut HostedVm {
         self.mark_outdated(id, previous_revision);
         let old_uses = self.vms.get(id).map(|vm| self.graph.list_uses(&vm.view)).unwrap_or_default();
         self.graph.replace_uses(id, &old_uses, &self.graph.list_uses(&view));
@@ -120,24 +166,28 @@ impl<I> HostedVms<I> {
                 vm
             }
             vacant => {
-                let (dependencies, grants, versions) = Default::default();
+                let (dependency_count, grants, versions, open_epoch, is_inherited) = Default::default();
                 vacant.or_insert(Box::new(HostedVm {
                     view,
-                    dependencies,
+                    dependency_count,
                     grants,
                     versions,
-                    open_epoch: None,
-                    is_inherited: false,
+                    open_epoch,
+                    is_inherited,
                 }))
             }
         }
     }
 
-    pub fn remove(&mut self, id: &Id) -> Option<Box<HostedVm<I>>> {
+    pub fn remove(&mut self, id: &Id) -> Option<Box<HostedVm>> {
+        let mut vm = self.vms.remove(id)?;
         self.unsettled_ids.remove(id);
+        self.pending_ids.remove(id);
         self.outdated_revisions.remove(id);
-        let vm = self.vms.remove(id)?;
+        self.open_count -= usize::from(vm.open_epoch.is_some());
+        self.has_new_status = true;
         self.graph.replace_uses(id, &self.graph.list_uses(&vm.view), &BTreeSet::new());
+        vm.versions.discard_versions(id, &mut self.shared);
         Some(vm)
     }
 
@@ -154,7 +204,7 @@ impl<I> HostedVms<I> {
         }
         for (policy, references) in &changes.references {
             if self.graph.set_references(policy, references) {
-                self.mark_users(&DependencyId::Policy(policy.clone()), previous_revision);
+                self.retire_dependency(&DependencyId::Policy(policy.clone()), previous_revision);
             }
         }
     }
@@ -168,20 +218,37 @@ impl<I> HostedVms<I> {
         self.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, previous_revision);
     }
 
+    /// Returns the dependencies that no view has any more. An older rule version may, and the host misses their next edits.
+    pub fn take_unused(&mut self, previous_revision: Revision) -> BTreeSet<DependencyId> {
+        let ids = self.graph.take_unused();
+        ids.iter().for_each(|id| self.retire_dependency(id, previous_revision));
+        ids
+    }
+
+    fn mark_pending(&mut self, id: &Id) {
+        if self.pending_ids.insert(id.clone()) {
+            self.unsettled_ids.insert(id.clone());
+        }
+    }
+
     fn mark_outdated(&mut self, id: &Id, previous_revision: Revision) {
-        self.unsettled_ids.insert(id.clone());
+        self.mark_pending(id);
         self.outdated_revisions.entry(id.clone()).or_insert(previous_revision);
     }
 
-    fn list_distinct_users(&self, dependency: &DependencyId) -> Vec<Id> {
-        BTreeSet::from_iter(self.graph.list_users(dependency)).into_iter().cloned().collect()
+    /// Call this for a change of `dependency` that is not made in place. Its users keep their versions, and need new ones.
+    pub fn retire_dependency(&mut self, dependency: &DependencyId, previous_revision: Revision) {
+        for handle in self.shared.policies.list_current(dependency, &self.graph) {
+            self.shared.policies.retire_policy(handle);
+            self.mark_users(handle, previous_revision);
+        }
     }
 
-    pub fn mark_users(&mut self, dependency: &DependencyId, previous_revision: Revision) {
-        self.list_distinct_users(dependency).iter().for_each(|id| self.mark_outdated(id, previous_revision));
+    fn mark_users(&mut self, handle: PolicyHandle, previous_revision: Revision) {
+        self.shared.policies[handle].users.clone().iter().for_each(|id| self.mark_outdated(id, previous_revision));
     }
 
-    pub fn list_unsettled(&self) -> impl Iterator<Item = (&Id, &HostedVm<I>)> {
+    pub fn list_unsettled(&self) -> impl Iterator<Item = (&Id, &HostedVm)> {
         self.unsettled_ids.iter().map(|id| (id, &*self.vms[id]))
     }
 
@@ -192,46 +259,110 @@ impl<I> HostedVms<I> {
         revisions.map(|(_, &revision)| revision).min()
     }
 
-    pub fn list_outdated(&self) -> impl Iterator<Item = &HostedVm<I>> {
-        self.outdated_revisions.keys().map(|id| &*self.vms[id])
+    pub fn has_outdated_vms(&self) -> bool {
+        !self.outdated_revisions.is_empty()
     }
 
     pub fn is_outdated(&self, id: &Id) -> bool {
         self.outdated_revisions.contains_key(id)
     }
 
-    /// Visits each unsettled VM that has a rule version for the view. `visit` returns whether it has settled.
-    pub fn visit_unsettled_vms(&mut self, mut visit: impl FnMut(&Id, &mut HostedVm<I>) -> bool) {
-        self.unsettled_ids.retain(|id| {
+    pub fn has_pending_vms(&self) -> bool {
+        !self.pending_ids.is_empty()
+    }
+
+    pub fn get_open_count(&self) -> usize {
+        self.open_count
+    }
+
+    pub fn take_has_new_status(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_status)
+    }
+
+    pub fn mark_waiting_vms_pending(&mut self) {
+        self.pending_ids.clone_from(&self.unsettled_ids);
+    }
+
+    /// Visits each pending VM that has a rule version for the view.
+    pub fn visit_pending_vms(
+        &mut self,
+        mut visit: impl FnMut(&Id, &mut HostedVm, &mut SharedRules<I>) -> VisitOutcome,
+    ) {
+        self.has_new_status |= !self.pending_ids.is_empty();
+        self.pending_ids.retain(|id| {
             if self.outdated_revisions.contains_key(id) {
                 return true;
             }
-            let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
+            let vm = self.vms.get_mut(id).expect("a pending VM is hosted");
             vm.is_inherited &= vm.grants.permitted_epoch.is_some();
-            !visit(id, vm)
+            vm.grants.minimum_version = vm.get_minimum_version(&self.shared);
+            self.open_count -= usize::from(vm.open_epoch.is_some());
+            let outcome = visit(id, vm, &mut self.shared);
+            self.open_count += usize::from(vm.open_epoch.is_some());
+            if outcome == VisitOutcome::Settled {
+                self.unsettled_ids.remove(id);
+            }
+            outcome == VisitOutcome::Pending
         });
     }
-}
 
-impl<I: RuleIndex> HostedVms<I> {
     /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as one turn of each scheduler allows.
     pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
         if self.outdated_revisions.is_empty() {
             return;
         }
         let (mut incoming_queues, mut resident_queues) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-        let outdated_vms = self.outdated_revisions.keys().map(|id| (id, &self.vms[id]));
-        for (id, vm) in outdated_vms.filter(|(_, vm)| vm.is_deferrable(&self.graph)) {
+        let mut selected_ids = Vec::new();
+        for (id, vm) in self.outdated_revisions.keys().map(|id| (id, &self.vms[id])) {
+            if !vm.is_deferrable(&self.graph) {
+                selected_ids.push(id);
+                continue;
+            }
             match vm.view.awaits_handoff() {
                 true => incoming_queues.entry(vm.view.tenant.clone()).or_default().push(id),
                 false => resident_queues.entry(()).or_default().push(id),
             }
         }
-        let count_dependencies = |id: &Id| self.vms[id].count_dependencies(&self.graph);
-        let incoming_ids = self.incoming_scheduler.select_vms(&incoming_queues, count_dependencies);
-        let resident_ids = self.resident_scheduler.select_vms(&resident_queues, count_dependencies);
-        let selected_ids = BTreeSet::from_iter(incoming_ids.into_iter().chain(resident_ids).cloned());
-        self.add_selected_versions(cache, |id, vm, graph| !vm.is_deferrable(graph) || selected_ids.contains(id));
+        let (mut charged_keys, mut charged_bindings) = (BTreeSet::new(), BTreeSet::new());
+        // Only the first VM pays for what several share: a new object for a policy, and the union of a gate's sets.
+        let mut compute_cost = |id: &Id| {
+            let (vm, policies) = (&self.vms[id], &self.shared.policies);
+            let keys = self.graph.list_referring_keys(&vm.view);
+            let new_keys = keys.iter().filter(|key| !policies.is_current(key) && charged_keys.insert((*key).clone()));
+            let policy_cost: usize = new_keys.map(|key| self.graph.count_references(&key.policy)).sum();
+            let old_handles = vm.versions.get_current_policies().iter().filter(|&&handle| policies[handle].has_sets());
+            match vm.grants.permitted_epoch.is_some() && charged_bindings.insert((Vec::from_iter(old_handles), keys)) {
+                true => vm.count_dependencies(&self.graph),
+                false => policy_cost + self.graph.list_policies(&vm.view).count(),
+            }
+        };
+        selected_ids.extend(self.incoming_scheduler.select_vms(&incoming_queues, &mut compute_cost));
+        selected_ids.extend(self.resident_scheduler.select_vms(&resident_queues, &mut compute_cost));
+        Vec::from_iter(selected_ids.into_iter().cloned()).iter().for_each(|id| self.add_version(id, cache));
+    }
+
+    /// Like [`Self::add_versions`], for the VMs that have few dependencies, or a view in `changes` that is more than an
+    /// edit of an open gate or a staged VM.
+    pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
+        if self.outdated_revisions.is_empty() {
+            return;
+        }
+        let needs_version =
+            |id: &&Id| !self.vms[*id].is_active_and_open() && !self.vms[*id].is_staged_without_gate_change();
+        let mut ids = Vec::from_iter(changes.vms.iter().map(|(id, _)| id).filter(needs_version).cloned());
+        if self.outdated_revisions.len() <= EAGER_VM_LIMIT {
+            let is_small = |id: &&Id| self.vms[*id].count_dependencies(&self.graph) <= EAGER_DEPENDENCY_LIMIT;
+            ids.extend(self.outdated_revisions.keys().filter(is_small).cloned());
+        }
+        ids.iter().for_each(|id| self.add_version(id, cache));
+    }
+
+    /// Does nothing unless the VM is outdated.
+    fn add_version(&mut self, id: &Id, cache: &DependencyCache<I>) {
+        let Some(previous_revision) = self.outdated_revisions.remove(id) else { return };
+        let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
+        vm.dependency_count = self.graph.estimate_dependency_count(&vm.view);
+        vm.versions.add_version((id, &vm.view), (&self.graph, cache), &mut self.shared, previous_revision);
     }
 
     /// Discards the versions of each deferrable VM that waits for its turn and lacks a change through `required`. Returns
@@ -241,38 +372,13 @@ impl<I: RuleIndex> HostedVms<I> {
         for (id, &revision) in &self.outdated_revisions {
             let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
             if vm.is_deferrable(&self.graph) && vm.versions.get_lag().unwrap_or(revision) < required {
-                vm.versions.discard_versions();
+                vm.grants.minimum_version = vm.get_minimum_version(&self.shared);
+                vm.versions.discard_versions(id, &mut self.shared);
                 closed_ids.extend(vm.open_epoch.take().map(|_| id.clone()));
             }
         }
+        self.open_count -= closed_ids.len();
         closed_ids
-    }
-
-    /// Like [`Self::add_versions`], for the VMs that have few dependencies, or a view in `changes` that is more than an
-    /// edit of an open gate or a staged VM.
-    pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
-        let changed_ids = BTreeSet::from_iter(changes.vms.iter().map(|(id, _)| id));
-        let is_eager = |id: &Id, vm: &HostedVm<I>, graph: &DependencyGraph| {
-            vm.count_dependencies(graph) <= EAGER_DEPENDENCY_LIMIT
-                || changed_ids.contains(id) && !vm.is_active_and_open() && !vm.is_staged_without_gate_change()
-        };
-        self.add_selected_versions(cache, is_eager);
-    }
-
-    fn add_selected_versions(
-        &mut self,
-        cache: &DependencyCache<I>,
-        is_selected: impl Fn(&Id, &HostedVm<I>, &DependencyGraph) -> bool,
-    ) {
-        self.outdated_revisions.retain(|id, previous_revision| {
-            let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
-            if !is_selected(id, vm, &self.graph) {
-                return true;
-            }
-            vm.dependencies = self.graph.resolve_dependencies(&vm.view);
-            vm.versions.add_version(&vm.view.identity, &vm.dependencies, cache, *previous_revision);
-            false
-        });
     }
 
     /// Returns whether a VM that has `dependency` lacks an open gate or has several grants.
@@ -281,8 +387,8 @@ impl<I: RuleIndex> HostedVms<I> {
         !self.unsettled_ids.is_empty() && self.graph.list_users(dependency).any(is_blocked)
     }
 
-    /// Gives `index` to every rule version that waits for it. An older version may have a dependency that the view lacks.
-    /// `revision` is that of the agent's view.
+    /// Gives `index` to every policy that waits for it, and visits only the VMs of those that are then complete. `revision` is
+    /// that of the agent's view.
     pub fn supply_index(
         &mut self,
         dependency: &DependencyId,
@@ -290,33 +396,54 @@ impl<I: RuleIndex> HostedVms<I> {
         index: &RecordedIndex<I>,
         revision: Revision,
     ) {
-        self.unsettled_ids.extend(self.list_distinct_users(dependency));
-        for id in &self.unsettled_ids {
-            let vm = self.vms.get_mut(id).expect("an unsettled VM is hosted");
-            if vm.versions.supply_index(dependency, version, index) && vm.is_deferrable(&self.graph) {
-                self.outdated_revisions.entry(id.clone()).or_insert(revision);
+        let mut handles = self.shared.policies.list_current(dependency, &self.graph);
+        handles.extend(self.shared.policies.list_retired());
+        handles.retain(|&handle| self.shared.policies.supply_index(handle, dependency, version, index));
+        for handle in handles {
+            for id in self.shared.policies[handle].users.clone().iter() {
+                let vm = self.vms.get_mut(id).expect("a user of a policy is hosted");
+                match vm.versions.record_index(handle, &self.shared).then(|| vm.is_deferrable(&self.graph)) {
+                    Some(true) => self.mark_outdated(id, revision),
+                    Some(false) => self.mark_pending(id),
+                    None => {}
+                }
             }
         }
     }
 
-    /// Calls `replace` for each user of `dependency` that is settled, or staged and current, with its position. Marks the other
-    /// users as outdated. `replace` must leave each VM as it has found it in that respect.
+    /// Returns whether every current policy that has `dependency` has an index for it, so that no replacement completes one.
+    pub fn can_replace_index(&self, dependency: &DependencyId) -> bool {
+        let handles = self.shared.policies.list_current(dependency, &self.graph);
+        handles.into_iter().all(|handle| self.shared.policies[handle].has_index(dependency))
+    }
+
+    /// Changes a current policy in place, and returns that change for the gates of its users. A user that is outdated, or has
+    /// several versions, keeps the policy as it was.
     pub fn replace_index(
         &mut self,
-        dependency: &DependencyId,
+        handle: PolicyHandle,
+        (dependency, version, index): (&DependencyId, Revision, &RecordedIndex<I>),
         previous_revision: Revision,
-        mut replace: impl FnMut(&Id, &mut HostedVm<I>, usize),
-    ) {
-        for id in self.list_distinct_users(dependency) {
-            let is_current_staged = || !self.is_outdated(&id) && self.vms[&id].is_staged_and_current();
-            if self.unsettled_ids.contains(&id) && !is_current_staged() {
-                self.mark_outdated(&id, previous_revision);
-                continue;
+    ) -> Option<IndexReplacement<I>> {
+        if self.has_outdated_vms() || self.shared.has_lag() {
+            let is_lagging = |id: &&Id| self.is_outdated(id) || self.vms[*id].versions.get_lag().is_some();
+            let users = &self.shared.policies[handle].users;
+            let lagging_ids = Vec::from_iter(users.iter().filter(is_lagging).cloned());
+            if lagging_ids.len() == users.len() {
+                self.shared.policies.retire_policy(handle);
+                self.mark_users(handle, previous_revision);
+                return None;
             }
-            let vm = self.vms.get_mut(&id).expect("a user of a dependency is hosted");
-            for position in find_positions(&vm.dependencies.ids, |id| id, dependency) {
-                replace(&id, vm, position);
+            if !lagging_ids.is_empty() {
+                let copy = self.shared.policies.split_policy(handle, &lagging_ids);
+                for id in &lagging_ids {
+                    self.vms.get_mut(id).expect("a user of a policy is hosted").versions.replace_policy(handle, copy);
+                }
+                self.mark_users(copy, previous_revision);
             }
         }
+        self.shared.policies.replace_index(handle, dependency, version, index);
+        let (vms, (index, record)) = (self.shared.policies[handle].users.clone(), index.clone());
+        Some(IndexReplacement { vms, dependency: dependency.clone(), version, index, record })
     }
 }

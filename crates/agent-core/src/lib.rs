@@ -22,6 +22,7 @@ mod report;
 mod restart;
 mod rule_versions;
 mod session;
+mod shared_policies;
 mod tables;
 mod timelines;
 mod turn_scheduler;
@@ -31,8 +32,8 @@ mod uplinks;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochwall_address_set::AddressSet;
-use epochwall_policy::{Id, Reference, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
+use epochwall_classifier::SetBindings;
+use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
@@ -79,12 +80,12 @@ pub struct Gate<I> {
     /// In evaluation order.
     pub policies: Vec<(Id, I)>,
     pub tiers: Tiers,
-    /// The members of each set and group that `policies` name, sorted by reference.
-    pub sets: Vec<(Reference, AddressSet)>,
+    /// The members of each set and group that `policies` name. Gates whose policies name the same share them.
+    pub sets: SetBindings,
     /// Of the fleet's list of policies, and of the VM's.
     pub list_records: [RevocationRecord; 2],
-    /// For each of `policies`, and then each of `sets`.
-    pub records: Vec<RevocationRecord>,
+    pub policy_records: Vec<RevocationRecord>,
+    pub set_records: Arc<[RevocationRecord]>,
 }
 
 /// The first of a gate's policies are the fleet's, the next the operator's, and the rest the tenant's.
@@ -94,14 +95,14 @@ pub struct Tiers {
     pub operator_count: usize,
 }
 
-/// A change of one policy, set or group in an open gate.
+/// A change of one policy, set or group in many gates.
 #[derive(Clone, Debug)]
 pub struct IndexReplacement<I> {
-    pub vm: Id,
-    /// The gate's new version.
+    /// Sorted. A closed gate stays closed, and each open one has `dependency`.
+    pub vms: Arc<Vec<Id>>,
+    pub dependency: DependencyId,
+    /// That of `dependency`. It becomes the version of each gate that has a lower one.
     pub version: Revision,
-    /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
-    pub position: usize,
     pub index: GateIndex<I>,
     pub record: RevocationRecord,
 }
@@ -193,6 +194,8 @@ pub struct Agent<I> {
     is_stopping: bool,
     /// A VM's view has changed since the last report.
     has_new_view: bool,
+    /// Whether the last report's statuses assume a lease, and the orphans that it lists. `None` if that is unknown.
+    status_inputs: Option<(bool, Vec<(Id, Epoch)>)>,
     /// Empty until the session's first update.
     vms: hosted_vms::HostedVms<I>,
     cache: cache::DependencyCache<I>,
@@ -242,6 +245,7 @@ impl<I: RuleIndex> Agent<I> {
             request_at: Time::ZERO,
             is_stopping: false,
             has_new_view: false,
+            status_inputs: None,
             vms: hosted_vms::HostedVms::default(),
             cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),

@@ -14,6 +14,7 @@ use epochwall_protocol::{Epoch, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
+use super::rule_versions::SharedRules;
 use super::{Agent, AgentAction, RuleIndex};
 
 /// Beyond this many ranges, a report joins the oldest ones, which only makes more changes wait.
@@ -90,12 +91,12 @@ impl<I: RuleIndex> Agent<I> {
         self.vms.iter().map(move |(id, vm)| {
             #[cfg(debug_assertions)]
             LISTED_STATUS_COUNT.set(LISTED_STATUS_COUNT.get() + 1);
-            vm.build_status(id, has_lease)
+            vm.build_status(id, has_lease, &self.vms.shared)
         })
     }
 
     pub fn find_vm_status(&self, vm: &Id, now: Time) -> Option<VmStatus> {
-        Some(self.vms.get(vm)?.build_status(vm, self.has_lease(now)))
+        Some(self.vms.get(vm)?.build_status(vm, self.has_lease(now), &self.vms.shared))
     }
 
     /// Returns the state of this host's newest grant on `vm`.
@@ -129,38 +130,51 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
+    /// Returns the statuses that a report lists, or `None` if they are those of the last one.
+    fn list_new_statuses(&mut self, now: Time) -> Option<Vec<VmStatus>> {
+        let (has_lease, has_report) = (self.has_lease(now), self.session.as_ref()?.report.is_some());
+        let has_same_inputs = (self.status_inputs.as_ref())
+            .is_some_and(|(had_lease, orphans)| *had_lease == has_lease && orphans.iter().eq(&self.unreleased_orphans));
+        if !self.vms.take_has_new_status() && has_report && has_same_inputs {
+            return None;
+        }
+        self.status_inputs = Some((has_lease, self.unreleased_orphans.clone()));
+        let (vms, shared) = (&self.vms, &self.vms.shared);
+        let mut statuses: Vec<_> = if has_lease {
+            let unusual_vms = vms.list_unsettled().filter(|(_, vm)| !vm.is_active_and_open());
+            unusual_vms.map(|(id, vm)| vm.build_status(id, true, shared)).collect()
+        } else {
+            vms.iter().map(|(id, vm)| vm.build_status(id, false, shared)).collect()
+        };
+        statuses.extend(self.unreleased_orphans.iter().map(|(id, epoch)| build_orphan_status(id, *epoch)));
+        Some(statuses)
+    }
+
     /// Returns whether anything but the received revision has changed.
     fn update_report(&mut self, now: Time) -> bool {
-        let has_lease = self.has_lease(now);
+        let new_statuses = self.list_new_statuses(now);
         let Some(session) = &mut self.session else { return false };
         let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
         let outdated = outdated.filter(|range| !range.is_empty());
-        let lagging = self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
+        let lagging = self.vms.shared.list_lagging_ranges();
         let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
-        let mut statuses: Vec<_> = if has_lease {
-            self.vms
-                .list_unsettled()
-                .filter(|(_, vm)| !vm.is_active_and_open())
-                .map(|(id, vm)| vm.build_status(id, true))
-                .collect()
-        } else {
-            self.vms.iter().map(|(id, vm)| vm.build_status(id, false)).collect()
-        };
-        statuses.extend(self.unreleased_orphans.iter().map(|(id, epoch)| build_orphan_status(id, *epoch)));
         let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis().saturating_as::<u64>()));
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
-            && (&old.lagging, &old.preparing, &old.statuses) == (&lagging, &preparing, &statuses)
+            && (&old.lagging, &old.preparing) == (&lagging, &preparing)
+            && new_statuses.as_ref().is_none_or(|statuses| *statuses == old.statuses)
             && (dropped_vm_ms == old.dropped_vm_ms
-                || !statuses.is_empty() && dropped_vm_ms.get_total() < old.dropped_vm_ms.get_total() + outage_step_ms)
+                || !old.statuses.is_empty()
+                    && dropped_vm_ms.get_total() < old.dropped_vm_ms.get_total() + outage_step_ms)
         {
             (old.received, old.era) = (session.received, encode_era_field(session.era, session.term));
             return false;
         }
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
         let received = session.received;
+        let statuses = new_statuses.or_else(|| Some(session.report.take()?.statuses)).unwrap_or_default();
         session.report = Some(Report {
             feature_level: AgentLevel::new(FEATURE_LEVEL),
             session: session.key,
@@ -198,12 +212,12 @@ fn merge_ranges(mut ranges: Vec<RangeInclusive<Revision>>) -> Vec<RangeInclusive
     ranges
 }
 
-impl<I: RuleIndex> HostedVm<I> {
+impl HostedVm {
     pub(super) fn is_active_and_open(&self) -> bool {
         matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active && self.open_epoch == Some(grant.epoch))
     }
 
-    fn build_status(&self, id: &Id, has_lease: bool) -> VmStatus {
+    fn build_status<I: RuleIndex>(&self, id: &Id, has_lease: bool, shared: &SharedRules<I>) -> VmStatus {
         let epoch = self.view.get_newest_own_grant().map_or(Epoch::ZERO, |grant| grant.epoch);
         let transfer = self.grants.transfer.as_ref();
         let is_staged = self.view.find_own_grant(epoch).is_some_and(|grant| grant.state == GrantState::Staged);
@@ -212,7 +226,7 @@ impl<I: RuleIndex> HostedVm<I> {
         VmStatus {
             vm: id.clone(),
             epoch,
-            is_ready: self.versions.get_ready_version().is_some(),
+            is_ready: self.versions.get_ready_version(shared).is_some(),
             is_open: has_lease && self.open_epoch == Some(epoch),
             contacted_epoch: transfer.filter(|transfer| transfer.is_contacted).map(|transfer| transfer.epoch),
             is_handing_off: self.grants.is_handing_off(),

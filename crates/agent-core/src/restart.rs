@@ -80,11 +80,11 @@ impl<I: RuleIndex> Agent<I> {
     /// uses older ones while a policy is fetched. And it would delay a handoff that a paused VM waits for. An agent that is
     /// stopping has forgotten its grants and given up its session, so it is never resumable again.
     pub fn is_resumable(&self) -> bool {
-        let is_vm_resumable = |(id, vm): (&Id, &HostedVm<I>)| {
+        let is_vm_resumable = |(id, vm): (&Id, &HostedVm)| {
             let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some() && !self.vms.is_outdated(id);
             !is_lagging && !vm.grants.is_handing_off()
         };
-        let is_up_to_date = self.vms.list_outdated().next().is_none() || self.cache.are_all_current();
+        let is_up_to_date = !self.vms.has_outdated_vms() || self.cache.are_all_current();
         !self.is_stopping && is_up_to_date && self.vms.list_unsettled().all(is_vm_resumable)
     }
 
@@ -94,7 +94,7 @@ impl<I: RuleIndex> Agent<I> {
             secrets: self.secrets.list.clone(),
             session: self.session.clone(),
             directory: self.uplinks.get_directory().clone(),
-            vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.clone())).collect(),
+            vms: self.vms.list_grants(),
             graph: self.vms.graph.clone(),
             announced_versions: self.cache.list_announced_versions(),
             body_keys: self.fetches.list_keys().cloned().collect(),

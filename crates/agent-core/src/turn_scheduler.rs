@@ -28,7 +28,7 @@ impl<K: Clone + Ord> TurnScheduler<K> {
     pub fn select_vms<'a>(
         &mut self,
         queues: &BTreeMap<K, Vec<&'a Id>>,
-        count_dependencies: impl Fn(&Id) -> usize,
+        mut count_dependencies: impl FnMut(&Id) -> usize,
     ) -> Vec<&'a Id> {
         self.last_vm_ids.retain(|key, _| queues.contains_key(key));
         let start_index = queues.keys().take_while(|key| Some(*key) <= self.last_queue_key.as_ref()).count();

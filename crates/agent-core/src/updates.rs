@@ -11,7 +11,7 @@ use epochwall_protocol::messages::{
 use epochwall_protocol::{Revision, Time};
 
 use super::cache::{DependencyUpdate, Index};
-use super::{Agent, IndexReplacement, RuleIndex};
+use super::{Agent, RuleIndex};
 
 /// The number of effects that are kept while their predecessor is missing. The leader sends further ones again.
 const EARLY_EFFECT_LIMIT: usize = 64;
@@ -136,7 +136,7 @@ impl<I: RuleIndex> Agent<I> {
 
     fn update_dependencies(&mut self, changes: &RuleChanges, previous_revision: Revision) {
         self.vms.update_graph(changes, previous_revision);
-        let unused_ids = self.vms.graph.take_unused();
+        let unused_ids = self.vms.take_unused(previous_revision);
         self.remove_dependencies(&unused_ids);
     }
 
@@ -147,16 +147,18 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Gives each affected VM its new version, and then follows the changed grants.
     fn apply_announcements(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
-        let mut indexed_ids = Vec::new();
+        let mut edits = Vec::new();
         for announcement in &changes.dependencies {
-            match (&announcement.body.id, self.announce_dependency(announcement)) {
-                (id, Some(true)) if self.has_expected_kind(id) => indexed_ids.push(id),
-                (id, Some(_)) => self.vms.mark_users(id, previous_revision),
-                (_, None) => {}
+            let (id, Some(is_indexed)) = (&announcement.body.id, self.announce_dependency(announcement)) else {
+                continue;
+            };
+            match is_indexed && self.has_expected_kind(id) && self.vms.can_replace_index(id) {
+                true => edits.push(id),
+                false => self.vms.retire_dependency(id, previous_revision),
             }
         }
-        // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
-        indexed_ids.into_iter().for_each(|id| self.replace_index(id, previous_revision));
+        // The users of every other changed dependency are outdated by now: a gate gets all of an effect or none.
+        edits.into_iter().for_each(|id| self.replace_index(id, previous_revision));
         self.vms.add_eager_versions(&self.cache, changes);
         changes.vms.iter().for_each(|(id, _)| self.follow_grants(id, now));
     }
@@ -185,17 +187,12 @@ impl<I: RuleIndex> Agent<I> {
             == matches!(dependency, DependencyId::Policy(_))
     }
 
-    /// Changes the gates of settled and staged VMs in place, without visiting their other dependencies.
+    /// Changes the shared policies in place, and with them the gates of the VMs that have no older version.
     fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision) {
-        let (index_version, Some(recorded)) = self.cache.get_recorded_index(dependency) else { return };
-        self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
-            let version = vm.versions.replace_index(position, index_version, recorded.clone());
-            if vm.open_epoch.is_none() {
-                return;
-            }
-            vm.grants.minimum_version = version;
-            let (index, record) = recorded.clone();
-            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index, record });
-        });
+        let (version, Some(index)) = self.cache.get_recorded_index(dependency) else { return };
+        for handle in self.vms.shared.policies.list_current(dependency, &self.vms.graph) {
+            let replacement = self.vms.replace_index(handle, (dependency, version, &index), previous_revision);
+            self.index_replacements.extend(replacement);
+        }
     }
 }

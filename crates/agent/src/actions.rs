@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use epochwall_agent_core::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
-use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
 use epochwall_datapath::CopyHolder;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
+use epochwall_protocol::content::DependencyId;
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
@@ -127,12 +127,13 @@ impl AgentNode {
 }
 
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
-    let IndexReplacement { vm, version, position, index, record } = replacement;
-    let index = match index {
-        GateIndex::Rules(index) => epochwall_datapath::GateIndex::Policy(index.0),
-        GateIndex::Addresses(set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(set)),
+    let IndexReplacement { vms, dependency, version, index, record } = replacement;
+    let index = match (dependency.to_reference(), dependency, index) {
+        (_, DependencyId::Policy(id), GateIndex::Rules(index)) => epochwall_datapath::GateIndex::Policy(id, index.0),
+        (Some(reference), _, GateIndex::Addresses(set)) => epochwall_datapath::GateIndex::Set(reference, set),
+        (_, dependency, _) => unreachable!("the replacement of {dependency:?} is of another kind"),
     };
-    epochwall_datapath::IndexReplacement { vm, version: version.0, position, index, record }
+    epochwall_datapath::IndexReplacement::new(vms, version.0, index, record)
 }
 
 impl AgentCore {
@@ -148,7 +149,7 @@ impl AgentCore {
     }
 
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
-        let Gate { epoch, version, identity, policies, tiers, sets, list_records, records } = gate;
+        let Gate { epoch, version, identity, policies, tiers, sets, list_records, policy_records, set_records } = gate;
         let timeline = self.agent.get_acknowledged_timeline().clone();
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         epochwall_datapath::Gate {
@@ -159,8 +160,13 @@ impl AgentCore {
             identity,
             policies,
             tiers: epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count },
-            sets: sets.into_iter().collect(),
-            records: epochwall_datapath::GateRecords { lists: list_records, dependencies: records, timeline },
+            sets,
+            records: epochwall_datapath::GateRecords {
+                lists: list_records,
+                policies: policy_records,
+                sets: set_records,
+                timeline,
+            },
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The sets that one VM's references resolve to. VMs of different tenants share an index, and bind it differently.
 
+use std::fmt;
 use std::sync::Arc;
 
 use epochwall_address_set::{AddressSet, Lineage};
@@ -37,13 +38,17 @@ impl SetBindings {
     }
 
     /// Iterates in the order of the references.
-    pub fn iter(&self) -> impl Iterator<Item = &(Reference, AddressSet)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &(Reference, AddressSet)> {
         self.entries.iter()
     }
 
     pub fn get(&self, reference: &Reference) -> Option<&AddressSet> {
-        let position = self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()?;
-        Some(&self.entries[position].1)
+        Some(&self.entries[self.find_position(reference)?].1)
+    }
+
+    /// Returns the position of `reference` in [`Self::iter`].
+    pub fn find_position(&self, reference: &Reference) -> Option<usize> {
+        self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()
     }
 
     /// Existing clones keep the old set.
@@ -72,6 +77,13 @@ impl SetBindings {
 
     pub fn count_members(&self) -> usize {
         self.iter().map(|(_, set)| set.len()).sum()
+    }
+}
+
+/// Omits the id, so that equal bindings have equal output.
+impl fmt::Debug for SetBindings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.entries.fmt(formatter)
     }
 }
 

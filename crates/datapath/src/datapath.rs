@@ -109,7 +109,7 @@ impl Datapath {
     /// snapshots. The old indexes are released by the next change of the gates or the lease.
     ///
     /// # Panics
-    /// If an open gate has no index of the same kind at the `position` of its replacement.
+    /// If an open gate lacks the policy or the set of its replacement.
     pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) {
         let mut publisher = self.publisher.lock();
         let lease_deadline = publisher.inspect(|deadline, _| deadline);

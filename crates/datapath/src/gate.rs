@@ -1,9 +1,11 @@
 //! What the workers know about the VMs whose traffic this host may forward.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
+use epochwall_address_set::AddressSet;
 use epochwall_classifier::{PolicyIndex, SetBindings, SetReplacement};
-use epochwall_policy::{Id, RevisionTimeline, RevocationRecord, Tier, VmIdentity};
+use epochwall_policy::{Id, Reference, RevisionTimeline, RevocationRecord, Tier, VmIdentity};
 
 use crate::ConnectionTable;
 
@@ -18,7 +20,7 @@ pub struct Gate {
     pub policies: Vec<(Id, Arc<PolicyIndex>)>,
     pub tiers: Tiers,
     /// A set for each reference of `policies`. If one is missing, the gate drops every frame as if it were closed.
-    /// Connections are searched again only for the members that [`epochwall_address_set::AddressSet::apply_delta`] has
+    /// Connections are searched again only for the members that [`AddressSet::apply_delta`] has
     /// changed, or for all if a set is replaced in another way.
     pub sets: SetBindings,
     pub records: GateRecords,
@@ -30,8 +32,10 @@ pub struct Gate {
 pub struct GateRecords {
     /// Of the fleet's list of policies, and of the VM's.
     pub lists: [RevocationRecord; 2],
-    /// For each of [`Gate::policies`], and then each of [`Gate::sets`]. A missing one counts as pruned.
-    pub dependencies: Vec<RevocationRecord>,
+    /// For each of [`Gate::policies`]. A missing one counts as pruned.
+    pub policies: Vec<RevocationRecord>,
+    /// The same for [`Gate::sets`]. Gates whose sets are clones of each other must have equal ones.
+    pub sets: Arc<[RevocationRecord]>,
     /// The revisions through which the store had acknowledged every change, in milliseconds of [`crate::read_clock`].
     pub timeline: RevisionTimeline,
 }
@@ -54,20 +58,46 @@ impl Tiers {
     }
 }
 
-/// A change of one policy, set or group in an open gate.
+/// A change of one policy, set or group in many gates.
 pub struct IndexReplacement {
-    pub vm: Id,
-    /// The gate's new version.
-    pub version: u64,
-    /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
-    pub position: usize,
-    pub index: GateIndex,
-    pub record: RevocationRecord,
+    /// A closed gate stays closed.
+    pub vms: Arc<Vec<Id>>,
+    /// It becomes the version of each gate that has a lower one.
+    version: u64,
+    index: GateIndex,
+    record: RevocationRecord,
+    /// For each distinct [`Gate::sets`] of `vms`, in the order of their ids. So both snapshots get the same new ids.
+    set_replacements: OnceCell<Vec<SetReplacement>>,
 }
 
 pub enum GateIndex {
-    Policy(Arc<PolicyIndex>),
-    Set(SetReplacement),
+    Policy(Id, Arc<PolicyIndex>),
+    Set(Reference, AddressSet),
+}
+
+impl IndexReplacement {
+    pub fn new(vms: Arc<Vec<Id>>, version: u64, index: GateIndex, record: RevocationRecord) -> Self {
+        Self { vms, version, index, record, set_replacements: OnceCell::new() }
+    }
+}
+
+impl Gate {
+    /// A fleet policy that is also attached has two positions.
+    fn replace_policy(&mut self, id: &Id, index: &Arc<PolicyIndex>, record: &RevocationRecord) {
+        let mut is_found = false;
+        for (position, policy) in self.policies.iter_mut().enumerate().filter(|(_, policy)| policy.0 == *id) {
+            (policy.1, is_found) = (index.clone(), true);
+            self.records.policies.get_mut(position).into_iter().for_each(|old| old.clone_from(record));
+        }
+        assert!(is_found, "the gate of VM {} lacks policy {id}", self.vm);
+    }
+
+    fn replace_set(&mut self, reference: &Reference, set: &SetReplacement, record: &RevocationRecord) {
+        let position = self.sets.find_position(reference);
+        let position = position.unwrap_or_else(|| panic!("the gate of VM {} lacks {reference:?}", self.vm));
+        self.sets.replace_set(position, set);
+        Arc::make_mut(&mut self.records.sets).get_mut(position).into_iter().for_each(|old| old.clone_from(record));
+    }
 }
 
 /// The open gates, sorted by VM id.
@@ -91,17 +121,36 @@ impl Gates {
         }
     }
 
-    /// A closed gate stays closed.
-    pub fn replace_index(&mut self, replacement: &IndexReplacement) {
-        let Ok(index) = self.find_position(replacement.vm.as_str()) else { return };
-        let gate = &mut self.0[index];
-        gate.version = replacement.version;
-        if let Some(record) = gate.records.dependencies.get_mut(replacement.position) {
-            record.clone_from(&replacement.record);
+    pub fn replace_index(
+        &mut self,
+        IndexReplacement { vms, version, index, record, set_replacements }: &IndexReplacement,
+    ) {
+        let mut set_users = Vec::new();
+        for vm in vms.iter() {
+            let Ok(position) = self.find_position(vm.as_str()) else { continue };
+            let gate = &mut self.0[position];
+            gate.version = gate.version.max(*version);
+            match index {
+                GateIndex::Policy(id, index) => gate.replace_policy(id, index, record),
+                GateIndex::Set(..) => set_users.push((gate.sets.get_id(), position)),
+            }
         }
-        match &replacement.index {
-            GateIndex::Policy(index) => gate.policies[replacement.position].1 = index.clone(),
-            GateIndex::Set(set) => gate.sets.replace_set(replacement.position - gate.policies.len(), set),
+        let GateIndex::Set(reference, set) = index else { return };
+        set_users.sort_unstable();
+        let list_groups = || set_users.chunk_by(|left, right| left.0 == right.0);
+        let set_replacements =
+            set_replacements.get_or_init(|| list_groups().map(|_| SetReplacement::new(set.clone())).collect());
+        // The gates of a group share their sets. Without the others' references, the first changes them without a copy.
+        for (group, set_replacement) in list_groups().zip(set_replacements) {
+            for &(_, position) in &group[1..] {
+                (self.0[position].sets, self.0[position].records.sets) = Default::default();
+            }
+            self.0[group[0].1].replace_set(reference, set_replacement, record);
+            for &(_, position) in &group[1..] {
+                let first = &self.0[group[0].1];
+                (self.0[position].sets, self.0[position].records.sets) =
+                    (first.sets.clone(), first.records.sets.clone());
+            }
         }
     }
 

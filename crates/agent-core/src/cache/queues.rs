@@ -10,8 +10,12 @@ use super::{CachedDependency, DependencyCache};
 use crate::builds::{QueueKey, Task};
 use crate::{BuildPriority, RuleIndex};
 
-/// The scheduler chooses among this many of an owner's entries of one priority and size class, those that have waited longest.
+/// The scheduler chooses among this many entries of one priority and size class. Their owners have equal shares, and each
+/// offers the entries that have waited longest.
 pub(super) const CANDIDATE_LIMIT: usize = 64;
+/// Of more owners, only those whose last task started longest ago offer entries. It exceeds the slots of every queue, so one
+/// of those owners is free to start a task.
+const OWNER_LIMIT: usize = 20;
 /// Each listing of candidates checks the priority of this many unchanged entries again.
 const RECHECK_LIMIT: usize = 32;
 
@@ -33,8 +37,10 @@ type QueueId = (String, QueueKey);
 /// May also hold entries that no longer wait.
 #[derive(Clone, Debug, Default)]
 pub(super) struct TaskQueue {
-    /// Each is ordered by sequence number, so oldest first.
-    queues: BTreeMap<QueueId, BTreeMap<u64, DependencyId>>,
+    /// For each of the scheduler's queues, the entries of each owner. Both are ordered by sequence number, so oldest first.
+    queues: BTreeMap<QueueKey, BTreeMap<u64, BTreeMap<u64, DependencyId>>>,
+    /// The sequence number of each owner in `queues`. No map there is empty.
+    owner_numbers: BTreeMap<QueueId, u64>,
     positions: BTreeMap<DependencyId, Position>,
     /// The entries that are new, or whose size class may have changed.
     changed_ids: BTreeSet<DependencyId>,
@@ -73,15 +79,42 @@ impl TaskQueue {
     fn set_queue_key(&mut self, id: &DependencyId, key: Option<QueueKey>) -> bool {
         let Some(position) = self.positions.get_mut(id) else { return false };
         let old_key = std::mem::replace(&mut position.key, key);
-        if old_key != key {
-            if let Some(queue) = old_key.and_then(|key| self.queues.get_mut(&get_queue_id(id, key))) {
-                queue.remove(&position.sequence_number);
-            }
-            if let Some(key) = key {
-                self.queues.entry(get_queue_id(id, key)).or_default().insert(position.sequence_number, id.clone());
-            }
+        let entry_number = position.sequence_number;
+        if let Some(old_key) = old_key.filter(|_| old_key != key) {
+            self.edit_owner_entries(id, old_key, |entries| drop(entries.remove(&entry_number)));
+        }
+        if let Some(key) = key.filter(|_| old_key != key) {
+            self.edit_owner_entries(id, key, |entries| drop(entries.insert(entry_number, id.clone())));
         }
         true
+    }
+
+    /// Changes the entries of the owner of `id`. An owner that had none follows all others.
+    fn edit_owner_entries(
+        &mut self,
+        id: &DependencyId,
+        key: QueueKey,
+        edit: impl FnOnce(&mut BTreeMap<u64, DependencyId>),
+    ) {
+        self.next_sequence_number += 1;
+        let owner_number = *self.owner_numbers.entry(get_queue_id(id, key)).or_insert(self.next_sequence_number);
+        let owners = self.queues.entry(key).or_default();
+        edit(owners.entry(owner_number).or_default());
+        if owners[&owner_number].is_empty() {
+            owners.remove(&owner_number);
+            self.owner_numbers.remove(&get_queue_id(id, key));
+            self.queues.retain(|_, owners| !owners.is_empty());
+        }
+    }
+
+    /// Makes the owner of `task` follow all others in the task's queue.
+    fn requeue_owner(&mut self, task: &Task) {
+        let key = task.get_queue_key();
+        let owner_number = self.owner_numbers.get_mut(&get_queue_id(&task.id, key));
+        let Some((owner_number, owners)) = owner_number.zip(self.queues.get_mut(&key)) else { return };
+        self.next_sequence_number += 1;
+        let entries = owners.remove(&std::mem::replace(owner_number, self.next_sequence_number));
+        owners.extend(entries.map(|entries| (self.next_sequence_number, entries)));
     }
 
     /// Returns the changed entries, and the next [`RECHECK_LIMIT`] of all entries in a cycle.
@@ -133,11 +166,12 @@ impl<I: RuleIndex> DependencyCache<I> {
         for task in tasks {
             if queue.remove_entry(&task.id) {
                 queue.push_entry(&task.id);
+                queue.requeue_owner(task);
             }
         }
     }
 
-    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each owner, priority and size class that need a task of `kind`.
+    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each priority and size class that need a task of `kind`.
     pub(super) fn list_candidates(
         &mut self,
         kind: TaskKind,
@@ -154,17 +188,23 @@ impl<I: RuleIndex> DependencyCache<I> {
             };
         }
         let (mut candidates, mut finished_ids) = (Vec::new(), Vec::new());
-        for queue in task_queue.queues.values() {
-            let end = candidates.len() + CANDIDATE_LIMIT;
-            for id in queue.values() {
-                if find_waiting_entry(id).is_some() { &mut candidates } else { &mut finished_ids }.push(id.clone());
-                if candidates.len() == end {
+        for owners in task_queue.queues.values() {
+            let (share, mut owner_count) = (CANDIDATE_LIMIT / owners.len().min(OWNER_LIMIT), 0);
+            for entries in owners.values() {
+                let start = candidates.len();
+                for id in entries.values() {
+                    if find_waiting_entry(id).is_some() { &mut candidates } else { &mut finished_ids }.push(id.clone());
+                    if candidates.len() == start + share {
+                        break;
+                    }
+                }
+                owner_count += usize::from(candidates.len() > start);
+                if owner_count == OWNER_LIMIT {
                     break;
                 }
             }
         }
         finished_ids.iter().for_each(|id| _ = task_queue.remove_entry(id));
-        task_queue.queues.retain(|_, queue| !queue.is_empty());
         candidates.sort_unstable();
         candidates
     }

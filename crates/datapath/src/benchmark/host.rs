@@ -110,20 +110,15 @@ impl<'a> Host<'a> {
     /// Publishes `index` as the policy at `position` of the workload, and waits until every worker uses it.
     pub fn replace_index(&mut self, position: usize, index: PolicyIndex) {
         let (id, index) = (&self.workload.policies[position].id, Arc::new(index));
+        let version = self.gates.iter().map(|gate| gate.version + 1).max().unwrap_or(0);
         let replace_index = |gate: &mut Gate| {
-            let position = gate.policies.iter().position(|policy| policy.0 == *id)?;
-            gate.policies[position].1 = index.clone();
-            gate.version += 1;
-            let index = GateIndex::Policy(index.clone());
-            Some(IndexReplacement {
-                vm: gate.vm.clone(),
-                version: gate.version,
-                position,
-                index,
-                record: Default::default(),
-            })
+            gate.policies.iter_mut().find(|policy| policy.0 == *id)?.1 = index.clone();
+            gate.version = version;
+            Some(gate.vm.clone())
         };
-        self.datapath.replace_indexes(self.gates.iter_mut().filter_map(replace_index).collect());
+        let vms = Arc::new(self.gates.iter_mut().filter_map(replace_index).collect());
+        let index = GateIndex::Policy(id.clone(), index);
+        self.datapath.replace_indexes(vec![IndexReplacement::new(vms, version, index, Default::default())]);
     }
 
     pub fn get_index(&self, position: usize) -> &PolicyIndex {

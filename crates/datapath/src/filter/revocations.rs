@@ -46,8 +46,8 @@ impl HistoryQuery {
         gate: &'a Gate,
     ) -> Option<ArrayVec<(&'a Reference, &'a RevocationRecord), MAX_CHANGED_SET_COUNT>> {
         let mut changed_sets = ArrayVec::new();
-        for (position, (reference, _)) in (gate.policies.len()..).zip(gate.sets.iter()) {
-            let record = gate.records.dependencies.get(position)?;
+        for (position, (reference, _)) in gate.sets.iter().enumerate() {
+            let record = gate.records.sets.get(position)?;
             if record.has_changed_since(self.first_revision) {
                 changed_sets.try_push((reference, record)).ok()?;
             }
@@ -94,7 +94,7 @@ impl PolicyTracker {
             if tier == ended_tier {
                 continue;
             }
-            let record = gate.records.dependencies.get(position).unwrap_or(&missing_record);
+            let record = gate.records.policies.get(position).unwrap_or(&missing_record);
             let outcome = self.find_outcome(gate, position, key, origin);
             let action = outcome.get_action();
             if action == Some(Action::Allow) || is_removed(record) {

@@ -84,7 +84,7 @@ impl TestVm {
             publisher,
         };
         vm.set_rules(rules);
-        vm.gate.records.dependencies[0] = Default::default();
+        vm.gate.records.policies[0] = Default::default();
         vm.publish_same_version();
         vm
     }
@@ -102,7 +102,7 @@ impl TestVm {
     }
 
     fn record_edit(&mut self, position: usize, delta: &RuleDelta) {
-        let records = &mut self.gate.records.dependencies;
+        let records = &mut self.gate.records.policies;
         records.resize(self.gate.policies.len(), Default::default());
         records[position].add_rule_edit(self.gate.version + 1, delta);
     }
@@ -149,14 +149,9 @@ impl TestVm {
     }
 
     /// Changes the published gate in place.
-    pub fn replace_index(&mut self, position: usize, index: GateIndex) {
-        let replacement = IndexReplacement {
-            vm: self.gate.vm.clone(),
-            version: self.gate.version + 1,
-            position,
-            index,
-            record: RevocationRecord::from_pruned_revision(self.gate.version + 1),
-        };
+    pub fn replace_index(&mut self, index: GateIndex) {
+        let (vms, version) = (Arc::new(vec![self.gate.vm.clone()]), self.gate.version + 1);
+        let replacement = IndexReplacement::new(vms, version, index, RevocationRecord::from_pruned_revision(version));
         self.publisher.publish(Duration::MAX, move |gates: &mut Gates| gates.replace_index(&replacement), |_, _, _| ());
         self.gate = self.publisher.inspect(|_, gates| gates.find("vm").unwrap().clone());
     }

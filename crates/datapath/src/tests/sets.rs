@@ -4,7 +4,6 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_classifier::SetReplacement;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, Reference, Rule, RuleSet};
@@ -82,7 +81,8 @@ fn a_new_member_of_a_block_list_loses_any_number_of_connections() {
 #[test]
 fn replacing_a_set_in_place_reevaluates_tracked_connections() {
     let replace_group = |vm: &mut TestVm, set: &AddressSet| {
-        vm.replace_index(vm.gate.policies.len(), GateIndex::Set(SetReplacement::new(set.clone())))
+        let reference = vm.gate.sets.iter().next().unwrap().0.clone();
+        vm.replace_index(GateIndex::Set(reference, set.clone()))
     };
     let members = FAMILIES.map(|ends| parse_host(ends[1]));
     let allow_list = create_vm(&[&[create_group_rule(Action::Allow)]], Tiers::default());
@@ -217,8 +217,8 @@ fn traffic_causes_a_set_index_that_follows_membership_changes() {
             wait_for_set_index(&mut vm, &datagram);
             vm.assert_dropped(&datagram, NoMatchingRule);
             let change_last_set = |vm: &mut TestVm, removed, added| {
-                let set = vm.gate.sets.iter().last().unwrap().1.apply_delta(&AddressDelta { removed, added });
-                vm.replace_index(references.len(), GateIndex::Set(SetReplacement::new(set)));
+                let (reference, set) = vm.gate.sets.iter().last().unwrap().clone();
+                vm.replace_index(GateIndex::Set(reference, set.apply_delta(&AddressDelta { removed, added })));
             };
             change_last_set(&mut vm, vec![], vec![parse_host(ends[1])]);
             let segments = vm.connect(ends, Ingress, [9, port]);

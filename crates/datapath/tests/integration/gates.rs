@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
-use epochwall_classifier::SetReplacement;
-use epochwall_datapath::{Datapath, DatapathConfig, Gate, GateIndex, IndexReplacement};
+use epochwall_datapath::{Datapath, DatapathConfig, Gate, GateIndex, IndexReplacement, SetBindings};
 use epochwall_policy::Reference;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,19 +36,16 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
     let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
     let mut gate = create_gate(&datapath, "a", 1, 53);
     gate.policies.extend(create_gate(&datapath, "a", 1, 54).policies);
+    let policies = ["first", "second"].map(create_id);
+    gate.policies.iter_mut().zip(&policies).for_each(|(policy, id)| policy.0 = id.clone());
     let mut expected_indexes = [0, 1].map(|position| Arc::downgrade(&gate.policies[position].1));
     datapath.publish(VALID_LEASE, vec![gate]);
     for (version, position) in (2..).zip([0, 1, 1, 0, 1, 0]) {
         let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
         let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
-        let create_replacement = |vm| IndexReplacement {
-            vm: create_id(vm),
-            version,
-            position,
-            index: GateIndex::Policy(index.clone()),
-            record: Default::default(),
-        };
-        datapath.replace_indexes(["closed", "a"].map(create_replacement).into());
+        let (vms, index) =
+            (Arc::new(["a", "closed"].map(create_id).into()), GateIndex::Policy(policies[position].clone(), index));
+        datapath.replace_indexes(vec![IndexReplacement::new(vms, version, index, Default::default())]);
         // A pending change must reach the other snapshot with or without a renewal.
         if version % 2 == 1 {
             datapath.extend_lease(VALID_LEASE);
@@ -64,33 +60,34 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
 }
 
 #[test]
-fn a_set_replacement_gives_both_snapshots_the_same_bindings() {
+fn a_set_replacement_gives_both_snapshots_the_same_bindings_and_changes_only_its_gates() {
     let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
     let references = [Reference::Set(create_id("web")), Reference::Group(create_id("web"))];
     let mut expected_sets = BTreeMap::from(references.clone().map(|reference| (reference, AddressSet::default())));
-    let sets = expected_sets.clone().into_iter().collect();
-    datapath.publish(VALID_LEASE, vec![Gate { sets, ..create_gate(&datapath, "a", 1, 53) }]);
-    for (version, (position, reference)) in
-        (2..8).zip((datapath.get_gate("a").unwrap().policies.len()..).zip(&references).cycle())
-    {
-        let previous_id = datapath.get_gate("a").unwrap().sets.get_id();
+    let [shared_sets, own_sets] = [(); 2].map(|()| SetBindings::from_iter(expected_sets.clone()));
+    let gates = [("a", &shared_sets), ("b", &own_sets), ("c", &shared_sets), ("lagging", &shared_sets)];
+    let gates = gates.map(|(vm, sets)| Gate { sets: sets.clone(), ..create_gate(&datapath, vm, 1, 53) });
+    datapath.publish(VALID_LEASE, gates.into());
+    let read_ids = || ["a", "b", "c", "lagging"].map(|vm| datapath.get_gate(vm).unwrap().sets.get_id());
+    for (version, reference) in (2..8).zip(references.iter().cycle()) {
+        let previous_ids = read_ids();
         let set = AddressSet::from_prefixes(&[format!("192.0.2.{version}/32").parse().unwrap()]);
         expected_sets.insert(reference.clone(), set.clone());
-        let index = GateIndex::Set(SetReplacement::new(set));
-        datapath.replace_indexes(vec![IndexReplacement {
-            vm: create_id("a"),
-            version,
-            position,
-            index,
-            record: Default::default(),
-        }]);
-        let first = datapath.get_gate("a").unwrap();
-        datapath.replace_indexes(Vec::new());
-        let second = datapath.get_gate("a").unwrap();
-        assert_ne!(first.sets.get_id(), previous_id);
-        for gate in [&first, &second] {
-            assert_eq!((gate.version, gate.sets.get_id()), (version, first.sets.get_id()));
-            assert!(gate.sets.iter().map(|(_, set)| set.get_id()).eq(expected_sets.values().map(AddressSet::get_id)));
+        let (vms, index) = (Arc::new(["a", "b", "c"].map(create_id).into()), GateIndex::Set(reference.clone(), set));
+        datapath.replace_indexes(vec![IndexReplacement::new(vms, version, index, Default::default())]);
+        let ids = read_ids();
+        assert!(ids[0] == ids[2] && ids[0] != ids[1] && ids[..3].iter().all(|id| !previous_ids.contains(id)));
+        for _ in 0..2 {
+            assert_eq!(read_ids(), [ids[0], ids[1], ids[2], shared_sets.get_id()]);
+            for gate in ["a", "b", "c"].map(|vm| datapath.get_gate(vm).unwrap()) {
+                assert_eq!(gate.version, version);
+                assert!(
+                    gate.sets.iter().map(|(_, set)| set.get_id()).eq(expected_sets.values().map(AddressSet::get_id))
+                );
+            }
+            let lagging_gate = datapath.get_gate("lagging").unwrap();
+            assert_eq!((lagging_gate.version, lagging_gate.sets.count_members()), (1, 0));
+            datapath.replace_indexes(Vec::new());
         }
     }
 }

@@ -323,10 +323,13 @@ fn set_and_policy_edits_reach_a_settled_gate_in_one_replacement_action() {
     while let Some(action) = fixture.agent.poll_action() {
         assert!(!matches!(action, AgentAction::SetGates { .. }), "the gate was rebuilt");
         if let AgentAction::ReplaceIndexes(batch) = action {
-            batches.push(Vec::from_iter(batch.iter().map(|replacement| (replacement.position, replacement.version))));
+            batches.push(Vec::from_iter(
+                batch.iter().map(|replacement| (replacement.dependency.clone(), replacement.version)),
+            ));
         }
     }
-    assert_eq!(batches, [[(1, Revision(12)), (0, Revision(13))]]);
+    let (set, policy) = (DependencyId::Set(parse_id(SET)), DependencyId::Policy(parse_id(POLICY)));
+    assert_eq!(batches, [[(set, Revision(12)), (policy, Revision(13))]]);
 }
 
 #[test]

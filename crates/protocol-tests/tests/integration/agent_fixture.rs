@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_agent_core::{Agent, AgentAction, AgentConfig, GateIndex, RuleIndex};
+use epochwall_agent_core::{Agent, AgentAction, AgentConfig, Gate, GateIndex, IndexReplacement, RuleIndex};
 use epochwall_lease::{Floor, LeaseCommand, LeaseTable, Witness, WitnessFeed, WitnessToStore};
 use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet};
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
@@ -85,8 +85,9 @@ pub struct AgentFixture {
     pub builds: Vec<(u64, RuleSet)>,
     /// The version of each open gate, and the priorities of its first policy.
     pub gates: BTreeMap<Id, (Revision, Vec<u32>)>,
-    /// The records of each gate's dependencies, and then those of its lists.
-    pub records: BTreeMap<Id, Vec<RevocationRecord>>,
+    /// As last set, with the records of later replacements.
+    pub whole_gates: BTreeMap<Id, Gate<PriorityIndex>>,
+    /// The changes of one index in one open gate.
     pub replacement_count: usize,
     /// The VMs whose tables have a loss.
     pub losses: BTreeSet<Id>,
@@ -109,7 +110,7 @@ impl AgentFixture {
             reports: Vec::new(),
             builds: Vec::new(),
             gates: BTreeMap::new(),
-            records: BTreeMap::new(),
+            whole_gates: BTreeMap::new(),
             replacement_count: 0,
             losses: BTreeSet::new(),
         };
@@ -288,6 +289,13 @@ impl AgentFixture {
         self.finish_build(priorities);
     }
 
+    /// Finishes builds of the priority 1 until none is left.
+    pub fn finish_builds(&mut self) {
+        while !self.builds.is_empty() {
+            self.finish_build(&[1]);
+        }
+    }
+
     pub fn run_timer(&mut self) {
         self.agent.handle_timeout(self.now);
         self.poll();
@@ -307,12 +315,43 @@ impl AgentFixture {
         self.gates.get(vm).cloned()
     }
 
+    /// Returns the records of the gate's dependencies, and then those of its lists.
+    pub fn list_records(&self, vm: &str) -> Vec<RevocationRecord> {
+        let gate = &self.whole_gates[vm];
+        [&gate.policy_records[..], &gate.set_records, &gate.list_records].concat()
+    }
+
     pub fn get_report(&self) -> &Report {
         &self.reports.last().expect("the agent has reported").2
     }
 
     pub fn get_priorities(&self) -> Option<Vec<u32>> {
         self.agent.get_policy_rules(&parse_id(POLICY)).as_ref().map(list_priorities)
+    }
+
+    fn replace_index(
+        &mut self,
+        IndexReplacement { vms, dependency, version, index, record }: IndexReplacement<PriorityIndex>,
+    ) {
+        for vm in vms.iter() {
+            let Some(((gate_version, priorities), gate)) = self.gates.get_mut(vm).zip(self.whole_gates.get_mut(vm))
+            else {
+                continue;
+            };
+            *gate_version = version.max(*gate_version);
+            self.replacement_count += 1;
+            if let (DependencyId::Policy(policy), GateIndex::Rules(index)) = (&dependency, &index) {
+                let position = gate.policies.iter().position(|(id, _)| id == policy).expect("the gate has the policy");
+                gate.policy_records[position] = record.clone();
+                if position == 0 {
+                    priorities.clone_from(&index.priorities);
+                }
+            } else {
+                let position =
+                    gate.sets.find_position(&dependency.to_reference().unwrap()).expect("the gate has the set");
+                Arc::make_mut(&mut gate.set_records)[position] = record.clone();
+            }
+        }
     }
 
     pub fn poll(&mut self) {
@@ -347,20 +386,12 @@ impl AgentFixture {
                         self.gates.remove(&vm);
                         let Some(gate) = gate else { continue };
                         let priorities = gate.policies.first().map(|(_, index)| index.priorities.clone());
-                        self.records.insert(vm.clone(), [&gate.records[..], &gate.list_records].concat());
-                        self.gates.insert(vm, (gate.version, priorities.unwrap_or_default()));
+                        self.gates.insert(vm.clone(), (gate.version, priorities.unwrap_or_default()));
+                        self.whole_gates.insert(vm, gate);
                     }
                 }
                 AgentAction::ReplaceIndexes(replacements) => {
-                    for replacement in replacements {
-                        let (version, priorities) = self.gates.get_mut(&replacement.vm).expect("the gate is open");
-                        *version = replacement.version;
-                        self.records.get_mut(&replacement.vm).unwrap()[replacement.position] = replacement.record;
-                        if let (0, GateIndex::Rules(index)) = (replacement.position, replacement.index) {
-                            *priorities = index.priorities;
-                        }
-                        self.replacement_count += 1;
-                    }
+                    replacements.into_iter().for_each(|replacement| self.replace_index(replacement));
                 }
                 _ => {}
             }

@@ -124,7 +124,7 @@ fn restore_prunes_the_record_that_every_gate_has() {
 #[test]
 fn host_prunes_what_arrives_without_a_record_and_follows_the_later_edits() {
     let mut fixture = AgentFixture::open_gate();
-    let describe_gate = |fixture: &AgentFixture| Vec::from_iter(fixture.records["vm"].iter().map(describe_record));
+    let describe_gate = |fixture: &AgentFixture| Vec::from_iter(fixture.list_records("vm").iter().map(describe_record));
     assert_eq!(
         describe_gate(&fixture),
         [(Revision(10), Revision(10)), (Revision::ZERO, Revision::ZERO), (Revision(10), Revision(10))],
@@ -160,7 +160,7 @@ fn record_of_a_lost_version_follows_the_edits_of_the_recovered_log() {
     fixture.send_changes(changes);
     fixture.edit_policy(&[7], &[]);
     fixture.finish_build(&[]);
-    assert_eq!(describe_record(&fixture.records["vm"][0]), (Revision::ZERO, Revision(13)));
+    assert_eq!(describe_record(&fixture.list_records("vm")[0]), (Revision::ZERO, Revision(13)));
 }
 
 #[test]
@@ -172,10 +172,10 @@ fn view_without_a_record_keeps_that_of_the_same_specification() {
     fixture.send_changes(recorded);
     changes.vms[0].1.grants[0].epoch = Epoch(11);
     fixture.send_changes(changes.clone());
-    assert_eq!(fixture.records["vm"][1], RevocationRecord::default());
+    assert_eq!(fixture.list_records("vm")[1], RevocationRecord::default());
     changes.vms[0].1.spec_version = Revision(12);
     fixture.send_changes(changes);
-    assert_eq!(fixture.records["vm"][1], RevocationRecord::from_pruned_revision(12));
+    assert_eq!(fixture.list_records("vm")[1], RevocationRecord::from_pruned_revision(12));
 }
 
 #[test]

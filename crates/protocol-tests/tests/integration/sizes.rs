@@ -3,6 +3,7 @@
 mod agent;
 mod host_limit;
 mod many_vms;
+mod shared_policies;
 mod store;
 
 use std::alloc::{GlobalAlloc, Layout, System};

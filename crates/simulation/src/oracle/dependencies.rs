@@ -35,8 +35,8 @@ impl GateContents {
             };
         self.policies.iter().map(|(id, rules)| (id, rules)).eq(gate.policies.iter().map(|(id, index)| (id, &index.0)))
             && self.tiers == gate.tiers
-            && self.sets.len() == gate.sets.len()
-            && self.sets.iter().zip(&gate.sets).all(has_members)
+            && self.sets.len() == gate.sets.iter().len()
+            && self.sets.iter().zip(gate.sets.iter()).all(has_members)
     }
 }
 

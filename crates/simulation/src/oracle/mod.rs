@@ -16,6 +16,7 @@ use std::ops::RangeInclusive;
 use epochwall_agent_core::{Gate, GateIndex, IndexReplacement};
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, REVOCATION_RETENTION};
+use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
 use epochwall_protocol::{Epoch, Revision, SessionId, Time};
@@ -212,14 +213,31 @@ impl Oracle {
     ) {
         let Datapath { gates, lease_deadline, .. } = &self.datapaths[&process];
         let mut changed_gates = BTreeMap::new();
-        for IndexReplacement { vm, version, position, index, record } in replacements {
-            let published = gates.get(&vm).expect("an index is replaced only in an open gate");
-            let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
-            gate.version = version;
-            gate.records[position] = record;
-            match index {
-                GateIndex::Rules(index) => gate.policies[position].1 = index,
-                GateIndex::Addresses(set) => gate.sets[position - gate.policies.len()].1 = set,
+        for IndexReplacement { vms, dependency, version, index, record } in replacements {
+            for (vm, published) in vms.iter().filter_map(|vm| gates.get_key_value(vm)) {
+                let gate = changed_gates.entry(vm.clone()).or_insert_with(|| published.gate.clone());
+                gate.version = gate.version.max(version);
+                match &index {
+                    GateIndex::Rules(index) => {
+                        let policies = gate.policies.iter_mut().zip(&mut gate.policy_records);
+                        let replaced = policies.filter(|((id, _), _)| DependencyId::Policy(id.clone()) == dependency);
+                        let count = replaced
+                            .map(|((_, old_index), old_record)| {
+                                (*old_index, *old_record) = (index.clone(), record.clone())
+                            })
+                            .count();
+                        assert!(count > 0, "the gate of {vm} lacks {dependency:?}");
+                    }
+                    GateIndex::Addresses(set) => {
+                        let position =
+                            dependency.to_reference().and_then(|reference| gate.sets.find_position(&reference));
+                        let position = position.expect("a set is replaced only in a gate that has it");
+                        let mut sets = Vec::from_iter(gate.sets.iter().cloned());
+                        sets[position].1 = set.clone();
+                        gate.sets = sets.into_iter().collect();
+                        std::sync::Arc::make_mut(&mut gate.set_records)[position] = record.clone();
+                    }
+                }
             }
         }
         let gates = changed_gates.into_iter().map(|(vm, gate)| (vm, Some(gate))).collect();

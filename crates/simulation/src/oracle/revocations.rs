@@ -20,8 +20,9 @@ const COMPARED_ITEM_COUNT: usize = 4;
 
 /// Fails unless the records have every difference between `gate` and the earlier versions of `vm`.
 pub(super) fn check_coverage(vm: &VmRecord, gate: &Gate<LinearIndex>) -> Result<(), String> {
-    if gate.records.len() != gate.policies.len() + gate.sets.len() {
-        return Err(format!("{} records for its policies and sets", gate.records.len()));
+    let record_counts = (gate.policy_records.len(), gate.set_records.len());
+    if record_counts != (gate.policies.len(), gate.sets.iter().len()) {
+        return Err(format!("{record_counts:?} records for its policies and sets"));
     }
     let mut versions =
         vm.versions.range(..=gate.version).rev().map_while(|(&version, rules)| Some((version, rules.as_ref()?)));
@@ -38,7 +39,7 @@ pub(super) fn check_coverage(vm: &VmRecord, gate: &Gate<LinearIndex>) -> Result<
 
 /// Fails if a record is pruned beyond `limit`, or that of a set beyond `set_limit`.
 pub(super) fn check_precision(gate: &Gate<LinearIndex>, limit: Revision, set_limit: Revision) -> Result<(), String> {
-    let (policy_records, set_records) = gate.records.split_at(gate.policies.len());
+    let (policy_records, set_records) = (&gate.policy_records, &gate.set_records);
     let records = gate.list_records.iter().chain(policy_records).map(|record| (record, limit));
     let mut records = records.chain(set_records.iter().map(|record| (record, set_limit.max(limit))));
     match records.find(|(record, limit)| record.get_pruned_revision() > limit.0) {
@@ -65,7 +66,7 @@ impl Comparison<'_> {
         }
         for (id, rules) in &self.earlier.policies {
             let position = self.gate.policies.iter().position(|(other, _)| other == id);
-            let record = position.map(|position| &self.gate.records[position]);
+            let record = position.map(|position| &self.gate.policy_records[position]);
             let delta = rules.compute_delta(
                 &position.map_or_else(RuleSet::default, |position| self.gate.policies[position].1.0.clone()),
             );
@@ -98,7 +99,7 @@ impl Comparison<'_> {
     fn check_members(&self, reference: &Reference) -> Result<(), String> {
         let position = self.gate.sets.iter().position(|(other, _)| other == reference);
         let position = position.ok_or_else(|| format!("the end of the use of {reference}"))?;
-        let record: &RevocationRecord = &self.gate.records[self.gate.policies.len() + position];
+        let record: &RevocationRecord = &self.gate.set_records[position];
         let (earlier, current) = (&self.earlier.sets[reference], &self.current.sets[reference]);
         if earlier != current && !record.has_changed_since(self.first_revision.0) {
             return Err(format!("a change of {reference}"));

@@ -52,7 +52,7 @@ fn removals_expire_after_the_retention_and_an_idle_log_stops_growing() {
         let get_pruned_revisions = |scenario: &Scenario| {
             let (_, gate) = scenario.oracle.find_forwarder("vm", scenario.get_time()).unwrap();
             let record = scenario.get_state().policies["web"].get_record().unwrap().record;
-            [gate.records[1].get_pruned_revision(), record.get_pruned_revision()]
+            [gate.policy_records[1].get_pruned_revision(), record.get_pruned_revision()]
         };
         let revision = scenario.enforce_change("web", LEASE);
         scenario.wait(REVOCATION_RETENTION - LEASE * 4);

@@ -117,7 +117,6 @@ impl History {
     fn build_gate(&self, template: &Gate) -> (Gate, PolicyTracker) {
         let policies = Vec::from_iter(self.lists.iter().flatten().map(|&policy| &self.policies[policy]));
         let sets = list_references().map(|reference| (self.get_set(&reference), reference));
-        let records = policies.iter().map(|policy| &policy.record).chain(sets.iter().map(|((_, record), _)| record));
         let gate = Gate {
             version: self.revision,
             policies: policies.iter().map(|policy| (create_id("policy"), policy.index.clone())).collect(),
@@ -125,7 +124,8 @@ impl History {
             sets: sets.iter().map(|((members, _), reference)| (reference.clone(), members.clone())).collect(),
             records: GateRecords {
                 lists: self.list_records.clone(),
-                dependencies: records.cloned().collect(),
+                policies: policies.iter().map(|policy| policy.record.clone()).collect(),
+                sets: sets.iter().map(|((_, record), _)| record.clone()).collect(),
                 timeline: RevisionTimeline::default(),
             },
             ..template.clone()
@@ -227,11 +227,13 @@ fn no_version_of_a_random_history_has_allowed_a_flow_that_the_records_exclude() 
             versions.insert(history.revision, Vec::from_iter(allowed));
         }
         let (mut gate, tracker) = history.build_gate(&template);
-        let encoded = postcard::to_stdvec(&gate.records.dependencies).unwrap();
-        gate.records.dependencies = postcard::from_bytes(&encoded).unwrap();
+        let encoded = postcard::to_stdvec(&[&gate.records.policies[..], &gate.records.sets].concat()).unwrap();
+        let mut records: Vec<RevocationRecord> = postcard::from_bytes(&encoded).unwrap();
         if seed % 20 == 0 {
-            gate.records.dependencies.truncate(random.random_range(0..gate.records.dependencies.len()));
+            records.truncate(random.random_range(0..records.len()));
         }
+        gate.records.sets = records.split_off(gate.policies.len().min(records.len())).into();
+        gate.records.policies = records;
         let mut allowed_flows = BTreeSet::new();
         for (&first_revision, allowed) in versions.iter().rev() {
             allowed_flows.extend(allowed.iter().copied());

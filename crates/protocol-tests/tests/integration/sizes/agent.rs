@@ -18,19 +18,39 @@ pub(super) fn list_references(set_count: usize) -> Vec<(Id, Vec<Reference>)> {
 
 /// Places [`VMS`] under a policy that names `set_count` sets, and supplies every body.
 fn load_vms(set_count: usize) -> AgentFixture {
-    load_named_vms(&VMS, set_count)
+    load_named_vms(&VMS, set_count, false)
 }
 
-pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
-    let mut fixture = AgentFixture::open_session();
-    let mut changes = fixture.describe_vm(vms[0], &[POLICY]);
-    changes.vms = vms.iter().map(|id| (parse_id(id), changes.vms[0].1.clone())).collect();
-    changes.references = list_references(set_count);
+/// Returns the policy that only `vm` has.
+pub(super) fn name_own_policy(vm: &str) -> String {
+    format!("acme.own-{vm}")
+}
+
+/// Describes `vms` with [`POLICY`], which names `set_count` sets. With `has_own_policies`, each also has a policy that names the
+/// first set, so that no two gates share their sets.
+pub(super) fn describe_vms(
+    fixture: &mut AgentFixture,
+    vms: &[&str],
+    set_count: usize,
+    has_own_policies: bool,
+) -> RuleChanges {
+    let mut changes = RuleChanges { references: list_references(set_count), ..RuleChanges::default() };
     for reference in &changes.references[0].1 {
         let body = BodyKey { id: DependencyId::Set(reference.get_id().clone()), revision: Revision(5), token: [7; 16] };
         changes.dependencies.push(Announcement { body, source: ContentSource::Body, revocations: Default::default() });
     }
-    fixture.send_changes(changes);
+    for vm in vms {
+        let own_policy = name_own_policy(vm);
+        let described = fixture.describe_vm(vm, &[POLICY, &own_policy][..=usize::from(has_own_policies)]);
+        changes.vms.extend(described.vms);
+        changes.dependencies.extend(described.dependencies);
+        changes.references.extend(has_own_policies.then(|| (parse_id(&own_policy), list_references(1).remove(0).1)));
+    }
+    changes
+}
+
+/// Answers every fetch: a policy has the priority 1, and a set is empty.
+pub(super) fn answer_fetches(fixture: &mut AgentFixture) {
     while let Some((link, key)) = fixture.fetches.pop() {
         let content = match key.id {
             DependencyId::Policy(_) => Content::Rules(build_rules([1])),
@@ -41,7 +61,14 @@ pub(super) fn load_named_vms(vms: &[&str], set_count: usize) -> AgentFixture {
             RelayToAgent::Body(Body { rules: Some((key.revision, content)), key, revocations: Default::default() }),
         );
     }
-    fixture.finish_build(&[1]);
+}
+
+pub(super) fn load_named_vms(vms: &[&str], set_count: usize, has_own_policies: bool) -> AgentFixture {
+    let mut fixture = AgentFixture::open_session();
+    let changes = describe_vms(&mut fixture, vms, set_count, has_own_policies);
+    fixture.send_changes(changes);
+    answer_fetches(&mut fixture);
+    fixture.finish_builds();
     let mut turn_count = 0;
     while fixture.agent.get_next_deadline() <= fixture.now {
         turn_count += 1;
@@ -80,7 +107,7 @@ fn edit_of_a_vm_does_not_visit_the_sets_of_other_vms() {
 #[test]
 fn backlog_of_reference_edits_rebuilds_each_gate_once() {
     let [single, backlog] = [1, 16].map(|edit_count| {
-        let mut fixture = load_vms(1_000);
+        let mut fixture = load_named_vms(&VMS, 1_000, true);
         let append_edit = |index: u32| append_reference_edit(&mut fixture, 2 + index, 999 - index as usize);
         let effects = (0..edit_count).map(append_edit).collect();
         let size_bytes = count_allocated_bytes(|| fixture.receive(0, RelayToAgent::Update(effects)));
