@@ -176,7 +176,7 @@ impl<I: RuleIndex> SharedPolicies<I> {
             self.current_handles.remove(&policy.key);
         }
         if policy.has_sets() {
-            self.gate_sets.clear();
+            self.forget_gate_sets(handle);
         }
         self.free_handles.insert(handle);
         while self.slots.pop_if(|slot| slot.is_none()).is_some() {
@@ -255,8 +255,12 @@ impl<I: RuleIndex> SharedPolicies<I> {
         let is_new = policy.dependencies[position].index.replace(index.clone()).is_none();
         policy.missing_count -= usize::from(is_new);
         if position > 0 && !is_new {
-            self.gate_sets.clear();
+            self.forget_gate_sets(handle);
         }
+    }
+
+    fn forget_gate_sets(&mut self, handle: PolicyHandle) {
+        self.gate_sets.retain(|handles, _| !handles.contains(&handle));
     }
 
     /// Returns the sets that the policies name, or `None` if one has no members yet, or its body was of another kind. Gates

@@ -108,7 +108,8 @@ fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_sets_of_its_vms() {
     let [few, many] = [10, 80].map(|vm_count| {
         let mut fixture = load_vms(vm_count);
         let vms = describe_views(&mut fixture, vm_count);
-        let size_bytes = count_allocated_bytes(|| fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() }));
+        let changes = RuleChanges { vms, references: list_references(SET_COUNT - 1), ..RuleChanges::default() };
+        let size_bytes = count_allocated_bytes(|| fixture.send_changes(changes));
         finish_update(&mut fixture);
         assert_eq!(fixture.gates.len(), vm_count);
         size_bytes
@@ -237,15 +238,15 @@ fn work_of_a_policy_that_gains_its_sets_in_one_event_does_not_grow_with_the_vms(
 
 const STAGED_EPOCH: u64 = 9;
 
-/// Gives the VMs of `load_vms` a staged migration, from this host if `is_source`, and otherwise to it.
-fn send_staged_views(fixture: &mut AgentFixture, vm_count: usize, is_source: bool) {
+/// Returns views that give the VMs of `load_vms` a staged migration, from this host if `is_source`, and otherwise to it.
+fn describe_staged_views(fixture: &mut AgentFixture, vm_count: usize, is_source: bool) -> RuleChanges {
     let mut vms = describe_views(fixture, vm_count);
     for (_, view) in &mut vms {
         let peer = Peer { host: parse_id(HOSTS[1]), handoff_address: "peer:7400".to_owned() };
         view.grants.push(GrantView { epoch: Epoch(STAGED_EPOCH), state: GrantState::Staged, peer: None });
         view.grants[usize::from(is_source)].peer = Some(peer);
     }
-    fixture.send_changes(RuleChanges { vms, ..RuleChanges::default() });
+    RuleChanges { vms, ..RuleChanges::default() }
 }
 
 /// Like `remove_reference`, and gives the own policies of the first `vm_count` VMs the same sets.
@@ -260,7 +261,8 @@ fn edit_references(fixture: &mut AgentFixture, priority: u32, vm_count: usize) {
 
 fn load_staged_vms(vm_count: usize, is_source: bool) -> AgentFixture {
     let mut fixture = load_vms(vm_count);
-    send_staged_views(&mut fixture, vm_count, is_source);
+    let changes = describe_staged_views(&mut fixture, vm_count, is_source);
+    fixture.send_changes(changes);
     finish_update(&mut fixture);
     assert_eq!(fixture.gates.len(), if is_source { vm_count } else { 0 });
     fixture
@@ -286,7 +288,10 @@ fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations() {
 
 #[test]
 fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
-    assert_staged_work_is_bounded(send_staged_views);
+    assert_staged_work_is_bounded(|fixture, vm_count, is_source| {
+        let changes = describe_staged_views(fixture, vm_count, is_source);
+        fixture.send_changes(RuleChanges { references: list_references(SET_COUNT - 1), ..changes });
+    });
 }
 
 #[test]
