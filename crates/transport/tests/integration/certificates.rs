@@ -13,7 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, run_with_timeout};
 
 #[derive(Parser)]
 struct CommandLine {
@@ -67,6 +67,20 @@ fn rotation_replaces_the_key_and_keeps_the_identity() {
     assert_eq!((new.role, new.id), (old.role, old.id));
     assert!(new.serial != old.serial && new_key != old_key);
     assert_eq!(describe_certificates(&config.certificate_file).unwrap()[0].names, ["a.example", "10.0.0.1"]);
+}
+
+#[tokio::test]
+async fn watching_node_reloads_each_rotation_without_a_handshake() {
+    let fixture = Fixture::new();
+    let endpoint = fixture.create_endpoint(Role::Agent, "host-0");
+    let mut reloads = endpoint.subscribe_to_reloads();
+    tokio::spawn(endpoint.clone().watch_credentials());
+    for _ in 0..3 {
+        let old_serial = endpoint.get_identity().serial;
+        run_command(fixture.directory.path(), "rotate host-0").unwrap();
+        run_with_timeout(reloads.changed()).await.unwrap();
+        assert_ne!(endpoint.get_identity().serial, old_serial);
+    }
 }
 
 #[test]

@@ -1,0 +1,49 @@
+# An agent's position, threads and idle work
+
+## Problem
+
+In release 0.3 an update cost an agent 12 system calls and 4 wake-ups, and nine times the CPU time of a bare socket exchange. On one machine the agents' CPU time bounds
+the main job. Three causes were known from a profile with switches:
+
+- Each position went to a blocking thread, which opened, wrote and closed a file: 78% of the CPU time that 0.3 had added.
+- The certificate files were checked five times a second: 45% of an idle agent's time.
+- An agent had 5.4 threads in a storm and 7.3 after its start, so 10,000 agents exceeded the default `pid_max`.
+
+## The position
+
+It proves a [lost entry](lost-history.md). 0.3 had it in the page cache shortly after each report, and on the disk within a second. No report and no renewal may wait for the disk.
+
+| Option | Verdict |
+|---|---|
+| `pwrite` on the event thread | It updates the file's time, and so waits for a stalled journal. ext4 has no buffered `RWF_NOWAIT` write. Not built |
+| A shared mapping of the same file | Each write-back protects the page. The next store faults, starts a journal transaction on the event thread, and waits for a stalled or frozen disk. A second file that is never synchronized only makes that rarer: the kernel writes it back every 30 s. Not built |
+| A thread with the file open, woken for each update | Three more calls and a second wake-up for each update. Kept for a host without a runtime directory, and for a change of history or era |
+| `pwrite` to the runtime directory | A prototype had 5.6 calls for an update, and 70% of the CPU time |
+| **A shared mapping of a file in the runtime directory** | Chosen: five stores and no call. A tmpfs has no write-back. The page is allocated by a `write`, so a full tmpfs gives an error and not SIGBUS. Two slots and a number that is stored last prevent a torn record |
+
+The disk follows on the old schedule: at once after an idle second, and otherwise once a second. The thread that does so paces itself, so an update wakes nothing, and it exits after a second without a change.
+
+| Failure | 0.3 | Now |
+|---|---|---|
+| Crash | The last position, unless the crash beat the background write | The last position. It is stored before its report |
+| Power loss | All but the last second | The same |
+| A crash that also loses the runtime directory, as in a container with a private `/dev/shm` | As after a crash | **As after a power loss.** That host loses its connection tables too |
+
+The last row is weaker. Every way to close it either waits for the disk on the event thread or wakes a thread for each update. The record counts only if it continues the file on the disk, in its history and era.
+So deleting that file still discards the position, and a reused inode number revives none.
+
+## Idle work
+
+| Work | Now |
+|---|---|
+| Two tasks that checked four certificate files, every 250 ms and every second | `F_NOTIFY` on their directories, and one check a minute for what that cannot see. inotify allows a user 128 instances by default, so most agents of a test fleet would have fallen back to polling |
+| The wait for a first session, every 20 ms, and for a new history, every second | A watch channel |
+| Timers of the runtime, which give each `epoll_wait` a timeout | The two that remain, of a minute each, use a `timerfd` |
+| A second `epoll_wait` at each expiry, so that waiting messages go first | Only after an expiry that is handled late |
+| Threads for the log, the session secrets and blocking work | They end 20 ms after their last job |
+
+Watching the parent of the certificates' directory too would notice a swap of the whole directory. It was left out: a test fleet shares that directory, and each rename in it would signal every agent.
+
+## Result
+
+`agent_exceeds_its_call_budget` counts under `strace`, in CI: 202 updates took 205 `epoll_wait`, 205 `recvfrom`, 203 `sendto` and 19 other calls. An idle agent has two threads, and makes 9 calls a second, all for its lease and its pings.
