@@ -46,4 +46,4 @@ Watching the parent of the certificates' directory too would notice a swap of th
 
 ## Result
 
-`agent_exceeds_its_call_budget` counts under `strace`, in CI: 202 updates took 205 `epoll_wait`, 205 `recvfrom`, 203 `sendto` and 19 other calls. An idle agent has two threads, and makes 9 calls a second, all for its lease and its pings.
+`agent_exceeds_its_call_budget` counts under `strace`, in CI: 202 updates took 205 `epoll_wait`, 205 `recvfrom`, 203 `sendto` and 29 other calls. An idle agent has two threads, and makes 9 calls a second, all for its lease and its pings.
