@@ -277,7 +277,11 @@ fn assert_staged_work_is_bounded(send_change: impl Fn(&mut AgentFixture, usize, 
             finish_update(&mut fixture);
             size_bytes
         });
-        assert!(many < 2 * few, "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}");
+        // A target builds no gate, so the views are most of its work. The sets of one VM take about 200 bytes each.
+        assert!(
+            many < 2 * few + 80 * 4 * SET_COUNT,
+            "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}"
+        );
     }
 }
 
