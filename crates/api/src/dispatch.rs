@@ -107,7 +107,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
 }
 
 async fn run_handler(call: &Call, request: Parts, next: Next) -> Result<Response> {
-    let mut response = next.run(Request::from_parts(request, Body::empty())).await;
+    let mut response = call.run_in_turn(next.run(Request::from_parts(request, Body::empty()))).await?;
     match response.extensions_mut().remove::<ApiError>() {
         Some(error) => Err(call.finalize_refusal(error).await),
         None => Ok(response),

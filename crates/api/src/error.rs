@@ -117,10 +117,6 @@ impl From<StoreError> for ApiError {
         match error {
             StoreError::NotLeader => Self::no_leader(),
             StoreError::OutcomeUnknown => Self::no_leader().with_unknown_state(),
-            StoreError::Overloaded => {
-                let detail = "the store is accepting changes faster than it can distribute them";
-                Self::too_many_requests("overloaded", OVERLOAD_RETRY_DELAY, detail)
-            }
             StoreError::Refused(refusal) => refusal.into(),
         }
     }

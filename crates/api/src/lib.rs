@@ -2,7 +2,7 @@
 //!
 //! A request passes through the modules in this order: [`server`] owns the connection; [`gateway`] authenticates the
 //! caller, applies its [`limits`] and reads the body; [`dispatch`] runs the request on the leader, again after each leader
-//! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts;
+//! change, and a write only once it has its [turn](turns); a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts;
 //! [`refusals`] makes a refusal hold for every attempt.
 //! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], the writes that change one group
 //! share entries through [`batching`], and large [`responses`] stream.
@@ -38,6 +38,7 @@ mod routes;
 mod sequencing;
 mod server;
 mod timing;
+mod turns;
 mod write;
 
 use std::path::Path;

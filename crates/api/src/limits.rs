@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use az::Az;
-use epochwall_client::MAX_BODY_BYTES;
+use epochwall_client::{DEFAULT_TIMEOUT_MS, MAX_BODY_BYTES};
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
@@ -23,14 +23,13 @@ const BURST: Duration = Duration::from_secs(1);
 /// [`UNPACED_BURST`]'s worth. Otherwise their updates would queue ahead of every other tenant's.
 const PACED_RATE_FACTOR: u32 = 2;
 const UNPACED_BURST: Duration = Duration::from_millis(50);
-/// A tenant that writes less often, with a burst of [`BURST`], is not refused for other tenants' backlog.
-const GUARANTEED_WRITES_PER_SECOND: u32 = 10;
 /// A change typically comes with two reads: the current rules, and the change's progress.
 const READS_PER_CHANGE: u32 = 2;
 const MIN_READS_PER_SECOND: u32 = 200;
-/// Each outstanding request holds its body's size, and at least [`MIN_REQUEST_BYTES`], of this budget.
+/// Each outstanding request holds its body's size of this budget, and at least the result of [`compute_min_reservation`].
 const REQUEST_BUDGET_BYTES: usize = 2 * MAX_BODY_BYTES;
 pub const MIN_REQUEST_BYTES: usize = 64 << 10;
+const MIN_WRITE_BYTES: usize = 1 << 10;
 /// Each larger response holds its memory's size of this budget until it is sent.
 const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
 /// The rate of body bytes beyond each request's first [`MIN_REQUEST_BYTES`]. The burst, 256 MiB, holds the default quota
@@ -70,7 +69,6 @@ pub struct TenantLimits {
     reads: Mutex<RateLimiter>,
     writes: Mutex<RateLimiter>,
     proposals: Mutex<RateLimiter>,
-    guaranteed_writes: Mutex<RateLimiter>,
     uploaded_bytes: Mutex<RateLimiter>,
     request_bytes: Arc<Semaphore>,
     response_bytes: Arc<Semaphore>,
@@ -85,6 +83,8 @@ pub struct TenantPermit {
     pub tenant: Arc<TenantLimits>,
     pub quota: Quota,
     request_bytes: OwnedSemaphorePermit,
+    /// The body bytes that are free, or have been charged to the rate of uploads.
+    charged_bytes: usize,
     response_bytes: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
@@ -92,11 +92,14 @@ impl TenantPermit {
     /// Grows the request's reservation to `body_bytes`, which is at most [`MAX_BODY_BYTES`].
     pub fn reserve_body(&mut self, body_bytes: usize) -> Result<()> {
         let extra_bytes = body_bytes.saturating_sub(self.request_bytes.num_permits());
-        if extra_bytes == 0 {
-            return Ok(());
+        if extra_bytes > 0 {
+            self.request_bytes.merge(self.tenant.reserve_request_bytes(extra_bytes)?);
         }
-        self.request_bytes.merge(self.tenant.reserve_request_bytes(extra_bytes)?);
-        self.charge_upload(extra_bytes)
+        if body_bytes > self.charged_bytes {
+            self.charge_rewrite(body_bytes)?;
+            self.charged_bytes = body_bytes;
+        }
+        Ok(())
     }
 
     /// Adds `size_bytes` to the memory that the response holds.
@@ -125,19 +128,9 @@ impl TenantPermit {
         Ok(())
     }
 
-    /// Returns whether a write is within the tenant's guaranteed rate, and charges it if so.
-    pub fn acquire_guaranteed_write(&self) -> bool {
-        let cost = Duration::from_secs(1) / GUARANTEED_WRITES_PER_SECOND;
-        self.tenant.guaranteed_writes.lock().acquire(cost, BURST, read_authority_clock()).is_ok()
-    }
-
     /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
     pub fn charge_rewrite(&self, size_bytes: usize) -> Result<()> {
-        self.charge_upload(size_bytes.saturating_sub(self.request_bytes.num_permits()))
-    }
-
-    fn charge_upload(&self, size_bytes: usize) -> Result<()> {
-        let cost = Duration::from_secs(size_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
+        let cost = Duration::from_secs(size_bytes.saturating_sub(self.charged_bytes) as u64) / UPLOAD_BYTES_PER_SECOND;
         let result = self.tenant.uploaded_bytes.lock().acquire(cost, UPLOAD_BURST, read_authority_clock());
         let unit = "bytes per second of large requests";
         result.map_err(|delay| self.tenant.describe_limit(delay, UPLOAD_BYTES_PER_SECOND, unit))
@@ -151,7 +144,6 @@ impl TenantLimits {
             reads: Mutex::default(),
             writes: Mutex::default(),
             proposals: Mutex::default(),
-            guaranteed_writes: Mutex::default(),
             uploaded_bytes: Mutex::default(),
             request_bytes: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
             response_bytes: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
@@ -176,6 +168,13 @@ impl TenantLimits {
     }
 }
 
+/// A failed host holds writes up for a lease, so the budget has room for a tenant's whole rate until the default timeout.
+fn compute_min_reservation(quota: Quota, is_write: bool) -> usize {
+    let write_count = (u64::from(quota.changes_per_second) * DEFAULT_TIMEOUT_MS / 1000).az::<usize>();
+    let write_bytes = (REQUEST_BUDGET_BYTES / write_count.max(1)).clamp(MIN_WRITE_BYTES, MIN_REQUEST_BYTES);
+    if is_write { write_bytes } else { MIN_REQUEST_BYTES }
+}
+
 impl Limits {
     pub fn admit(&self, tenant: &Id, quota: Quota, is_write: bool) -> Result<TenantPermit> {
         let create_limits = || Arc::new(TenantLimits::new(tenant.clone()));
@@ -187,14 +186,30 @@ impl Limits {
         };
         let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, read_authority_clock());
         result.map_err(|delay| tenant.describe_limit(delay, rate, unit))?;
-        let request_bytes = tenant.reserve_request_bytes(MIN_REQUEST_BYTES)?;
-        Ok(TenantPermit { tenant, quota, request_bytes, response_bytes: Mutex::default() })
+        let request_bytes = tenant.reserve_request_bytes(compute_min_reservation(quota, is_write))?;
+        Ok(TenantPermit {
+            tenant,
+            quota,
+            request_bytes,
+            charged_bytes: MIN_REQUEST_BYTES,
+            response_bytes: Mutex::default(),
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tenants_writes_of_a_whole_lease_can_be_outstanding() {
+        let (limits, tenant) = (Limits::default(), "acme".parse().unwrap());
+        // The burst of this quota is 5,000 writes per second for 6 s.
+        let quota = Quota { changes_per_second: 30_000, ..Quota::default() };
+        let permits: Vec<_> = (0..30_000).map_while(|_| limits.admit(&tenant, quota, true).ok()).collect();
+        assert_eq!(permits.len(), 30_000);
+        assert!(REQUEST_BUDGET_BYTES / compute_min_reservation(Quota::default(), true) >= 200 * 30);
+    }
 
     #[test]
     fn large_bodies_limit_only_large_bodies_of_their_own_tenant() {

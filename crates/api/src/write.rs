@@ -73,7 +73,7 @@ impl Attempt<'_> {
             return Ok(());
         }
         self.slot.iter().for_each(|slot| slot.mark_refused(Instant::now().into()));
-        Err(StoreError::Overloaded.into())
+        Err(crate::turns::describe_overload())
     }
 
     /// Sets `predecessor`, unless there is none or it is already applied.
@@ -260,7 +260,7 @@ impl Call {
         }
     }
 
-    /// Waits for the tenant's pace and for the predecessor. Refuses a busy tenant's write while the backlog is full.
+    /// Waits for the tenant's pace and for the predecessor.
     pub async fn begin_attempt(&self) -> Result<Attempt<'_>> {
         self.check_unexpected_body()?;
         let idempotency = self.compute_idempotency().await?;
@@ -269,17 +269,12 @@ impl Call {
         if let Some(admission) = &self.admission {
             admission.pace_write(self.deadline).await?;
         }
-        let is_backlog_full = self.api.store.is_backlog_full();
-        if is_backlog_full.is_err() {
+        if self.api.store.read_leader(|_, _, _| ()).is_err() {
             // A new leader has not yet applied its log, so it does not know every idempotency key.
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
         let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false };
-        let is_busy = self.admission.as_ref().is_some_and(|admission| !admission.acquire_guaranteed_write());
-        if is_busy && is_backlog_full.unwrap_or(false) {
-            attempt.refuse_unless_repeated()?;
-        }
         let (author, reading) = (self.build_author(), self.read_clock());
         if self.read_local_state(|state| Ok(state.is_out_of_keys(&author, reading)))?
             && attempt.find_repeated_result()?.is_none()
@@ -350,7 +345,7 @@ impl Call {
         ClockReading { clock_id: self.api.clock_id, time_ms: read_authority_clock().as_millis().saturating_as::<u64>() }
     }
 
-    fn hash_key(&self, key: &HeaderValue) -> u128 {
+    pub fn hash_key(&self, key: &HeaderValue) -> u128 {
         u128::from_le_bytes(hash_parts(&[&self.caller.digest, key.as_bytes()]))
     }
 

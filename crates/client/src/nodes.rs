@@ -152,6 +152,11 @@ impl Node {
         *self.last_response.lock() = Some(Instant::now());
     }
 
+    /// Lets calls return to a node that was only slow. Its followers would pass them on to it anyway.
+    pub fn end_avoidance(&self) {
+        *self.last_failure.lock() = None;
+    }
+
     fn is_avoided(&self) -> bool {
         self.last_failure.lock().is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
     }
@@ -193,9 +198,13 @@ impl Node {
     }
 
     async fn wait_until_responsive(&self) {
+        let is_quiet = || self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
+        // Thousands of calls that queue for the lock would take their own delay for the node's silence.
+        if !is_quiet() {
+            return;
+        }
         let _guard = self.probe_lock.lock().await;
-        while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) && !self.send_probe().await
-        {
+        while is_quiet() && !self.send_probe().await {
             sleep(PROBE_INTERVAL).await;
         }
     }

@@ -364,6 +364,9 @@ impl Client {
         let response =
             node.send_request(request, permit).await.map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response(sent_at);
+        if response.status().is_success() {
+            node.end_avoidance();
+        }
         if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
             self.nodes.record_leader(leader);
         }

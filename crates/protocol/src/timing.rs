@@ -36,7 +36,7 @@ pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
 /// Allows 10,000 effects per second to be sent again to hosts that are late, and half a second's worth at once.
 pub const RETRANSMISSION_COST: Duration = Duration::from_micros(100);
 pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
-/// Busy tenants' writes are limited while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
+/// Writes wait for their turn while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
 pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod admission;
 mod api_certificates;
 mod chunk_pacer;
 mod coordinator;
@@ -42,6 +43,7 @@ use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
+pub use self::admission::{ActiveWrite, Flow, Turn, WriteClass};
 pub use self::history::{RestoreOptions, create_tables, read_stopped_node, read_stopped_nodes, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
@@ -130,6 +132,8 @@ impl Store {
             renewals: renewals::Renewals::new(endpoint.clone()),
             endpoint: endpoint.clone(),
         }));
+        store.0.write_limits.admission.register_metrics(&mut store.0.registry.lock());
+        tokio::spawn(store.clone().sample_backlog());
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().report_voters());

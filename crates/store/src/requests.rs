@@ -15,8 +15,6 @@ pub enum StoreError {
     NotLeader,
     #[error("the leader changed before the write was known to be committed")]
     OutcomeUnknown,
-    #[error("the store is accepting changes faster than it can commit and distribute them")]
-    Overloaded,
     #[error(transparent)]
     Refused(#[from] Refusal),
 }

@@ -1,4 +1,4 @@
-//! Proposes the API's writes, and bounds those that are uncommitted.
+//! Proposes the API's writes.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use epochwall_state::ItemResults;
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use tokio::sync::Semaphore;
 
+use crate::admission::Admission;
 use crate::{Store, StoreError};
 
 // A log's uncommitted entries are proposals and one change of the membership.
@@ -19,14 +20,12 @@ const _: () = assert!(MAX_UNCOMMITTED_WEIGHT as u64 + 1 < TERM_STRIDE);
 // Continual elections leave a third of a history's revisions, over 160,000 per second, to writes.
 const _: () = assert!((3 * TERM_STRIDE * MICROSECONDS_PER_REVISION) as u128 <= 2 * MIN_TERM_INTERVAL.as_micros());
 
-/// Further writes are refused as overload.
-const UNCOMMITTED_WRITE_LIMIT: usize = 4096;
 /// A write of this size waits its turn, so that small writes never queue behind many of them.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
 const CONCURRENT_LARGE_WRITE_LIMIT: usize = 2;
 
 pub(crate) struct WriteLimits {
-    writes: Arc<Semaphore>,
+    pub(crate) admission: Arc<Admission>,
     large_writes: Arc<Semaphore>,
     pub(crate) uploads: crate::uploads::Uploads,
 }
@@ -34,7 +33,7 @@ pub(crate) struct WriteLimits {
 impl Default for WriteLimits {
     fn default() -> Self {
         Self {
-            writes: Arc::new(Semaphore::new(UNCOMMITTED_WRITE_LIMIT)),
+            admission: Arc::default(),
             large_writes: Arc::new(Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT)),
             uploads: Default::default(),
         }
@@ -42,12 +41,6 @@ impl Default for WriteLimits {
 }
 
 impl Store {
-    /// See `Leader::is_backlog_full`. Fails unless this node leads.
-    pub fn is_backlog_full(&self) -> Result<bool, StoreError> {
-        let uncommitted_count = UNCOMMITTED_WRITE_LIMIT - self.0.write_limits.writes.available_permits();
-        self.read_leader(|leader, _, _| leader.is_backlog_full(uncommitted_count))
-    }
-
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         Ok(self.submit_entry(request, on_queued).await?.0)
@@ -73,17 +66,17 @@ impl Store {
         request.feature_level = request.feature_level.max(LEVEL_3);
         self.wait_for_holds(&request.command).await;
         let weight = request.compute_weight();
-        let admission = &self.0.write_limits;
-        let permit = admission.writes.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)?;
-        admission.uploads.record_proposal(&request.command);
+        let limits = &self.0.write_limits;
+        limits.uploads.record_proposal(&request.command);
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = self.0.machine.encode_request(&request);
         drop(request);
         let large_permit = if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
-            admission.large_writes.clone().acquire_owned().await.ok()
+            limits.large_writes.clone().acquire_owned().await.ok()
         } else {
             None
         };
+        let permit = limits.admission.count_proposal();
         let (store, is_queued) = (self.clone(), Arc::new(AtomicBool::new(false)));
         let queued_flag = is_queued.clone();
         let future = Box::pin(async move {

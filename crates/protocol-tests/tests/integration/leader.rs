@@ -236,7 +236,7 @@ fn changes_that_wait_out_failed_hosts_set_no_backlog_limit() {
         assert!(fixture.is_acknowledged(revision));
     }
     fixture.run_for(100);
-    assert!(!fixture.get_leader().0.is_backlog_full(0));
+    assert!(fixture.get_leader().0.get_backlog_room() > 0);
 }
 
 /// Host 0 is asked to index `acme.db`, and watch 0 waits for that.

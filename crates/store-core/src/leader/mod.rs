@@ -209,9 +209,9 @@ impl Leader {
             && self.get_suspension().is_none()
     }
 
-    /// Returns whether a further change, behind `uncommitted_count` others, would only lengthen a standing queue.
-    pub fn is_backlog_full(&self, uncommitted_count: usize) -> bool {
-        self.acknowledgements.list_pending_revisions().len() + uncommitted_count >= self.backlog_limit.limit
+    /// Returns the number of further changes that would not just lengthen a standing queue.
+    pub fn get_backlog_room(&self) -> usize {
+        self.backlog_limit.limit.saturating_sub(self.acknowledgements.list_pending_revisions().len())
     }
 
     /// Expires `session` without the witnesses' confirmation.

@@ -1,5 +1,4 @@
-//! Detects that changes arrive faster than they can be distributed. [`BacklogLimit`] keeps the admitted ones quick, by
-//! refusing busy tenants.
+//! Detects that changes arrive faster than they can be distributed, and says how many more may wait for hosts.
 
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ const MIN_BACKLOG_LIMIT: usize = 256;
 /// A wide change or a short stall makes one window slow.
 const SLOW_WINDOW_COUNT: u32 = 2;
 
-/// The number of unacknowledged changes up to which busy tenants may add more. It falls while most changes are slow.
+/// The number of unacknowledged changes up to which further writes may start. It falls while most changes are slow.
 /// Only completed changes count as slow, so those that wait for a failed host do not lower it.
 #[derive(Clone, Debug)]
 pub(super) struct BacklogLimit {

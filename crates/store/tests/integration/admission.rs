@@ -1,39 +1,32 @@
-//! The limit on uncommitted writes.
+//! The limit on writes that are being committed.
 
-use std::cell::Cell;
 use std::pin::pin;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Waker};
 
 use epochwall_state::command::Command;
-use epochwall_store::StoreError;
+use epochwall_store::{Flow, Turn, WriteClass};
 
 use crate::fixture::*;
 
-const UNCOMMITTED_WRITE_LIMIT: usize = 4096;
+const ACTIVE_WRITE_LIMIT: usize = 512;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_counts_as_uncommitted_after_its_caller_has_stopped_waiting() {
     let fixture = Fixture::start().await;
-    let submit_write = |on_queued| {
-        let command = Command::PutVm { id: parse_id("vm"), spec: build_spec(Vec::new()) };
-        fixture.store.submit(command.into(), on_queued)
-    };
-    let queued_count = Cell::new(0);
-    let count_write = || queued_count.set(queued_count.get() + 1);
-    // No entry is applied while this holds the apply lock.
-    let result = fixture.store.read_state(|_| {
-        while queued_count.get() <= UNCOMMITTED_WRITE_LIMIT {
-            let write = pin!(tokio::task::unconstrained(submit_write(count_write)));
-            if let Poll::Ready(result) = write.poll(&mut Context::from_waker(Waker::noop())) {
-                return Some(result);
-            }
+    let create_command = || Command::PutVm { id: parse_id("vm"), spec: build_spec(Vec::new()) };
+    let request_turn = || fixture.store.request_turn(Flow { class: WriteClass::Vm, owner: parse_id("token") });
+    fixture.store.submit(create_command().into(), || ()).await.unwrap();
+    // No entry is applied while this holds the state's lock.
+    let queued_count = fixture.store.read_state(|_| {
+        let mut queued_count = 0;
+        while queued_count <= ACTIVE_WRITE_LIMIT && matches!(request_turn(), Turn::Now(_)) {
+            let write = fixture.store.submit(create_command().into(), || queued_count += 1);
+            assert!(pin!(tokio::task::unconstrained(write)).poll(&mut Context::from_waker(Waker::noop())).is_pending());
         }
-        None
+        queued_count
     });
-    assert!(matches!(result, Some(Some(Err(StoreError::Overloaded)))), "{result:?}");
-    assert_eq!(queued_count.get(), UNCOMMITTED_WRITE_LIMIT);
-    while let Err(error) = submit_write(count_write).await {
-        assert!(matches!(error, StoreError::Overloaded), "{error}");
+    assert_eq!(queued_count, Some(ACTIVE_WRITE_LIMIT));
+    while !matches!(request_turn(), Turn::Now(_)) {
         tokio::task::yield_now().await;
     }
 }
