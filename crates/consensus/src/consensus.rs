@@ -78,7 +78,7 @@ impl<M: StateMachine> Consensus<M> {
             let failure = Failure::default();
             let storage = Storage::open(&config, &own_peer.name, failure.clone())?;
             let applier =
-                Applier::new(machine.clone(), caller_runtime, storage.log.clone(), Arc::clone(&storage.snapshots));
+                Applier::new(machine.clone(), caller_runtime, storage.log.clone(), Arc::clone(&storage.snapshots))?;
             if let Some(snapshot) = storage.snapshots.get_current() {
                 let restored = applier.restore_snapshot(&snapshot);
                 restored.with_context(|| format!("cannot restore {}", snapshot.file.path.display()))?;

@@ -2,8 +2,9 @@
 
 use std::any::Any;
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -11,7 +12,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::sync::{OwnedMutexGuard, oneshot, watch};
 
 use crate::retired_addresses::RetiredAddresses;
 use crate::storage::{Log, SnapshotFile, SnapshotStore};
@@ -30,7 +31,7 @@ pub struct CommittedEntry {
 /// Serializes a captured state.
 pub type SnapshotWriter = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
-/// The methods are called one at a time, on blocking threads of the runtime that started the node.
+/// The methods are called one at a time, on a thread of their own, within the runtime that started the node.
 pub trait StateMachine: Send + Sync + 'static {
     type Output: Send + 'static;
 
@@ -98,10 +99,14 @@ pub(crate) fn load_committed_entry(entry: &Entry) -> io::Result<CommittedEntry> 
     Ok(CommittedEntry { term: entry.log_id.leader_id.term, data })
 }
 
+type Job = Box<dyn FnOnce() + Send>;
+
 /// The state machine and its position in the log. It outlives Raft instances, of which a process can run several.
 pub(crate) struct Applier {
     machine: Arc<dyn ErasedMachine>,
     runtime: Handle,
+    /// To the thread that calls `machine`. One thread keeps the state's hot parts in one core's cache and one heap.
+    jobs: mpsc::Sender<Job>,
     log: Log,
     snapshots: Arc<SnapshotStore>,
     membership: Mutex<StoredMembership>,
@@ -134,10 +139,22 @@ impl Applier {
         *membership = new;
     }
 
-    pub fn new(machine: Arc<dyn ErasedMachine>, runtime: Handle, log: Log, snapshots: Arc<SnapshotStore>) -> Self {
-        Self {
+    pub fn new(
+        machine: Arc<dyn ErasedMachine>,
+        runtime: Handle,
+        log: Log,
+        snapshots: Arc<SnapshotStore>,
+    ) -> io::Result<Self> {
+        let ((jobs, job_receiver), thread_runtime) = (mpsc::channel::<Job>(), runtime.clone());
+        std::thread::Builder::new().name("raft-apply".to_owned()).spawn(move || {
+            let _context = thread_runtime.enter();
+            // A panic drops the job's sender, which fails its caller.
+            job_receiver.into_iter().for_each(|job| drop(catch_unwind(AssertUnwindSafe(job))));
+        })?;
+        Ok(Self {
             machine,
             runtime,
+            jobs,
             retired_addresses: Mutex::default(),
             log,
             snapshots,
@@ -145,7 +162,7 @@ impl Applier {
             last_applied: watch::Sender::new(None),
             bytes_since_snapshot: AtomicU64::new(0),
             adapter_lock: Arc::default(),
-        }
+        })
     }
 
     /// Waits until the previous adapter is dropped and its calls have returned.
@@ -208,11 +225,16 @@ impl MachineAdapter {
         function: impl FnOnce(&Applier) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (applier, guard) = (Arc::clone(&self.applier), Arc::clone(&self.guard));
-        let task = self.applier.runtime.spawn_blocking(move || {
-            let _guard = guard;
-            function(&applier)
-        });
-        task.await?
+        let (sender, result) = oneshot::channel();
+        let job = move || {
+            let result = function(&applier);
+            drop((applier, guard));
+            // The caller may have stopped waiting.
+            let _ = sender.send(result);
+        };
+        // If that fails, it drops `sender`.
+        let _ = self.applier.jobs.send(Box::new(job));
+        result.await.map_err(|_| io::Error::other("the state machine has panicked"))?
     }
 }
 

@@ -19,6 +19,9 @@ const MAX_INTERVALS_WITHOUT_QUORUM: u32 = 12;
 /// must hold the unwritten entries in memory.
 const MAX_DISK_LAG: Duration = Duration::from_secs(2);
 
+/// The entries that one purge frees, in about 0.5 ms of the Raft thread. A large state's log has over a million.
+const PURGE_STEP: u64 = 16_384;
+
 pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
     // Voters apply the same entries, and should not all write their snapshots at the same time.
     let jitter_factor = rand::random_range(1.0..1.25);
@@ -42,11 +45,14 @@ pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
             // A follower that is slightly behind should not need the whole snapshot.
             && let Some(index) = node.storage.log.find_purge_index(snapshot_index, node.config.snapshot_threshold_bytes)
         {
-            let _ = instance.raft.trigger().purge_log(index).await;
             // A follower's stream may postpone one purge, but not two.
             if let Some(previous_index) = purge_index.replace(index) {
                 instance.replication.first_streamed_index.store(previous_index + 1, Ordering::Relaxed);
             }
+        }
+        let next_index = instance.raft.data_metrics().borrow_watched().purged.next_index();
+        if let Some(index) = purge_index.filter(|index| next_index <= *index) {
+            let _ = instance.raft.trigger().purge_log(index.min(next_index + PURGE_STEP)).await;
         }
     }
 }

@@ -82,7 +82,8 @@ impl StoreBuilder<Types, Log, CopyingAdapter, (OpenDisk, Disk)> for Builder {
         let (log, snapshots) = (open.0.log.clone(), Arc::clone(&open.0.snapshots));
         snapshots.cluster_id.get_or_init(|| CLUSTER_ID);
         open.0.start_writer().unwrap();
-        let applier = Applier::new(Arc::new(Stateless), tokio::runtime::Handle::current(), log.clone(), snapshots);
+        let applier =
+            Applier::new(Arc::new(Stateless), tokio::runtime::Handle::current(), log.clone(), snapshots).unwrap();
         let adapter = CopyingAdapter(Arc::new(applier).create_adapter().await, Arc::clone(&open.0.snapshots));
         Ok(((open, disk), log, adapter))
     }
