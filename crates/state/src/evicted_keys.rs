@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::key_map::KeyMap;
 use super::requests::RETENTION_MS;
 
-/// With the tables of results, this holds 30 minutes of 5,000 writes per second.
-pub(super) const EVICTED_KEY_LIMIT: usize = 8_000_000;
+/// With the tables of results, this holds 30 minutes of 11,000 writes per second.
+pub(super) const EVICTED_KEY_LIMIT: usize = 20_000_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct EvictedKey {
@@ -30,7 +30,7 @@ impl EvictedKey {
 pub(super) type EvictedKeys = Vector<EvictedKey>;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct EvictedKeyIndex(KeyMap<()>);
+pub(super) struct EvictedKeyIndex(KeyMap<(), u64>);
 
 fn fold_key(key: u128) -> u64 {
     (key ^ (key >> 64)).wrapping_as::<u64>()
@@ -39,24 +39,24 @@ fn fold_key(key: u128) -> u64 {
 impl EvictedKeyIndex {
     pub fn build(table: &EvictedKeys) -> Self {
         let mut index = Self::default();
-        table.iter().for_each(|key| index.0.insert(key.digest.into(), ()));
+        table.iter().for_each(|key| index.0.insert(key.digest, ()));
         index
     }
 
     pub fn contains(&self, key: u128) -> bool {
-        self.0.get(fold_key(key).into()).is_some()
+        self.0.get(fold_key(key)).is_some()
     }
 
     /// Adds `key`, if there is one. Two removals for each call empty the table without ever stalling the apply path.
     pub fn update(&mut self, table: &mut EvictedKeys, key: Option<u128>, now_ms: u64) {
         for _ in 0..2 {
             if let Some(oldest) = table.front().filter(|oldest| oldest.is_expired(now_ms)) {
-                self.0.remove(oldest.digest.into());
+                self.0.remove(oldest.digest);
                 table.pop_front();
             }
         }
         if let Some(digest) = key.map(fold_key) {
-            self.0.insert(digest.into(), ());
+            self.0.insert(digest, ());
             table.push_back(EvictedKey { digest, time_ms: now_ms });
         }
     }
