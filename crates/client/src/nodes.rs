@@ -79,6 +79,10 @@ pub(crate) struct Node {
     /// An upper bound of the round trip.
     shortest_exchange: Mutex<Duration>,
     last_failure: Mutex<Option<Instant>>,
+    /// When the probing of the node began, unless it has answered since.
+    probed_since: Mutex<Option<Instant>>,
+    /// Held by the oldest outstanding call, which probes for all. The others set no timer, so a backlog costs nothing.
+    monitor_lock: tokio::sync::Mutex<()>,
     /// Lets all requests that are outstanding on this node share one probe.
     probe_lock: tokio::sync::Mutex<()>,
     /// Lets them share its timeout too.
@@ -101,6 +105,8 @@ impl Node {
             last_response: Mutex::default(),
             shortest_exchange: Mutex::new(MAX_PROBE_TIMEOUT),
             last_failure: Mutex::default(),
+            probed_since: Mutex::default(),
+            monitor_lock: tokio::sync::Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
             silence: Notify::new(),
             last_silence: Mutex::default(),
@@ -150,6 +156,7 @@ impl Node {
 
     pub fn record_progress(&self) {
         *self.last_response.lock() = Some(Instant::now());
+        *self.probed_since.lock() = None;
     }
 
     /// Lets calls return to a node that was only slow. Its followers would pass them on to it anyway.
@@ -197,28 +204,38 @@ impl Node {
         is_healthy
     }
 
+    fn is_quiet(&self) -> bool {
+        self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+    }
+
     async fn wait_until_responsive(&self) {
-        let is_quiet = || self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
-        // Thousands of calls that queue for the lock would take their own delay for the node's silence.
-        if !is_quiet() {
-            return;
-        }
         let _guard = self.probe_lock.lock().await;
-        while is_quiet() && !self.send_probe().await {
+        while self.is_quiet() && !self.send_probe().await {
             sleep(PROBE_INTERVAL).await;
         }
     }
 
     async fn probe_until_timeout(&self, timeout_factor: u32) {
+        sleep(PROBE_INTERVAL).await;
+        let earliest_start = Instant::now();
+        // A call with a longer timeout would keep the others from noticing their own.
+        let _guard = if timeout_factor == 1 { Some(self.monitor_lock.lock().await) } else { None };
         loop {
-            sleep(PROBE_INTERVAL).await;
             let probe_timeout = match *self.last_silence.lock() {
                 Some(time) if time.elapsed() < HEDGE_INTERVAL => MAX_PROBE_TIMEOUT,
                 _ => MAX_PROBE_TIMEOUT.min(PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT),
             };
-            if timeout(probe_timeout.saturating_mul(timeout_factor), self.wait_until_responsive()).await.is_err() {
-                return;
+            if self.is_quiet() {
+                // The silence that the previous holder of the lock has seen counts for this call too.
+                let start = earliest_start.max(*self.probed_since.lock().get_or_insert_with(Instant::now));
+                let remaining_time = probe_timeout.saturating_mul(timeout_factor).saturating_sub(start.elapsed());
+                if remaining_time.is_zero()
+                    || timeout(remaining_time, Box::pin(self.wait_until_responsive())).await.is_err()
+                {
+                    return;
+                }
             }
+            sleep(PROBE_INTERVAL).await;
         }
     }
 }
@@ -260,15 +277,17 @@ impl Nodes {
         // Probes queue behind a bulk transfer, and repeating the transfer would only halve its share of the link.
         let wait_for_timeout = async {
             node.wait_until_silent(timeout_factor).await;
-            while is_bulk() && !self.is_outpaced(index).await {
+            while is_bulk() && !Box::pin(self.is_outpaced(index)).await {
                 node.wait_until_silent(timeout_factor).await;
             }
         };
         // The timeout of a node that has never answered must allow for a long round trip, and a comparison need not.
         let compare_new_node = async {
-            sleep(PROBE_INTERVAL + PROBE_MARGIN).await;
-            let has_answered = node.last_response.lock().is_some();
-            !has_answered && self.is_outpaced(index).await
+            let is_new = || node.last_response.lock().is_none();
+            if is_new() {
+                sleep(PROBE_INTERVAL + PROBE_MARGIN).await;
+            }
+            is_new() && Box::pin(self.is_outpaced(index)).await
         };
         tokio::select! {
             () = wait_for_timeout => {}

@@ -246,7 +246,8 @@ impl Client {
         let find_key = |name| Some((self.authorization.clone(), call.headers.get(name)?.clone()));
         let mut write =
             find_key(IDEMPOTENCY_KEY_HEADER).map(|key| self.pipeline.register_write(key, find_key(PREDECESSOR_HEADER)));
-        let response = self.send_attempts(call, &mut write).await?;
+        // Boxed, because each caller's future would otherwise hold and copy several kilobytes.
+        let response = Box::pin(self.send_attempts(call, &mut write)).await?;
         write.iter().for_each(PipelinedWrite::record_success);
         Ok(response)
     }
