@@ -166,6 +166,7 @@ impl Driver {
             self.order_releases[predecessor].wait().await;
         }
         let create_call = |operation| Call { event_index, operation, scheduled_time };
+        // The rarer events are boxed, so that the task of a change stays small.
         match &event.kind {
             EventKind::AddRules { policy: id, .. }
             | EventKind::RemoveRules { policy: id, .. }
@@ -174,24 +175,29 @@ impl Driver {
                 self.change_collection(create_call(Operation::NarrowAck), id).await;
             }
             EventKind::SetVmPolicies { vm, policies } => {
-                self.set_vm_policies(create_call(Operation::NarrowAck), vm, policies).await
+                Box::pin(self.set_vm_policies(create_call(Operation::NarrowAck), vm, policies)).await
             }
             EventKind::CreateVm { vm, host, policies, .. } => {
-                self.create_vm(create_call(Operation::CreateVm), vm, host, policies).await
+                Box::pin(self.create_vm(create_call(Operation::CreateVm), vm, host, policies)).await
             }
-            EventKind::DeleteVm { vm } => self.delete_vm(create_call(Operation::DeleteVm), vm).await,
+            EventKind::DeleteVm { vm } => Box::pin(self.delete_vm(create_call(Operation::DeleteVm), vm)).await,
             EventKind::Migrate { vm, target_host, precopy_ms } => {
-                self.migrate_vm(create_call(Operation::Stage), vm, target_host, Duration::from_millis(*precopy_ms))
-                    .await?;
+                Box::pin(self.migrate_vm(
+                    create_call(Operation::Stage),
+                    vm,
+                    target_host,
+                    Duration::from_millis(*precopy_ms),
+                ))
+                .await?;
             }
             EventKind::AbortMigration { vm, migration } => {
-                self.abort_migration(create_call(Operation::Abort), vm, migration).await
+                Box::pin(self.abort_migration(create_call(Operation::Abort), vm, migration)).await
             }
             EventKind::Kill { .. }
             | EventKind::Pause { .. }
             | EventKind::Partition { .. }
             | EventKind::Restart { .. } => {
-                self.faults.inject_fault(event, &self.operator_client).await?;
+                Box::pin(self.faults.inject_fault(event, &self.operator_client)).await?;
             }
         }
         self.release_order(event_index);

@@ -22,6 +22,8 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A phase has collapsed if over one in this many operations failed, or took longer than [`COLLAPSE_LATENCY`].
 const COLLAPSE_DIVISOR: usize = 10;
 const COLLAPSE_LATENCY: Duration = Duration::from_secs(2);
+/// A rate is stable if its narrow p99 is at most this multiple of the first `narrow` phase's.
+const STABLE_LATENCY_FACTOR: f64 = 3.0;
 const MAX_FAILURE_KIND_COUNT: usize = 3;
 
 pub struct PhaseRecord {
@@ -101,6 +103,18 @@ pub struct PhaseReports {
     #[serde(skip_serializing_if = "Option::is_none")]
     burst_narrow_ack_ms: Option<LatencySummary>,
     collapsed_phase_count: usize,
+    /// See [`find_highest_stable_rate`]. It needs two `narrow` phases.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    highest_stable_per_second: Option<f64>,
+}
+
+/// `phases` has each phase's offered rate, and its p99 unless an operation failed. The first is the reference. Returns the
+/// highest rate that is stable like every lower one, or 0.
+fn find_highest_stable_rate(mut phases: Vec<(f64, Option<f64>)>) -> f64 {
+    let p99_limit = phases.first().and_then(|(_, p99)| *p99).map_or(0.0, |p99| p99 * STABLE_LATENCY_FACTOR);
+    phases.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let stable_phases = phases.iter().take_while(|(_, p99)| p99.is_some_and(|p99| p99 <= p99_limit));
+    stable_phases.last().map_or(0.0, |(rate, _)| *rate)
 }
 
 fn count_failure_kinds(samples: &[&Sample]) -> Vec<(String, usize)> {
@@ -171,6 +185,14 @@ impl PhaseReports {
             });
         }
         reports.collapsed_phase_count = reports.phases.iter().filter(|phase| phase.is_collapsed).count();
+        let summarize_rate = |phase: &PhaseReport| {
+            let latency =
+                phase.breakdown.latencies.get("narrow_ack_ms").filter(|_| phase.breakdown.failed_operations == 0);
+            (phase.offered_per_second, latency.map(|latency| latency.p99))
+        };
+        let rates =
+            Vec::from_iter(reports.phases.iter().filter(|phase| phase.name.starts_with("narrow")).map(summarize_rate));
+        reports.highest_stable_per_second = (rates.len() > 1).then(|| find_highest_stable_rate(rates));
         Ok(reports)
     }
 }
@@ -204,6 +226,21 @@ impl fmt::Display for PhaseReports {
         for (name, summary) in figures.into_iter().filter_map(|(name, summary)| Some((name, summary?))) {
             writeln!(formatter, "{name:<44} {summary}")?;
         }
-        Ok(())
+        self.highest_stable_per_second
+            .iter()
+            .try_for_each(|rate| writeln!(formatter, "highest_stable_per_second {rate:.0}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_or_a_slow_phase_ends_the_stable_rates() {
+        let find_rate =
+            |p99| find_highest_stable_rate(vec![(1e3, Some(10.0)), (9e3, Some(20.0)), (5e3, p99), (2e3, Some(9.0))]);
+        assert_eq!([Some(30.0), Some(30.1), None].map(find_rate), [9e3, 2e3, 2e3]);
+        assert_eq!(find_highest_stable_rate(vec![(1e3, None), (2e3, Some(1.0))]), 0.0);
     }
 }

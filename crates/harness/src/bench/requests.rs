@@ -123,7 +123,7 @@ impl Request {
                 predecessor_key: find_predecessor_key(),
                 ..WriteOptions::default()
             };
-            let outcome = self.send(client, deadline, options).await;
+            let outcome = Box::pin(self.send(client, deadline, options)).await;
             // The predecessor is late, or it has failed and an earlier write takes its role.
             if outcome.error.as_ref().and_then(ClientError::get_status) != Some(HTTP_FAILED_DEPENDENCY) {
                 return outcome;
