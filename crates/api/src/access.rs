@@ -63,11 +63,15 @@ pub struct Caller {
 
 impl Caller {
     pub fn find(tables: &Tables, digest: [u8; 32]) -> Result<Self> {
+        Self::find_token(tables, digest).map(|token| Self { digest, token: token.clone() })
+    }
+
+    pub fn find_token(tables: &Tables, digest: [u8; 32]) -> Result<&Token> {
         match tables.tokens.get(&digest) {
             Some(token) if has_expired(token) => {
                 Err(ApiError::new(StatusCode::UNAUTHORIZED, "token-expired", format!("token {} has expired", token.id)))
             }
-            Some(token) => Ok(Self { digest, token: token.clone() }),
+            Some(token) => Ok(token),
             None if tables.suspended_tokens.contains_key(&digest) => Err(ApiError::new(
                 StatusCode::UNAUTHORIZED,
                 "token-suspended",

@@ -107,7 +107,8 @@ impl Call {
 
     /// Runs `read` on the local state under the apply lock, so it must take only microseconds.
     pub fn read_local_state<T>(&self, read: impl FnOnce(&State) -> Result<T>) -> Result<T> {
-        let read_if_authorized = |state: &State| Caller::find(state, self.caller.digest).and_then(|_| read(state));
+        let read_if_authorized =
+            |state: &State| Caller::find_token(state, self.caller.digest).and_then(|_| read(state));
         self.api.store.read_state(read_if_authorized).unwrap_or_else(|| Err(ApiError::no_leader()))
     }
 

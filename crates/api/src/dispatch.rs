@@ -57,14 +57,16 @@ pub fn check_addressee(api: &Api, headers: &HeaderMap) -> Option<bool> {
 
 pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> Response {
     request.extensions.insert(call.clone());
+    // Handlers read the headers through `call`, so each attempt need not copy them.
+    let headers = std::mem::take(&mut request.headers);
     let mut statuses = call.api.store.get_consensus().watch_status();
-    if let Some(is_addressee) = check_addressee(&call.api, &request.headers) {
+    if let Some(is_addressee) = check_addressee(&call.api, &headers) {
         return match is_addressee {
             true => run_handler(&call, request, next).await.into_response(),
             false => ApiError::no_leader().into_response(),
         };
     }
-    let allowance = get_election_allowance(&request.headers);
+    let allowance = get_election_allowance(&headers);
     let mut failure = ApiError::no_leader();
     let mut refusal_time = None;
     loop {
@@ -77,7 +79,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             _ if is_leader => run_handler(&call, request.clone(), next.clone()).await,
             Some(url) => tokio::select! {
                 biased;
-                result = forward_call(&call, &request, &url, term) => result,
+                result = Box::pin(forward_call(&call, &headers, &url, term)) => result,
                 _ = statuses.wait_for(|status| has_lost_leader(status, term)) => Err(describe_lost_attempt(&call)),
             },
             None => Err(ApiError::no_leader()),
@@ -98,7 +100,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             // A leader held the request for a long time, so this is a new outage.
             refusal_time = None;
         }
-        let can_refuse = failure.0.state.is_none() || request.headers.contains_key(FAILOVER_HEADER);
+        let can_refuse = failure.0.state.is_none() || headers.contains_key(FAILOVER_HEADER);
         if now >= call.deadline || can_refuse && now >= *refusal_time.get_or_insert(now + allowance) {
             return describe_outage(&call, failure, now);
         }
@@ -109,7 +111,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
 async fn run_handler(call: &Call, request: Parts, next: Next) -> Result<Response> {
     let mut response = call.run_in_turn(next.run(Request::from_parts(request, Body::empty()))).await?;
     match response.extensions_mut().remove::<ApiError>() {
-        Some(error) => Err(call.finalize_refusal(error).await),
+        Some(error) => Err(Box::pin(call.finalize_refusal(error)).await),
         None => Ok(response),
     }
 }
@@ -135,7 +137,7 @@ fn describe_connect_error(leader_url: &str, error: anyhow::Error) -> ApiError {
     problem
 }
 
-async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64) -> Result<Response> {
+async fn forward_call(call: &Call, headers: &HeaderMap, leader_url: &str, term: u64) -> Result<Response> {
     call.api.metrics.forwarded_requests.inc();
     let timeout_ms = call.deadline.saturating_duration_since(Instant::now()).as_millis();
     let pairs = form_urlencoded::parse(call.get_query().as_bytes()).filter(|(name, _)| name != "timeout_ms");
@@ -145,7 +147,7 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
         .finish();
     let uri = format!("{}{}?{query}", leader_url.trim_end_matches('/'), call.uri.path());
     let mut builder = Request::builder().method(&call.method).uri(uri).header(FORWARDED_TERM_HEADER, term);
-    builder = builder.header(AUTHORIZATION, &request.headers[AUTHORIZATION]);
+    builder = builder.header(AUTHORIZATION, &headers[AUTHORIZATION]);
     if let Some(key) = &call.parameters.idempotency_key {
         builder = builder.header(IDEMPOTENCY_KEY_HEADER, &key.0);
     }

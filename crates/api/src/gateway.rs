@@ -114,10 +114,8 @@ pub async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Res
         });
         result.unwrap_or_else(|| Err(ApiError::no_leader()))
     };
-    if let Some(caller) = find_local_caller(api, digest) {
-        let get_quota = |tenant: &Id| api.store.read_state(|state| state.get_quota(tenant.as_str()));
-        let quota = caller.get_tenant().and_then(get_quota).unwrap_or_default();
-        return Ok((caller, quota));
+    if let Some((token, quota)) = api.store.find_token(&digest).filter(|(token, _)| !has_expired(token)) {
+        return Ok((Caller { digest, token }, quota));
     }
     // This node may not have applied the token's creation yet.
     let catch_up = async {
@@ -125,13 +123,13 @@ pub async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Res
             tokio::time::sleep(dispatch::RETRY_DELAY).await;
         }
     };
-    timeout_at(deadline, catch_up).await.map_err(|_| ApiError::no_leader())?;
+    timeout_at(deadline, Box::pin(catch_up)).await.map_err(|_| ApiError::no_leader())?;
     find_caller()
 }
 
 /// Returns the caller if this node knows its token as valid, without asking the leader.
 pub fn find_local_caller(api: &Api, digest: [u8; 32]) -> Option<Caller> {
-    api.store.find_token(&digest).filter(|token| !has_expired(token)).map(|token| Caller { digest, token })
+    api.store.find_token(&digest).filter(|(token, _)| !has_expired(token)).map(|(token, _)| Caller { digest, token })
 }
 
 fn describe_body_timeout() -> ApiError {

@@ -35,7 +35,7 @@ impl Call {
             }
             // Only a change of term frees an upload that is in use.
             Err(StoreError::Refused(Refusal::UploadIncomplete)) => return Err(ApiError::no_leader()),
-            Ok(_) if is_replacement => self.record_replacement(C::qualify_id(id.clone())).await,
+            Ok(_) if is_replacement => Box::pin(self.record_replacement(C::qualify_id(id.clone()))).await,
             _ => {}
         }
         attempt.finish(result)
@@ -73,6 +73,17 @@ impl Call {
             return Ok(attempt.submit(command).await);
         }
         drop(shared_guard);
+        // Boxed, so that the future of a small write stays small.
+        Box::pin(self.submit_large_write(attempt, id, write, &lock)).await
+    }
+
+    async fn submit_large_write<C: Uploadable>(
+        &self,
+        attempt: &Attempt<'_>,
+        id: &Id,
+        write: Write<C>,
+        lock: &RwLock<()>,
+    ) -> Result<LogResult> {
         let _upload_slot = match &self.admission {
             Some(admission) => admission.tenant.upload_slots.acquire().await.ok(),
             None => None,
@@ -84,7 +95,7 @@ impl Call {
             move || (get_base_version(current.as_deref()), write.plan_upload(&id, current.as_deref()))
         };
         let job = create_job(read_current()?);
-        let (first_plan, _exclusive_guard) = lock_after_job(self.run_blocking(move || Ok(job())), &lock).await?;
+        let (first_plan, _exclusive_guard) = lock_after_job(self.run_blocking(move || Ok(job())), lock).await?;
         let (mut first_plan, mut is_charged) = (Some(first_plan), false);
         loop {
             if let Some(result) = attempt.find_repeated_result()? {

@@ -121,7 +121,7 @@ impl Attempt<'_> {
     async fn stage_attachments(&self, command: &Command) -> std::result::Result<(), StoreError> {
         let store = &self.call.api.store;
         let Some(preparation) = store.plan_attachment_staging(command) else { return Ok(()) };
-        store.stage_bodies(preparation).await
+        Box::pin(store.stage_bodies(preparation)).await
     }
 
     async fn propose_command(&self, command: Command) -> LogResult {
@@ -175,7 +175,7 @@ impl Call {
         let is_staging = matches!(completion, Completion::Staged(_));
         if let Completion::Staged(vm) | Completion::Open(vm) = completion {
             let write = PlacementWrite { vm, epoch: outcome.epoch.unwrap_or_default(), is_staging };
-            match self.wait_for_placement(outcome.revision, &write).await {
+            match Box::pin(self.wait_for_placement(outcome.revision, &write)).await {
                 Ok(true) => {}
                 Ok(false) => return Err(describe_deadline(write.into(), change)),
                 Err(error) => return Err(error.with_change(change)),
@@ -283,7 +283,9 @@ impl Call {
                 format!("token {} has used more idempotency keys in 30 minutes than the store can hold", author.name);
             return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
-        attempt.run_until_deadline(self.require_level_for_long_ids()).await??;
+        if self.has_long_id.load(Ordering::Relaxed) {
+            attempt.run_until_deadline(Box::pin(self.require_level_for_long_ids())).await??;
+        }
         attempt.wait_for_predecessor().await?;
         Ok(attempt)
     }
@@ -291,9 +293,7 @@ impl Call {
     /// A node of release 0.3 cannot decode a long id. Uploads and staging reach the log and the hosts before their write
     /// does, so an entry that changes nothing else first bars such nodes.
     async fn require_level_for_long_ids(&self) -> Result<()> {
-        if !self.has_long_id.load(Ordering::Relaxed)
-            || self.read_local_state(|state| Ok(state.get_required_level()))? >= LEVEL_4
-        {
+        if self.read_local_state(|state| Ok(state.get_required_level()))? >= LEVEL_4 {
             return Ok(());
         }
         let no_change = Command::Acknowledge { through: Revision::ZERO, except: Vec::new() };

@@ -35,7 +35,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::lineage::Continuity;
 use epochwall_relay::RelayNode;
-use epochwall_state::Token;
+use epochwall_state::{Quota, Token, TokenRole};
 use epochwall_store_core::leader::LeaderConfig;
 use epochwall_store_core::shard::ShardCount;
 use epochwall_transport::{Endpoint, Link, Service, services};
@@ -181,8 +181,16 @@ impl Store {
     }
 
     /// Returns the token with `digest` as far as this node knows, which includes the log that it has yet to replay.
-    pub fn find_token(&self, digest: &[u8; 32]) -> Option<Token> {
-        self.read_state(|state| self.0.machine.logged_access.lock().find_token(state, digest).cloned()).flatten()
+    /// Also returns the quota of its tenant.
+    pub fn find_token(&self, digest: &[u8; 32]) -> Option<(Token, Quota)> {
+        self.read_state(|state| {
+            let token = self.0.machine.logged_access.lock().find_token(state, digest).cloned()?;
+            let quota = match &token.role {
+                TokenRole::Tenant(tenant) => state.get_quota(tenant.as_str()),
+                TokenRole::Operator | TokenRole::Orchestrator => Quota::default(),
+            };
+            Some((token, quota))
+        })?
     }
 
     /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it
