@@ -76,7 +76,7 @@ impl Store {
         } else {
             None
         };
-        let permit = limits.admission.count_proposal();
+        let permit = limits.admission.count_proposal(weight);
         let (store, is_queued) = (self.clone(), Arc::new(AtomicBool::new(false)));
         let queued_flag = is_queued.clone();
         let future = Box::pin(async move {

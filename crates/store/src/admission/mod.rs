@@ -18,6 +18,8 @@ use crate::Store;
 
 /// The writes that are being prepared or committed. This allows 25,000 per second if a commit takes 20 ms.
 const ACTIVE_WRITE_LIMIT: usize = 512;
+/// A batch or a bulk load counts as its items, up to this many, so that smaller writes can be committed behind it.
+const MAX_PROPOSAL_WEIGHT: usize = ACTIVE_WRITE_LIMIT / 4;
 /// How often the leader's backlog is read while there are writes.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -50,14 +52,17 @@ pub(crate) struct Admission {
 }
 
 /// Counts a write against [`ACTIVE_WRITE_LIMIT`] until it is dropped.
-pub struct ActiveWrite(Option<Arc<Admission>>);
+pub struct ActiveWrite {
+    admission: Arc<Admission>,
+    weight: usize,
+}
 
 impl Drop for ActiveWrite {
     fn drop(&mut self) {
-        if let Some(admission) = self.0.take() {
-            let mut state = admission.state.lock();
-            state.active_count -= 1;
-            admission.start_waiting_writes(state);
+        if self.weight > 0 {
+            let mut state = self.admission.state.lock();
+            state.active_count -= self.weight;
+            self.admission.start_waiting_writes(state);
         }
     }
 }
@@ -76,9 +81,10 @@ impl Admission {
     }
 
     /// Counts a proposal, whether or not there is room for it.
-    pub fn count_proposal(self: &Arc<Self>) -> ActiveWrite {
-        self.state.lock().active_count += 1;
-        ActiveWrite(Some(self.clone()))
+    pub fn count_proposal(self: &Arc<Self>, weight: u32) -> ActiveWrite {
+        let weight = MAX_PROPOSAL_WEIGHT.min(weight as usize);
+        self.state.lock().active_count += weight;
+        ActiveWrite { admission: self.clone(), weight }
     }
 
     fn request_turn(self: &Arc<Self>, flow: Flow) -> Turn {
@@ -87,7 +93,7 @@ impl Admission {
             self.first_write.notify_one();
         }
         if state.queue.is_empty() && state.claim_turn() {
-            return Turn::Now(ActiveWrite(Some(self.clone())));
+            return Turn::Now(ActiveWrite { admission: self.clone(), weight: 1 });
         }
         let (sender, receiver) = oneshot::channel();
         if state.queue.push_item(flow, sender, read_authority_clock()) {
@@ -102,11 +108,11 @@ impl Admission {
     fn start_waiting_writes(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         while !state.queue.is_empty() && state.claim_turn() {
             let sender = state.queue.pop_item().expect("the queue is not empty");
-            let result = MutexGuard::unlocked(&mut state, || sender.send(ActiveWrite(Some(self.clone()))));
+            let result =
+                MutexGuard::unlocked(&mut state, || sender.send(ActiveWrite { admission: self.clone(), weight: 1 }));
             // The caller has stopped waiting.
             if let Err(mut unused) = result {
-                unused.0 = None;
-                state.active_count -= 1;
+                state.active_count -= std::mem::take(&mut unused.weight);
                 state.credit = state.credit.map(|credit| credit.saturating_add(1));
             }
         }
@@ -161,7 +167,7 @@ mod tests {
     #[test]
     fn each_finished_write_starts_the_next_one_whose_caller_still_waits() {
         let admission = Arc::<Admission>::default();
-        let mut proposals: Vec<_> = (0..ACTIVE_WRITE_LIMIT).map(|_| admission.count_proposal()).collect();
+        let mut proposals: Vec<_> = (0..ACTIVE_WRITE_LIMIT).map(|_| admission.count_proposal(1)).collect();
         let [cancelled, mut first, mut second] = [(); 3].map(|()| queue_write(&admission));
         drop((cancelled, proposals.pop()));
         let active = first.try_recv().unwrap();
