@@ -269,7 +269,7 @@ impl Call {
         if let Some(admission) = &self.admission {
             admission.pace_write(self.deadline).await?;
         }
-        if self.api.store.read_leader(|_, _, _| ()).is_err() {
+        if self.api.store.get_suspension().is_err() {
             // A new leader has not yet applied its log, so it does not know every idempotency key.
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
