@@ -111,7 +111,8 @@ impl<A: Address> Leaf<A> {
         Row([&self.vectors[1 + row], &self.vectors[1 + row + usize::from(self.last_offset)]])
     }
 
-    fn get_range(&self, index: usize) -> Range<A> {
+    #[inline]
+    pub fn get_range(&self, index: usize) -> Range<A> {
         let [first, last] = self.get_row(index / LANE_COUNT).0.map(|vector| vector.get(index % LANE_COUNT));
         Range { first, last }
     }

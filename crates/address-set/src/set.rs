@@ -125,14 +125,8 @@ impl AddressSet {
     /// Returns the sorted delta that turns this set into `next`. It reads both sets whole.
     pub fn compute_delta(&self, next: &Self) -> AddressDelta {
         let mut delta = AddressDelta::default();
-        let mut members = self.iter().peekable();
-        for prefix in next.iter() {
-            delta.removed.extend(std::iter::from_fn(|| members.next_if(|member| *member < prefix)));
-            if members.next_if_eq(&prefix).is_none() {
-                delta.added.push(prefix);
-            }
-        }
-        delta.removed.extend(members);
+        append_difference(&self.0.ipv4, &next.0.ipv4, &mut delta);
+        append_difference(&self.0.ipv6, &next.0.ipv6, &mut delta);
         delta
     }
 
@@ -155,6 +149,13 @@ impl AddressSet {
 
 fn change_tree<A: Address>(tree: &Tree<A>, delta: &AddressDelta) -> Tree<A> {
     tree.apply_changes(&Range::collect_sorted(&delta.removed), &Range::collect_sorted(&delta.added))
+        .expect("a reduced delta adds no member")
+}
+
+fn append_difference<A: Address>(tree: &Tree<A>, next: &Tree<A>, delta: &mut AddressDelta) {
+    let (removed, added) = tree.compute_difference(next);
+    delta.removed.extend(removed.into_iter().map(|(_, range)| range.to_prefix()));
+    delta.added.extend(added.into_iter().map(Range::to_prefix));
 }
 
 impl FromIterator<IpNet> for AddressSet {

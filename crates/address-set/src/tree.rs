@@ -10,6 +10,9 @@ use crate::range::{Address, Range};
 /// A changed node with fewer elements than its capacity divided by this is merged with a neighbor.
 const MIN_FILL_DIVISOR: usize = 2;
 
+/// A range with its position in a tree.
+type Member<A> = (usize, Range<A>);
+
 #[derive(Clone)]
 pub struct Tree<A: Address> {
     /// `None` unless [`Self::with_host_table`] made this tree or an earlier version of it.
@@ -67,19 +70,50 @@ impl<A: Address> Tree<A> {
         })
     }
 
-    /// `removed` are members and `added` are not. Both are sorted and have no duplicates.
-    pub(crate) fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Self {
+    /// Returns the ranges that `next` lacks, and those that only `next` has.
+    pub(crate) fn compute_difference(&self, next: &Self) -> (Vec<Member<A>>, Vec<Range<A>>) {
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        let mut members = self.iter().enumerate().peekable();
+        next.iter().for_each(|range| {
+            while let Some(member) = members.next_if(|&(_, member)| member < range) {
+                removed.push(member);
+            }
+            if members.next_if(|&(_, member)| member == range).is_none() {
+                added.push(range);
+            }
+        });
+        removed.extend(members);
+        (removed, added)
+    }
+
+    /// Returns the range after each of `gaps`, which count the skipped ranges, or `None` if they pass the end.
+    pub(crate) fn select_ranges(&self, gaps: &[usize]) -> Option<Vec<Range<A>>> {
+        let (mut leaves, mut selected) = (self.iter_leaves().peekable(), Vec::with_capacity(gaps.len()));
+        let mut index = 0usize;
+        for &gap in gaps {
+            index = index.checked_add(gap)?;
+            while let Some(leaf) = leaves.next_if(|leaf| index >= leaf.iter().len()) {
+                index -= leaf.iter().len();
+            }
+            selected.push(leaves.peek()?.get_range(index));
+            index += 1;
+        }
+        Some(selected)
+    }
+
+    /// `removed` are members. Both lists are sorted and have no duplicates. Returns `None` if one of `added` is a member.
+    pub(crate) fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Option<Self> {
         let mut next = match &self.root {
-            _ if removed.is_empty() && added.is_empty() => return self.clone(),
+            _ if removed.is_empty() && added.is_empty() => return Some(self.clone()),
             None => Self::new(added),
             Some(root) => Self {
                 host_table: None,
-                root: create_root(change_node(root, removed, added)),
+                root: create_root(change_node(root, removed, added)?),
                 range_count: self.range_count + added.len() - removed.len(),
             },
         };
         next.host_table = self.host_table.as_ref().map(|table| table.apply_edits(&[removed, added].concat(), &next));
-        next
+        Some(next)
     }
 
     /// Assumes two addresses per range, and a quarter more for limits, branches and reference counts.
@@ -88,16 +122,15 @@ impl<A: Address> Tree<A> {
     }
 }
 
-/// Returns the nodes that replace `node`. They have its height.
-fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: &[Range<A>]) -> Vec<Subtree<A>> {
+/// Returns the nodes that replace `node`, which have its height, or `None` if one of `added` is in `node`.
+fn change_node<A: Address>(
+    node: &Node<A>,
+    mut removed: &[Range<A>],
+    mut added: &[Range<A>],
+) -> Option<Vec<Subtree<A>>> {
     let branch = match node {
         Node::Branch(branch) => branch,
-        Node::Leaf(leaf) => {
-            let kept = leaf.iter().filter(|range| removed.binary_search(range).is_err());
-            let mut ranges: Vec<_> = kept.chain(added.iter().copied()).collect();
-            ranges.sort();
-            return create_leaves(&ranges);
-        }
+        Node::Leaf(leaf) => return Some(create_leaves(&merge_ranges(leaf, removed, added)?)),
     };
     let mut children = Siblings::default();
     let mut copied_count = 0;
@@ -108,12 +141,39 @@ fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: 
         let count_in_child = |ranges: &[Range<A>]| ranges.partition_point(|&range| branch.locate_range(range) == index);
         let child_removed = removed.split_off(..count_in_child(removed)).unwrap_or_default();
         let child_added = added.split_off(..count_in_child(added)).unwrap_or_default();
-        for subtree in change_node(branch.get_child(index), child_removed, child_added) {
+        for subtree in change_node(branch.get_child(index), child_removed, child_added)? {
             children.push_changed(subtree);
         }
     }
     (copied_count..branch.count_children()).for_each(|index| children.push(branch.clone_subtree(index)));
-    create_branches(children.subtrees)
+    Some(create_branches(children.subtrees))
+}
+
+/// Returns the ranges of `leaf` without `removed` and with `added`, or `None` if it has one of `added`.
+fn merge_ranges<A: Address>(leaf: &Leaf<A>, mut removed: &[Range<A>], mut added: &[Range<A>]) -> Option<Vec<Range<A>>> {
+    let mut merged = Vec::with_capacity(leaf.iter().len() + added.len());
+    // The ranges that start below this address precede the next edit, so most need one comparison.
+    let mut edited_address = None;
+    for range in leaf.iter() {
+        if edited_address.is_some_and(|address| range.first < address) {
+            merged.push(range);
+            continue;
+        }
+        while let [first, rest @ ..] = added
+            && *first <= range
+        {
+            merged.push(Some(*first).filter(|&first| first != range)?);
+            added = rest;
+        }
+        match removed.strip_prefix(&[range]) {
+            Some(rest) => removed = rest,
+            None => merged.push(range),
+        }
+        let get_address = |ranges: &[Range<A>]| ranges.first().map_or(A::MAX, |range| range.first);
+        edited_address = Some(get_address(removed).min(get_address(added)));
+    }
+    merged.extend_from_slice(added);
+    Some(merged)
 }
 
 /// Consecutive nodes of one height. None is underfull, unless it is the only one.
@@ -226,7 +286,7 @@ mod tests {
             let density = [0.0, 0.001, 0.05, 0.5, 1.0][random.random_range(0..5)];
             let changed = window.filter(|&range| random.random_bool(density) != tree.contains_range(range));
             let (removed, added): (Vec<_>, Vec<_>) = changed.partition(|&range| tree.contains_range(range));
-            tree = tree.apply_changes(&removed, &added);
+            tree = tree.apply_changes(&removed, &added).unwrap();
             tree.root.as_ref().map(check_balance);
             assert_eq!(tree.iter().count(), tree.range_count);
         }

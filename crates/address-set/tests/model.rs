@@ -53,6 +53,9 @@ fn deltas_and_lookups_agree_with_the_model() {
             };
             assert_eq!(previous.reduce_delta(&delta), expected);
             assert_eq!(previous.compute_delta(&set), expected);
+            let packed = postcard::from_bytes(&postcard::to_stdvec(&previous.pack_delta(&set)).unwrap()).unwrap();
+            assert_eq!(previous.apply_packed_delta(&packed).as_ref(), Some(&set));
+            assert_eq!(set.apply_packed_delta(&packed).is_some(), expected.is_empty());
             assert_eq!(set == previous, expected.is_empty());
             assert_eq!(set.encode(), model.iter().rev().copied().collect::<AddressSet>().encode());
             assert_eq!(postcard::from_bytes::<AddressSet>(&postcard::to_stdvec(&set).unwrap()).unwrap(), set);
@@ -269,4 +272,29 @@ fn ipv6_addresses_with_equal_hashes_are_distinguished() {
         let model: BTreeSet<_> = members.iter().map(|address| IpNet::from(address.to_ip_address())).collect();
         check_search(&model.iter().copied().collect::<AddressSet>().with_host_tables(), &model, &addresses);
     }
+}
+
+#[test]
+fn packed_delta_is_refused_by_another_base_of_the_same_length() {
+    let create_set = |hosts: [u32; 2]| AddressSet::from_iter(hosts.map(|bits| IpNet::V4(Ipv4Addr::from(bits).into())));
+    let delta = create_set([1, 2]).pack_delta(&create_set([2, 3]));
+    for other_base in [[0, 2], [1, 3]] {
+        assert_eq!(create_set(other_base).apply_packed_delta(&delta), None, "{other_base:?}");
+    }
+}
+
+#[test]
+fn corrupt_packed_delta_is_refused_or_gives_a_valid_set() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [base, next] = [(); 2].map(|()| AddressSet::from_iter((0..20).map(|_| generate_prefix(random, 0.3))));
+    let (bytes, mut valid_count) = (postcard::to_stdvec(&base.pack_delta(&next)).unwrap(), 0);
+    for _ in 0..20_000 {
+        let mut corrupt = bytes.clone();
+        *corrupt.choose_mut(random).unwrap() = random.random();
+        if let Some(set) = postcard::from_bytes(&corrupt).ok().and_then(|delta| base.apply_packed_delta(&delta)) {
+            assert_eq!(AddressSet::decode(&set.encode()), Ok(set));
+            valid_count += 1;
+        }
+    }
+    assert!((100..19_000).contains(&valid_count), "{valid_count}");
 }

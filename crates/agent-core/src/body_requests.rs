@@ -3,11 +3,13 @@
 //! A relay answers every fetch. One that answers pings is only busy, and asking another would double the load that slows
 //! it. All fetches share one timer, which backs off to the time that they take, so that waiting costs few wake-ups.
 
+use epochwall_protocol::content::Content;
 use epochwall_protocol::messages::{AgentToRelay, BodyKey};
 use epochwall_protocol::timing::FETCH_CHECK_INTERVAL;
 use epochwall_protocol::{LinkId, Time};
 
 use super::AgentAction;
+use super::deltas::DeltaBase;
 use super::uplinks::Uplinks;
 
 /// The interval between checks doubles at most this often.
@@ -24,11 +26,15 @@ enum RequestState {
     Refused {
         link: LinkId,
     },
+    /// A job is applying the delta that has answered it.
+    Applying,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct BodyRequest {
     pub key: BodyKey,
+    /// Set if the request asks for a delta.
+    base: Option<DeltaBase>,
     pub is_prepared: bool,
     /// No gate waits for it yet.
     is_background: bool,
@@ -47,9 +53,26 @@ pub(super) struct BodyRequests {
 }
 
 impl BodyRequests {
-    pub fn add_request(&mut self, key: BodyKey, is_prepared: bool) {
-        let state = RequestState::Unsent;
-        self.requests.push(BodyRequest { key, is_prepared, is_background: is_prepared, was_refused: false, state });
+    pub fn add_request(&mut self, key: BodyKey, base: Option<DeltaBase>, is_prepared: bool) {
+        let (state, is_background) = (RequestState::Unsent, is_prepared);
+        self.requests.push(BodyRequest { key, base, is_prepared, is_background, was_refused: false, state });
+    }
+
+    /// Sends a request for a delta again at once, without its base.
+    pub fn request_whole_body(&mut self, request: BodyRequest) {
+        self.requests.push(BodyRequest { base: None, state: RequestState::Unsent, ..request });
+    }
+
+    /// Returns the content that the delta with `key` applies to, unless no request awaits that delta.
+    pub fn take_delta_base(&mut self, key: &BodyKey) -> Option<Content> {
+        let mut content = None;
+        for request in self.requests.iter_mut().filter(|request| request.state != RequestState::Applying) {
+            if let Some(base) = request.base.as_ref().filter(|_| request.is_answered_by(key)) {
+                content = Some(base.content.clone());
+                request.state = RequestState::Applying;
+            }
+        }
+        content
     }
 
     /// Sends a refused request again: at once for a newer key, and otherwise at the next check.
@@ -68,7 +91,7 @@ impl BodyRequests {
 
     /// Removes the requests that a body, or without `is_found` a refusal, has answered.
     pub fn take_answered(&mut self, key: &BodyKey, is_found: bool) -> Vec<BodyRequest> {
-        let answered: Vec<_> = self.requests.extract_if(.., |request| request.key == *key).collect();
+        let answered: Vec<_> = self.requests.extract_if(.., |request| request.is_answered_by(key)).collect();
         let is_prompt = |request: &BodyRequest| matches!(request.state, RequestState::Sent { was_checked: false, .. });
         if is_found && answered.iter().any(is_prompt) {
             self.doubling_count = self.doubling_count.saturating_sub(1);
@@ -141,9 +164,23 @@ impl BodyRequests {
 }
 
 impl BodyRequest {
+    /// Returns whether a refusal of this request may concern only its delta. A committed upload has no body at all.
+    pub fn may_have_whole_body(&self) -> bool {
+        self.base.is_some() && (self.is_background || !self.is_prepared)
+    }
+
+    fn build_sent_key(&self) -> BodyKey {
+        self.base.as_ref().map_or_else(|| self.key.clone(), |base| self.key.derive_delta_key(&base.key))
+    }
+
+    fn is_answered_by(&self, key: &BodyKey) -> bool {
+        self.key.revision == key.revision && self.build_sent_key() == *key
+    }
+
     /// Returns the fetch, or the ping that tests the link which owes its answer.
     fn advance_state<I>(&mut self, uplinks: &mut Uplinks, may_ping: bool, now: Time) -> Option<AgentAction<I>> {
         let link = match self.state {
+            RequestState::Applying => return None,
             RequestState::Unsent if self.is_background => uplinks.choose_idle_link(now)?,
             RequestState::Unsent => uplinks.choose_fetch_link(None, now)?,
             RequestState::Refused { link } => uplinks.choose_fetch_link(Some(link), now)?,
@@ -157,6 +194,6 @@ impl BodyRequest {
             }
         };
         self.state = RequestState::Sent { link, was_checked: false };
-        Some(AgentAction::Send(link, AgentToRelay::Fetch(self.key.clone())))
+        Some(AgentAction::Send(link, AgentToRelay::Fetch(self.build_sent_key())))
     }
 }

@@ -154,7 +154,7 @@ impl<I: RuleIndex> Agent<I> {
         // The keys of the bodies arrive with the session's terms.
         if self.get_renewer().is_some() {
             for Task { id, key, .. } in self.cache.start_fetches(&is_urgent) {
-                self.fetches.add_fetch(&id, key);
+                self.fetches.add_fetch(&self.cache, &id, key);
             }
         }
         self.actions.extend(self.cache.start_builds(&is_urgent));

@@ -10,6 +10,7 @@ use epochwall_protocol::{HistoryId, Revision, Time};
 use super::RuleIndex;
 use super::body_requests::BodyRequests;
 use super::cache::DependencyCache;
+use super::deltas::{DeltaBase, MIN_DELTA_BASE_ITEMS};
 
 #[derive(Clone, Debug)]
 struct Preparation {
@@ -23,6 +24,8 @@ struct Preparation {
 pub(super) struct Fetches {
     /// The key of each dependency's announced version.
     keys: BTreeMap<DependencyId, BodyKey>,
+    /// The key of the last version whose content the host had when a later one was announced without an edit.
+    base_keys: BTreeMap<DependencyId, BodyKey>,
     preparations: Vec<Preparation>,
     pub requests: BodyRequests,
 }
@@ -40,8 +43,17 @@ impl Fetches {
         self.keys.insert(key.id.clone(), key.clone());
     }
 
+    /// Call this before [`Self::record_key`] for a `new_key` that may have to be fetched.
+    pub fn keep_base_key<I: RuleIndex>(&mut self, cache: &DependencyCache<I>, new_key: &BodyKey) {
+        let is_base =
+            |key: &&BodyKey| key.revision < new_key.revision && key.revision == cache.get_content_version(&key.id);
+        if let Some(key) = self.keys.get(&new_key.id).filter(is_base) {
+            self.base_keys.insert(key.id.clone(), key.clone());
+        }
+    }
+
     pub fn remove_dependencies(&mut self, ids: &BTreeSet<DependencyId>) {
-        ids.iter().for_each(|id| drop(self.keys.remove(id)));
+        ids.iter().for_each(|id| drop((self.keys.remove(id), self.base_keys.remove(id))));
         self.requests.retain_requests(|fetch| fetch.is_prepared || !ids.contains(&fetch.key.id));
     }
 
@@ -79,15 +91,28 @@ impl Fetches {
     }
 
     /// Starts fetching the announced version of `id`, or its prepared body with `prepared_key`.
-    pub fn add_fetch(&mut self, id: &DependencyId, prepared_key: Option<Revision>) {
+    pub fn add_fetch<I: RuleIndex>(
+        &mut self,
+        cache: &DependencyCache<I>,
+        id: &DependencyId,
+        prepared_key: Option<Revision>,
+    ) {
         let key = match prepared_key {
             Some(revision) => (self.preparations.iter().map(|preparation| &preparation.key))
                 .find(|key| key.id == *id && key.revision == revision),
             None => self.keys.get(id),
         };
         if let Some(key) = key {
-            self.requests.add_request(key.clone(), prepared_key.is_some());
+            self.requests.add_request(key.clone(), self.find_delta_base(cache, key), prepared_key.is_some());
         }
+    }
+
+    fn find_delta_base<I: RuleIndex>(&self, cache: &DependencyCache<I>, key: &BodyKey) -> Option<DeltaBase> {
+        let version = Some(cache.get_content_version(&key.id)).filter(|&version| version < key.revision)?;
+        let mut base_keys = [&self.keys, &self.base_keys].into_iter().filter_map(|keys| keys.get(&key.id));
+        let base_key = base_keys.find(|base_key| base_key.revision == version)?;
+        let content = cache.get_content(&key.id).filter(|content| content.count_items() >= MIN_DELTA_BASE_ITEMS)?;
+        Some(DeltaBase { key: base_key.clone(), content })
     }
 
     pub fn handle_body<I: RuleIndex>(
@@ -106,6 +131,8 @@ impl Fetches {
                     cache.adopt_prepared_record(&key.id, revision, revocations.0.clone());
                     cache.handle_prepared_fetched(history, &key.id, revision, content);
                 }
+                // The store no longer retains the base, or runs release 0.3.
+                (None, _) if fetch.may_have_whole_body() => self.requests.request_whole_body(fetch),
                 (_, true) => {
                     self.consume_preparation(&key.id, key.revision);
                     cache.discard_prepared(&key.id, key.revision);

@@ -10,6 +10,7 @@ mod body_requests;
 mod builds;
 mod cache;
 mod completed_releases;
+mod deltas;
 mod dependency_graph;
 mod fetches;
 mod gates;
@@ -38,6 +39,7 @@ use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
 pub use self::completed_releases::CompletedReleases;
+pub use self::deltas::{DeltaJob, MIN_DELTA_BASE_ITEMS};
 pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
 #[cfg(debug_assertions)]
@@ -47,7 +49,7 @@ pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use epochwall_lease::{Datagram, Renewer, SerialDigest};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
+    AbandonedSession, AgentToRelay, Body, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
 };
 use epochwall_protocol::{Epoch, LinkId, Revision, Time};
 
@@ -137,6 +139,8 @@ pub enum AgentAction<I> {
     },
     /// Run the job on another thread, and pass the result to [`Agent::handle_edits_applied`].
     ApplyEdits(EditJob),
+    /// Run the job off the packet path, and pass the result to [`Agent::handle_delta_applied`].
+    ApplyDelta(DeltaJob),
     /// Give the VM an empty connection table.
     CreateTable(Id),
     DropTable(Id),
@@ -316,14 +320,11 @@ impl<I: RuleIndex> Agent<I> {
             }
             RelayToAgent::Body(body) => {
                 self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
-                if let Some(session) = &self.session {
-                    let id = body.key.id.clone();
-                    self.fetches.handle_body(&mut self.cache, session.key.history, body);
-                    if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
-                        let recorded = (index, self.cache.get_record(&id, version));
-                        self.vms.supply_index(&id, version, &recorded, session.received);
-                    }
-                }
+                self.adopt_body(body);
+            }
+            RelayToAgent::Delta(delta) => {
+                self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
+                self.start_delta_job(delta);
             }
             RelayToAgent::Pong => {
                 self.uplinks.record_pong(link, now);
@@ -336,6 +337,17 @@ impl<I: RuleIndex> Agent<I> {
             }
         }
         self.reconcile(now);
+    }
+
+    fn adopt_body(&mut self, body: Body) {
+        if let Some(session) = &self.session {
+            let id = body.key.id.clone();
+            self.fetches.handle_body(&mut self.cache, session.key.history, body);
+            if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
+                let recorded = (index, self.cache.get_record(&id, version));
+                self.vms.supply_index(&id, version, &recorded, session.received);
+            }
+        }
     }
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {

@@ -169,6 +169,9 @@ impl<I: RuleIndex> Agent<I> {
         if !self.vms.graph.is_used(id) {
             return None;
         }
+        if !matches!(source, ContentSource::Edit(_)) {
+            self.fetches.keep_base_key(&self.cache, body);
+        }
         self.fetches.record_key(body);
         if self.cache.get_current(id).0 == version {
             return None;

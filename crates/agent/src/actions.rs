@@ -67,6 +67,7 @@ impl AgentNode {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
+            AgentAction::ApplyDelta(job) => drop(tokio::spawn(self.clone().apply_delta(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
             AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),
             AgentAction::MarkOutdated { vm, epoch } => core.tables[&vm].mark_outdated(epoch.0),

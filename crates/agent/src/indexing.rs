@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochwall_agent_core::{BuildPriority, EditJob, RuleIndex};
+use epochwall_agent_core::{BuildPriority, DeltaJob, EditJob, RuleIndex};
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{RuleDelta, RuleSet};
 use tokio::sync::oneshot;
@@ -11,6 +11,8 @@ use crate::AgentNode;
 
 /// A larger policy is indexed on a thread of its own, so that the links never wait more than a fraction of a millisecond.
 const INLINE_BUILD_RULE_LIMIT: usize = 256;
+/// The same holds for a delta whose base has more rules or prefixes.
+const INLINE_DELTA_ITEM_LIMIT: usize = 24_576;
 /// A larger build for an open gate or an uncommitted write leaves most of a shared core to other work.
 const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
@@ -51,12 +53,23 @@ impl AgentNode {
         let rule_count = rules.len().max(base.as_ref().map_or(0, |(base_rules, _)| base_rules.len()));
         let mut index = None;
         if rule_count > INLINE_BUILD_RULE_LIMIT {
-            index = build_on_thread(rules.clone(), base, get_nice_increment(priority, rule_count)).await;
+            let (rules, nice_increment) = (rules.clone(), get_nice_increment(priority, rule_count));
+            index = run_on_thread(nice_increment, move || Index::build(&rules, base.as_ref())).await;
         }
         // Lets waiting messages go first.
         tokio::task::yield_now().await;
         let index = index.unwrap_or_else(|| Index::build(&rules, None));
         self.update(|agent, now| agent.handle_index_built(build, index, now));
+    }
+
+    pub(crate) async fn apply_delta(self: Arc<Self>, job: DeltaJob) {
+        let mut body = None;
+        if job.count_items() > INLINE_DELTA_ITEM_LIMIT {
+            let job = job.clone();
+            body = run_on_thread(LARGE_BUILD_NICE_INCREMENT, || job.run()).await;
+        }
+        let body = body.unwrap_or_else(|| job.run());
+        self.update(|agent, now| agent.handle_delta_applied(body, now));
     }
 
     pub(crate) async fn apply_edits(self: Arc<Self>, job: EditJob) {
@@ -77,16 +90,16 @@ fn get_nice_increment(priority: BuildPriority, rule_count: usize) -> i32 {
     }
 }
 
-/// Returns `None` if the system refuses another thread. Each build has a new thread, because only a privileged process
+/// Returns `None` if the system refuses another thread. Each job has a new thread, because only a privileged process
 /// can raise a thread's priority again.
-async fn build_on_thread(rules: RuleSet, base: Option<(RuleSet, Index)>, nice_increment: i32) -> Option<Index> {
+async fn run_on_thread<T: Send + 'static>(nice_increment: i32, job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
     let (sender, result) = oneshot::channel();
     let run_build = move || {
         // On Linux this applies to the calling thread alone.
         if let Err(error) = rustix::process::nice(nice_increment) {
             tracing::debug!(%error, nice_increment, "cannot lower the priority of an index build");
         }
-        sender.send(Index::build(&rules, base.as_ref())).is_ok()
+        sender.send(job()).is_ok()
     };
     std::thread::Builder::new().name("index-builder".into()).spawn(run_build).ok()?;
     result.await.ok()

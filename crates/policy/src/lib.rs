@@ -42,7 +42,7 @@ pub use reference::{Reference, ReferenceNumber, ReferenceTable};
 pub use revocations::{PortBitmap, REVOCATION_RETENTION, RevisionTimeline, RevocationRecord};
 pub use rule::{Action, Direction, PacketHeader, PortRange, Rule, protocol};
 pub use rule_fields::{PrefixBits, RuleFields};
-pub use rule_set::{Digest, RuleDelta, RulePatch, RuleSet, is_delta_patchable};
+pub use rule_set::{Digest, PackedRuleDelta, RuleDelta, RulePatch, RuleSet, is_delta_patchable};
 
 /// The largest number of rules in one policy.
 pub const MAX_RULES_PER_POLICY: usize = 100_000;

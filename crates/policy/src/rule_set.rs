@@ -3,6 +3,7 @@
 mod binary;
 mod builder;
 mod change;
+mod packed_delta;
 mod summary;
 
 use std::{fmt, net::IpAddr, sync::Arc};
@@ -10,6 +11,7 @@ use std::{fmt, net::IpAddr, sync::Arc};
 use az::Az;
 pub(crate) use builder::RuleCollector;
 pub use change::{RuleDelta, RulePatch, is_delta_patchable};
+pub use packed_delta::PackedRuleDelta;
 use serde::{Deserialize, Serialize};
 use summary::Summary;
 

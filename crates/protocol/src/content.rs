@@ -2,15 +2,15 @@
 
 use std::fmt::{self, Debug};
 
-use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_address_set::{AddressDelta, AddressSet, PackedAddressDelta};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, Reference, RuleDelta, RuleSet};
+use epochwall_policy::{Id, PackedRuleDelta, Reference, RuleDelta, RuleSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Revision;
 
-/// The most removed and added prefixes that an effect carries. After a larger edit, hosts fetch the whole set.
+/// The most removed and added prefixes that an effect carries. Hosts fetch a larger edit apart from the effects.
 const MAX_PATCHED_ADDRESSES: usize = 8_192;
 
 /// Returns the tenant that owns `policy`: the part of its id before the first dot.
@@ -86,6 +86,13 @@ pub enum Delta {
     Addresses(AddressDelta),
 }
 
+/// A smaller [`Delta`] that cannot be inverted, and that only a holder of its base can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PackedDelta {
+    Rules(Box<PackedRuleDelta>),
+    Addresses(Box<PackedAddressDelta>),
+}
+
 impl Content {
     /// Returns the number of rules or prefixes.
     pub fn count_items(&self) -> usize {
@@ -104,6 +111,24 @@ impl Content {
 
     pub fn as_rules(&self) -> Option<&RuleSet> {
         if let Self::Rules(rules) = self { Some(rules) } else { None }
+    }
+
+    /// Returns `None` if `next` is of the other kind.
+    pub fn pack_delta(&self, next: &Self) -> Option<PackedDelta> {
+        match (self, next) {
+            (Self::Rules(rules), Self::Rules(next)) => Some(PackedDelta::Rules(rules.pack_delta(next).into())),
+            (Self::Addresses(set), Self::Addresses(next)) => Some(PackedDelta::Addresses(set.pack_delta(next).into())),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` if `delta` does not fit.
+    pub fn apply_packed_delta(&self, delta: &PackedDelta) -> Option<Self> {
+        match (self, delta) {
+            (Self::Rules(rules), PackedDelta::Rules(delta)) => rules.apply_packed_delta(delta).map(Self::Rules),
+            (Self::Addresses(set), PackedDelta::Addresses(delta)) => set.apply_packed_delta(delta).map(Self::Addresses),
+            _ => None,
+        }
     }
 
     /// Returns `false`, and changes nothing, if `delta` does not fit.

@@ -247,7 +247,7 @@ fn estimate_entry_bytes(key: &BodyKey, message: &Encoded) -> usize {
     map_bytes + key.id.count_id_bytes() + message.len() + ALLOCATION_OVERHEAD_BYTES
 }
 
-/// Returns whether an encoded [`RelayToAgent::Body`] has content, without decoding that.
+/// Returns whether an encoded body or delta has content, without decoding that.
 pub fn is_body_found(encoded: &[u8]) -> bool {
     epochwall_encoding::decode_prefix::<(u32, BodyKey, Option<()>)>(encoded)
         .is_ok_and(|((_, _, content), _)| content.is_some())

@@ -41,7 +41,7 @@ pub enum Edit {
     PatchAndRebuild,
     /// As a delta that needs an index build.
     Build,
-    /// As a whole policy, because the delta is too large for the ordered stream.
+    /// As a fetched body or delta, because the delta is too large for the ordered stream.
     Fetch,
 }
 
@@ -56,8 +56,12 @@ fn build_rules(prefix: &str, rule_count: u32) -> RuleSet {
 
 /// The rules differ for each `serial`.
 pub fn put_policy(id: &str, edit: Edit, serial: u64) -> Command {
-    static LARGE_SETS: LazyLock<[RuleSet; 2]> =
-        LazyLock::new(|| ["a", "b"].map(|text| build_rules(text, LARGE_RULE_COUNT.az::<u32>())));
+    // The delta between the two is too large for an effect, and half as large as either.
+    static LARGE_SETS: LazyLock<[RuleSet; 2]> = LazyLock::new(|| {
+        let build_half = |prefix| build_rules(prefix, LARGE_RULE_COUNT.div_ceil(2).az::<u32>());
+        let patch = RulePatch { add: build_half("c"), remove: Vec::new() };
+        ["a", "b"].map(|prefix| build_half(prefix).apply_patch(&patch).expect("the halves have distinct ids"))
+    });
     let build_marker = |rule_count| build_rules(&format!("r{serial}"), rule_count);
     let rules = match edit {
         Edit::Patch => build_marker(1),

@@ -32,6 +32,8 @@ const SCATTERED_EDIT_LIMIT: usize = ENTRY_WORK_LIMIT / (1 + SEEK_WORK);
 const SKIPPED_RULES_PER_WORK: usize = 4;
 /// One entry removes or adds this many prefixes in the order of the set.
 const CHUNK_ADDRESS_COUNT: usize = 4096;
+/// An edited prefix costs as much as copying this many members that lie between two edits.
+const ADDRESS_EDIT_WORK: usize = 40;
 /// One entry removes or adds this many prefixes wherever they are.
 const SCATTERED_ADDRESS_LIMIT: usize = 512;
 
@@ -145,7 +147,8 @@ impl Uploadable for AddressSet {
     fn plan_chunks(&self, delta: &AddressDelta, new: &Self) -> Vec<UploadChunk> {
         // The fewer members lie between the edits, the more of them share the nodes that they copy.
         let get_length = |edits: &[_], set: &Self| {
-            (CHUNK_ADDRESS_COUNT * edits.len() / set.len().max(1)).clamp(SCATTERED_ADDRESS_LIMIT, CHUNK_ADDRESS_COUNT)
+            let edit_work = ADDRESS_EDIT_WORK + set.len().saturating_sub(edits.len()) / edits.len().max(1);
+            (CHUNK_ADDRESS_COUNT * ADDRESS_EDIT_WORK / edit_work).max(SCATTERED_ADDRESS_LIMIT)
         };
         let removals = delta.removed.chunks(get_length(&delta.removed, self));
         let additions = delta.added.chunks(get_length(&delta.added, new));

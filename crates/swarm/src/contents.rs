@@ -1,16 +1,20 @@
 //! The process's one copy of each policy, set and group.
 //!
-//! Each body is decoded once and each edit applied once, here. A host's state machine follows the same versions with empty
-//! content and empty edits, because a copy for each host would exceed the machine's memory.
+//! Each body is decoded once and each edit applied once, here. A host's state machine follows the same versions with
+//! placeholder content and empty edits, because a copy for each host would exceed the machine's memory.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use az::Az;
 
+use epochwall_agent_core::MIN_DELTA_BASE_ITEMS;
 use epochwall_encoding::{Encoded, Extension};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, AddressSet, Direction, Rule, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{Body, BodyKey, ContentSource, Effect, EffectKind, RelayToAgent, RuleChanges};
@@ -18,6 +22,9 @@ use epochwall_transport::decode;
 use parking_lot::{Mutex, MutexGuard};
 
 const PARTITION_COUNT: usize = 256;
+/// A rule takes about this many bytes of a body, and a prefix about this many.
+const RULE_BYTES: usize = 24;
+const PREFIX_BYTES: usize = 3;
 
 struct SharedContent {
     /// The newest version that a body or an edit has led to.
@@ -56,13 +63,21 @@ impl SharedContents {
         eprintln!("error: version {version} of {id} contradicts the earlier bodies and edits");
     }
 
-    /// Takes an encoded body that has content. Returns equal bytes, which share their memory with any earlier copy.
+    /// Takes an encoded body or delta that has content. Returns equal bytes, which share their memory with any earlier copy.
     pub fn add_body(&self, id: &DependencyId, message: Encoded) -> Encoded {
         let mut partition = self.lock_partition(id);
         if let Some(shared) = partition.get(id).filter(|shared| shared.message == message) {
             return shared.message.clone();
         }
-        let Ok(RelayToAgent::Body(Body { rules: Some((version, content)), .. })) = decode(&message) else {
+        let body = match decode(&message) {
+            Ok(RelayToAgent::Body(body)) => body.rules,
+            Ok(RelayToAgent::Delta(Body { key, rules: Some((base, delta)), .. })) => {
+                let Some(shared) = partition.get(id).filter(|shared| shared.version == base) else { return message };
+                shared.content.apply_packed_delta(&delta).map(|content| (key.revision, content))
+            }
+            _ => None,
+        };
+        let Some((version, content)) = body else {
             self.record_mismatch(id, Revision::ZERO);
             return message;
         };
@@ -78,12 +93,23 @@ impl SharedContents {
     pub fn take_edits(&self, effect: &mut Effect) {
         let Some(changes) = get_rule_changes(effect) else { return };
         for announcement in &mut changes.dependencies {
+            if let ContentSource::Prepared(prepared_at) = announcement.source {
+                self.commit_prepared_body(&announcement.body, prepared_at);
+            }
             let ContentSource::Edit(edit) = &mut announcement.source else { continue };
             self.apply_edit(&announcement.body.id, edit);
             match &mut Arc::make_mut(edit).delta {
                 Delta::Rules(delta) => *delta = Default::default(),
                 Delta::Addresses(delta) => *delta = Default::default(),
             }
+        }
+    }
+
+    fn commit_prepared_body(&self, key: &BodyKey, prepared_at: Revision) {
+        if let Some(shared) =
+            self.lock_partition(&key.id).get_mut(&key.id).filter(|shared| shared.version == prepared_at)
+        {
+            shared.version = key.revision;
         }
     }
 
@@ -105,19 +131,35 @@ pub(crate) fn get_rule_changes(effect: &mut Effect) -> Option<&mut RuleChanges> 
     }
 }
 
-/// Decodes the key and the version of an encoded [`RelayToAgent::Body`], and gives the result empty content.
-pub(crate) fn decode_empty_body(message: &[u8]) -> Option<Body> {
-    let ((_, key, version), _) = epochwall_encoding::decode_prefix::<(u32, BodyKey, Option<Revision>)>(message).ok()?;
+/// Decodes the key and the version of an encoded body or delta, and returns a body with placeholder content. That is empty,
+/// unless the real content is large enough for a host to ask for its next version as a delta.
+pub(crate) fn decode_placeholder_body(message: &[u8]) -> Option<Body> {
+    static RULES: LazyLock<RuleSet> = LazyLock::new(|| {
+        let parse_id = |index: usize| index.to_string().parse().expect("a number is a valid id");
+        let create_rule = |index| Rule::new(parse_id(index), 0, Direction::Ingress, Action::Deny);
+        RuleSet::from_rules((0..MIN_DELTA_BASE_ITEMS).map(create_rule).collect()).expect("the ids are distinct")
+    });
+    static ADDRESSES: LazyLock<AddressSet> = LazyLock::new(|| {
+        let create_prefix = |index: usize| IpNet::V4(Ipv4Addr::from_bits(index.az::<u32>()).into());
+        AddressSet::from_iter((0..MIN_DELTA_BASE_ITEMS).map(create_prefix)).with_host_tables()
+    });
+    let ((_, key, revision), _) =
+        epochwall_encoding::decode_prefix::<(u32, BodyKey, Option<Revision>)>(message).ok()?;
+    // A delta has the revision of its base, and a body that of its key or a later one.
+    let is_large = |item_bytes| revision < Some(key.revision) || message.len() >= MIN_DELTA_BASE_ITEMS * item_bytes;
     let content = match key.id {
+        DependencyId::Policy(_) if is_large(RULE_BYTES) => Content::Rules(RULES.clone()),
         DependencyId::Policy(_) => Content::Rules(Default::default()),
+        _ if is_large(PREFIX_BYTES) => Content::Addresses(ADDRESSES.clone()),
         _ => Content::Addresses(Default::default()),
     };
-    Some(Body { key, rules: version.map(|version| (version, content)), revocations: Extension::NONE })
+    let rules = revision.map(|revision| (revision.max(key.revision), content));
+    Some(Body { key, rules, revocations: Extension::NONE })
 }
 
 #[cfg(test)]
 mod tests {
-    use epochwall_policy::{AddressDelta, AddressSet};
+    use epochwall_policy::AddressDelta;
     use epochwall_transport::encode;
 
     use super::*;
@@ -133,7 +175,7 @@ mod tests {
         };
         let first_message = contents.add_body(&id, encode_body(Revision(5), 1));
         assert_eq!(contents.add_body(&id, encode_body(Revision(5), 1)).as_ptr(), first_message.as_ptr());
-        let empty_body = decode_empty_body(&first_message).unwrap();
+        let empty_body = decode_placeholder_body(&first_message).unwrap();
         assert_eq!(empty_body.rules, Some((Revision(5), Content::Addresses(AddressSet::default()))));
 
         let delta = Delta::Addresses(AddressDelta { added: vec![prefixes[1]], removed: Vec::new() });
@@ -141,6 +183,29 @@ mod tests {
         contents.add_body(&id, encode_body(Revision(7), 2));
         assert_eq!(contents.count_mismatches(), 0);
         contents.add_body(&id, encode_body(Revision(7), 1));
+        assert_eq!(contents.count_mismatches(), 1);
+    }
+
+    #[test]
+    fn a_delta_leads_to_the_version_that_commits_it() {
+        let (contents, id) = (SharedContents::default(), DependencyId::Set("peers".parse().unwrap()));
+        let prefixes = ["192.0.2.1/32", "192.0.2.2/32"].map(|text| text.parse().unwrap());
+        let [base, next] = [1, 2].map(|count| Content::Addresses(AddressSet::from_prefixes(&prefixes[..count])));
+        let create_key = |revision| BodyKey { id: id.clone(), revision: Revision(revision), token: [0; 16] };
+        let encode_body = |revision, content: &Content| {
+            let rules = Some((Revision(revision), content.clone()));
+            encode(&RelayToAgent::Body(Body { key: create_key(revision), rules, revocations: Extension::NONE }))
+        };
+        contents.add_body(&id, encode_body(5, &base));
+        let rules = base.pack_delta(&next).map(|delta| (Revision(5), delta));
+        let delta = encode(&RelayToAgent::Delta(Body { key: create_key(8), rules, revocations: Extension::NONE }));
+        let (version, content) = decode_placeholder_body(&contents.add_body(&id, delta)).unwrap().rules.unwrap();
+        assert_eq!((version, content.count_items()), (Revision(8), MIN_DELTA_BASE_ITEMS));
+
+        contents.commit_prepared_body(&create_key(9), Revision(8));
+        contents.add_body(&id, encode_body(9, &next));
+        assert_eq!(contents.count_mismatches(), 0);
+        contents.add_body(&id, encode_body(9, &base));
         assert_eq!(contents.count_mismatches(), 1);
     }
 }

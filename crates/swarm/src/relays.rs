@@ -16,7 +16,7 @@ use epochwall_transport::{Backoff, Endpoint, ExpectedPeer, Link, Role, Sender, T
 use tokio::time::timeout;
 
 use crate::Swarm;
-use crate::contents::decode_empty_body;
+use crate::contents::decode_placeholder_body;
 use crate::worker::{Event, TURN_DURATION, Worker};
 
 /// A relay's ids for its links to store nodes start here. Those of its links to hosts are from [`to_relay_link`].
@@ -162,7 +162,7 @@ impl Worker {
             RelayAction::SendBodyToAgent(link, encoded) => {
                 self.statistics.counters.bodies += 1;
                 self.statistics.counters.body_bytes += encoded.len() as u64;
-                if let Some(body) = decode_empty_body(&encoded) {
+                if let Some(body) = decode_placeholder_body(&encoded) {
                     self.send_to_host(to_host_link(link), RelayToAgent::Body(body), now);
                 }
             }

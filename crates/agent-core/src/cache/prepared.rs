@@ -38,6 +38,11 @@ impl<I: RuleIndex> DependencyCache<I> {
         true
     }
 
+    /// Returns the version of [`Self::get_content`].
+    pub fn get_content_version(&self, id: &DependencyId) -> Revision {
+        self.entries.get(id).map_or(Revision::ZERO, |entry| entry.get_reachable_version())
+    }
+
     /// Whether the body is on its way to being indexed. One that has no room is not, because only a commit makes room.
     pub fn is_preparing(&self, id: &DependencyId, key: Revision) -> bool {
         self.prepared.get(&(id.clone(), key)).is_some_and(|body| {

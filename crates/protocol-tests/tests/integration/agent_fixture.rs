@@ -380,6 +380,7 @@ impl AgentFixture {
                     self.agent.handle_timeout(self.now);
                 }
                 AgentAction::RecordLoss(vm) => drop(self.losses.insert(vm)),
+                AgentAction::ApplyDelta(job) => self.agent.handle_delta_applied(job.run(), self.now),
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
                 AgentAction::SetGates { gates, .. } => {
                     for (vm, gate) in gates {

@@ -5,6 +5,7 @@ mod agent_fixture;
 mod batches;
 mod changes;
 mod claimed_releases;
+mod deltas;
 mod fetches;
 mod fixture;
 mod formats;

@@ -193,10 +193,17 @@ fn agent_service_matches_the_golden_file() {
         }),
         RelayToAgent::Pong,
         RelayToAgent::AvoidRelay("relay:1".into()),
+        RelayToAgent::Delta(Body {
+            key: create_key(POLICY, Revision(37)),
+            rules: None,
+            revocations: Default::default(),
+        }),
     ];
+    // Release 0.3 lacks the last variant, and is never sent it.
+    let unreleased_reply = encode_message(replies.last().unwrap());
     let encodings = [
         encode_variants(&requests),
-        encode_variants(&replies),
+        encode_variants(&replies).strip_suffix(&unreleased_reply[..]).unwrap().to_vec(),
         encode_variants(&list_effect_kinds()),
         encode_variants(&list_policy_sources()),
         encode_variants(&GRANT_STATES),

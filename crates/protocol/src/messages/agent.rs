@@ -8,6 +8,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
+use crate::content::PackedDelta;
 use crate::feature_level::AgentLevel;
 use crate::lineage::{EraField, Position};
 use crate::messages::{HandoffResult, SessionRequest, WitnessView};
@@ -53,6 +54,9 @@ pub enum RelayToAgent {
     /// The relay with this address has not been answering the leader, so bodies are better fetched from another.
     /// A relay without a leader also answers `Open` with its own address.
     AvoidRelay(String),
+    /// Answers a [delta key](BodyKey::derive_delta_key), unless the whole body is hardly larger. Release 0.3 asks for none. The
+    /// revision is that of the base.
+    Delta(Body<PackedDelta>),
 }
 
 /// Returns an encoded [`RelayToAgent::Body`] without content.

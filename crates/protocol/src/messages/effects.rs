@@ -198,13 +198,22 @@ pub struct BodyKey {
     pub token: [u8; 16],
 }
 
+impl BodyKey {
+    /// Returns the key that asks for this body as a delta from that of `base`, an earlier key of the same dependency.
+    ///
+    /// A delta reveals parts of both bodies, so its token needs both of theirs. To a relay it is a key like any other.
+    pub fn derive_delta_key(&self, base: &Self) -> Self {
+        Self { token: std::array::from_fn(|index| self.token[index] ^ base.token[index]), ..self.clone() }
+    }
+}
+
 /// The answer to a fetch. It travels apart from the effects, so that a large policy delays no other change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Body {
+pub struct Body<C = Content> {
     pub key: BodyKey,
     /// The content and its revision, which is later than the key's if that version is no longer retained. `None` if
     /// the store node has neither.
-    pub rules: Option<(Revision, Content)>,
+    pub rules: Option<(Revision, C)>,
     /// Of the current version. Without it, nothing is known through the revision of `rules`.
     pub revocations: Extension<VersionedRecord, { tags::BODY_RECORD }>,
 }

@@ -281,6 +281,12 @@ impl Cluster {
                 self.schedule(node, delay, Input::IndexBuilt(build, rules));
             }
             AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
+            AgentAction::ApplyDelta(job) => {
+                let (body, delay) = (job.run(), self.config.build_duration + self.generate_latency());
+                assert!(body.rules.is_some(), "the delta of {:?} does not fit the host's base", body.key);
+                self.count("applied deltas");
+                self.schedule(node, delay, Input::DeltaApplied(Box::new(body)));
+            }
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::RecordLoss(vm) => self.get_agent_node(node).table_losses.push(vm),
             AgentAction::MarkOutdated { vm, .. } => self.get_agent_node(node).outdated_tables.push(vm),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use az::{Az, SaturatingAs};
 use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::messages::Body;
 use epochwall_protocol::{Epoch, LinkId, Time};
 use epochwall_state::command::Request;
 use rand::Rng;
@@ -48,6 +49,7 @@ pub(super) enum Input {
     Apply,
     ResumeShards,
     IndexBuilt(u64, RuleSet),
+    DeltaApplied(Box<Body>),
     PeerContacted(Id, Epoch),
 }
 
@@ -111,6 +113,7 @@ impl Cluster {
             Input::Apply => self.apply_entries(node),
             Input::ResumeShards => self.drive_store(node, |_, _| {}),
             Input::IndexBuilt(build, rules) => self.finish_build(node, build, rules),
+            Input::DeltaApplied(body) => self.drive_agent(node, |agent, now| agent.handle_delta_applied(*body, now)),
             Input::PeerContacted(vm, epoch) => {
                 self.drive_agent(node, |agent, now| agent.handle_peer_contacted(&vm, epoch, now));
             }

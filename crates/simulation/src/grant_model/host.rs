@@ -148,7 +148,9 @@ impl Host {
             }
             AgentAction::StoreSecrets(secrets) => self.secrets = secrets,
             AgentAction::BuildIndex { build, rules, .. } => self.builds.push_back((build, rules)),
-            AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
+            AgentAction::ApplyEdits(_) | AgentAction::ApplyDelta(_) => {
+                unreachable!("no policy of the model is large enough for a job")
+            }
             AgentAction::CreateTable(vm) => drop(oracle.get_tables(self.index).insert(vm, Default::default())),
             AgentAction::DropTable(vm) => drop(oracle.get_tables(self.index).remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {

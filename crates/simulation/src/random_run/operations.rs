@@ -9,7 +9,7 @@ use strum::VariantArray;
 
 use super::{Run, choose};
 use crate::cluster::Author;
-use crate::workload::{Edit, add_rule, load_bulk, parse_id, put_policy, put_vm};
+use crate::workload::{Edit, LARGE_RULE_COUNT, add_rule, load_bulk, parse_id, put_policy, put_vm};
 
 pub(super) const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
 pub(super) const VMS: [&str; 3] = ["vm-0", "vm-1", "vm-2"];
@@ -64,6 +64,11 @@ impl Run {
         }
         let edits = [(Edit::Patch, 8), (Edit::PatchAndRebuild, 6), (Edit::Build, 12), (Edit::Fetch, 1)];
         let edit = edits.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0;
+        // Hosts ask for a delta only from a large version.
+        let current = self.cluster.get_state().policies.get(policy);
+        let is_large = current.is_some_and(|current| current.content.len() >= LARGE_RULE_COUNT);
+        let (edit, random) =
+            (if is_large && edit == Edit::Build { Edit::Fetch } else { edit }, &mut self.cluster.random);
         let policy_count = random.random_range(0..3);
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };

@@ -1,5 +1,6 @@
 //! The paths from the leader to a host: two relays, retransmission, whole states and rule bodies.
 
+mod deltas;
 mod sets;
 
 use std::time::Duration;

@@ -12,6 +12,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "address set writes",
         "admitted handoffs",
         "aggregated confirmations",
+        "applied deltas",
         "batched writes",
         "bodies from followers",
         "committed uploads",
