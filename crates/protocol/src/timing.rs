@@ -43,16 +43,12 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// The same while the relay has yet to send a wide change to some of its hosts.
 pub const WIDE_REPORT_HOLD_LIMIT: Duration = Duration::from_millis(25);
-/// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.
+/// Allows the leader to send 20,000 messages per second. More load makes them larger.
 pub const LEADER_MESSAGE_COST: Duration = Duration::from_micros(50);
 pub const LEADER_MESSAGE_BURST: Duration = Duration::from_millis(20);
-/// Allows a relay about 17,000 updates of narrow changes per second. More load makes them larger.
-pub const UPDATE_COST: Duration = Duration::from_micros(60);
-pub const UPDATE_BURST: Duration = Duration::from_millis(20);
-/// A relay with more hosts may send more, so that it can update each of them within this time.
-pub const UPDATE_ROUND_LIMIT: Duration = Duration::from_millis(30);
-/// A relay that has reached that rate pauses for this long, so that it resumes with many updates instead of one.
-pub const UPDATE_PAUSE: Duration = Duration::from_millis(1);
+/// Allows all relays together 10,000 messages per second to the leader, besides one for each delivery of effects.
+pub const RELAY_BATCH_COST: Duration = Duration::from_micros(100);
+pub const RELAY_BATCH_BURST: Duration = Duration::from_millis(20);
 /// A proposal that has had no effect after this long is made again.
 pub const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A preparation stops waiting for a host that has not received it within this time.
@@ -104,5 +100,3 @@ const _: () = assert!(is_shorter(RELAY_STALL_TIMEOUT, RELAY_DISCONNECT_TIMEOUT))
 const _: () = assert!(is_shorter(STORE_LINK_TIMEOUT, RELAY_REMOVAL_TIMEOUT));
 // A held report must not cause a hedge.
 const _: () = assert!(is_shorter(REPORT_HOLD_LIMIT, *HEDGE_DELAY_RANGE.start()));
-// An update that waits for its turn, behind one that is unanswered, must not cause a hedge.
-const _: () = assert!(is_shorter(UPDATE_ROUND_LIMIT.saturating_mul(2), *HEDGE_DELAY_RANGE.end()));

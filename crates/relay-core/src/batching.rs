@@ -1,4 +1,7 @@
 //! Gathers what the hosts tell the leader into few messages.
+//!
+//! A relay may answer each of the leader's deliveries at once, so the leader sets the rate of reports by that of its own
+//! messages. Further batches share a fixed budget.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,13 +9,15 @@ use std::time::Duration;
 use az::Az;
 use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::{AbandonedSession, Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
-use epochwall_protocol::timing::{
-    LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, SESSION_REPEAT_BURST, SESSION_REPEAT_COST,
-};
+use epochwall_protocol::timing::{RELAY_BATCH_BURST, RELAY_BATCH_COST, SESSION_REPEAT_BURST, SESSION_REPEAT_COST};
 use epochwall_protocol::{Revision, Time};
 
 /// A confirmation joins one of this many latest groups, or starts its own.
 const GROUP_SEARCH_LIMIT: usize = 8;
+/// Bounds the burst of batches after deliveries that had few answers.
+const CREDIT_LIMIT: u32 = 4;
+/// The last credit is kept for this long while hosts are still answering, because their reports would wait for the budget.
+const LAST_CREDIT_DELAY: Duration = Duration::from_micros(500);
 
 /// Lasts for one leader.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +28,8 @@ pub(super) struct ReportBatcher {
     /// When the report behind each of `batch.timings` was read.
     answer_times: Vec<Time>,
     budget: RateLimiter,
+    /// The number of deliveries that no batch has answered.
+    credit_count: u32,
     /// The number of relays that shared the leader at the last batch.
     relay_count: u32,
     /// The nonce of each host's last request for a session.
@@ -84,15 +91,32 @@ impl ReportBatcher {
         self.answer_times.resize(self.batch.timings.len(), now);
     }
 
-    pub fn get_next_deadline(&self) -> Option<Time> {
-        self.due_at.map(|due_at| due_at.max(self.budget.get_available_time(LEADER_MESSAGE_BURST)))
+    /// Call this for each message with effects.
+    pub fn add_credit(&mut self) {
+        self.credit_count = CREDIT_LIMIT.min(self.credit_count + 1);
+    }
+
+    /// `expects_reports` tells whether hosts have yet to answer a narrow change.
+    pub fn get_next_deadline(&self, expects_reports: bool) -> Option<Time> {
+        let due_at = self.due_at?;
+        let budget_at = due_at.max(self.budget.get_available_time(RELAY_BATCH_BURST));
+        Some(match self.credit_count {
+            0 => budget_at,
+            1 if expects_reports => budget_at.min(due_at + LAST_CREDIT_DELAY),
+            _ => due_at,
+        })
     }
 
     /// `relay_count` relays share the leader. Under overload, their batches wait and grow.
-    pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
-        self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
-        self.relay_count = relay_count.az::<u32>();
-        self.budget.charge(LEADER_MESSAGE_COST * self.relay_count, now);
+    pub fn take_due_batch(&mut self, relay_count: usize, expects_reports: bool, now: Time) -> Option<HostBatch> {
+        self.get_next_deadline(expects_reports).filter(|&deadline| now >= deadline)?;
+        (self.due_at, self.relay_count) = (None, relay_count.az::<u32>());
+        let keeps_credit =
+            self.credit_count == 1 && expects_reports && self.budget.is_available(RELAY_BATCH_BURST, now);
+        match self.credit_count.checked_sub(1).filter(|_| !keeps_credit) {
+            Some(credit_count) => self.credit_count = credit_count,
+            None => self.budget.charge(RELAY_BATCH_COST * self.relay_count, now),
+        }
         for ((_, timing), answered_at) in self.batch.timings.iter_mut().zip(self.answer_times.drain(..)) {
             timing.batch_us = to_microseconds(now.saturating_sub(answered_at));
         }
@@ -140,7 +164,7 @@ mod tests {
                 batcher.add_event(slot, create_notice(Revision(5)), Duration::ZERO, now);
                 batcher.add_event(slot, HostEvent::Open(request.clone()), Duration::ZERO, now);
             }
-            let events = batcher.take_due_batch(4, now).unwrap().events;
+            let events = batcher.take_due_batch(4, false, now).unwrap().events;
             assert_eq!(events.len(), 2 * expected_count, "round {round}");
             for pair in events.chunks(2) {
                 assert!(
@@ -151,12 +175,29 @@ mod tests {
     }
 
     #[test]
+    fn each_delivery_allows_one_batch_beyond_the_budget() {
+        let (mut batcher, now) = (ReportBatcher::default(), Time::from_secs(1));
+        let send_batch = |batcher: &mut ReportBatcher, expects_reports| {
+            batcher.add_confirmation(0, Revision(1), Duration::ZERO, now);
+            batcher.take_due_batch(150, expects_reports, now).is_some()
+        };
+        assert_eq!((0..100).filter(|_| send_batch(&mut batcher, false)).count(), 2, "the burst of the budget");
+        for (delivery_count, expected_count) in [(1, 1), (3, 3), (100, CREDIT_LIMIT as usize)] {
+            (0..delivery_count).for_each(|_| batcher.add_credit());
+            assert_eq!((0..100).filter(|_| send_batch(&mut batcher, false)).count(), expected_count);
+        }
+        batcher.add_credit();
+        assert!(!send_batch(&mut batcher, true));
+        assert_eq!(batcher.get_next_deadline(true), Some(now + LAST_CREDIT_DELAY));
+    }
+
+    #[test]
     fn a_new_notice_does_not_wait_for_a_request() {
         let mut batcher = ReportBatcher::default();
         for revision in [9, 9, 5] {
             batcher.add_event(0, create_notice(Revision(revision)), Duration::ZERO, Time::ZERO);
         }
-        let events = batcher.take_due_batch(1, Time::ZERO).unwrap().events;
+        let events = batcher.take_due_batch(1, false, Time::ZERO).unwrap().events;
         let [(0, HostEvent::Abandoned(first)), (0, HostEvent::Abandoned(second))] = &events[..] else {
             panic!("{events:?}")
         };

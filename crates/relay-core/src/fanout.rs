@@ -1,22 +1,23 @@
 //! Queues effects for each agent's link, and decides which link gets its update next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use epochwall_pacing::RateLimiter;
+use az::SaturatingAs;
 use epochwall_protocol::messages::{ChainedEffect, Delivery, EffectKind, RelayTiming, Report, Slot};
-use epochwall_protocol::timing::{
-    REPORT_HOLD_LIMIT, UPDATE_BURST, UPDATE_COST, UPDATE_PAUSE, UPDATE_ROUND_LIMIT, WIDE_REPORT_HOLD_LIMIT,
-};
+use epochwall_protocol::timing::{REPORT_HOLD_LIMIT, WIDE_REPORT_HOLD_LIMIT};
 use epochwall_protocol::{LinkId, Revision, Time};
 use smallvec::SmallVec;
 
 use super::batching::to_microseconds;
-use super::pacing::Pacer;
+use super::pacing::{Pacer, UpdateClass, UpdateTicket};
 use super::transfers::PathState;
 
 /// An effect for this many of the relay's hosts is paced.
 const PACED_HOST_COUNT: usize = 64;
+/// A paced effect goes before one that arrived earlier by less than this for each further host of that one.
+const PRECEDENCE_PER_HOST: Duration = Duration::from_micros(50);
 /// While the pacing window has room, one update in this many is a paced one, so that narrower changes cannot starve them.
 const PACED_UPDATE_PERIOD: u64 = 4;
 /// A link with this many unanswered updates gathers its effects, so that a slow host costs few writes.
@@ -26,20 +27,47 @@ const QUEUED_EFFECT_LIMIT: usize = 256;
 /// Only a queue of one effect is larger.
 const QUEUED_EFFECT_LIMIT_BYTES: usize = 16 << 20;
 
-/// Also an index of [`Fanout::queues`].
+/// Most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
     Urgent,
-    Paced,
+    Paced { due_at: Time },
+}
+
+/// The links that have an update to send. A link whose priority has changed leaves a stale entry behind.
+#[derive(Clone, Debug, Default)]
+struct LinkQueues {
+    urgent: VecDeque<(Priority, Slot, LinkId)>,
+    paced: BinaryHeap<Reverse<(Priority, Slot, LinkId)>>,
+}
+
+impl LinkQueues {
+    fn push_link(&mut self, priority: Priority, slot: Slot, link: LinkId) {
+        match priority {
+            Priority::Urgent => self.urgent.push_back((priority, slot, link)),
+            Priority::Paced { .. } => self.paced.push(Reverse((priority, slot, link))),
+        }
+    }
+
+    fn pop_link(&mut self, class: UpdateClass) -> Option<(Priority, Slot, LinkId)> {
+        match class {
+            UpdateClass::Urgent => self.urgent.pop_front(),
+            UpdateClass::Paced => self.paced.pop().map(|Reverse(entry)| entry),
+        }
+    }
+
+    fn count_links(&self, class: UpdateClass) -> usize {
+        match class {
+            UpdateClass::Urgent => self.urgent.len(),
+            UpdateClass::Paced => self.paced.len(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 struct SentUpdate {
     revisions: SmallVec<[Revision; 2]>,
-    sent_at: Time,
-    priority: Priority,
-    /// No paced update was ahead of it.
-    is_round_trip_sample: bool,
+    ticket: UpdateTicket,
 }
 
 #[derive(Clone, Debug)]
@@ -96,17 +124,12 @@ impl OutstandingCounts {
 pub(super) struct Fanout {
     /// The links of each slot, oldest first. There are several only while two processes claim the host.
     slots: Vec<Vec<AgentLink>>,
-    /// A link whose priority has changed leaves a stale entry behind.
-    queues: [VecDeque<(Slot, LinkId)>; 2],
+    queues: LinkQueues,
     outstanding: OutstandingCounts,
     /// The numbers of secondary and of primary links.
     subscriber_counts: [usize; 2],
     update_count: u64,
     pacer: Pacer,
-    /// Limits urgent updates. Each wakes an agent, so under load fewer and larger ones cost the hosts less.
-    budget: RateLimiter,
-    /// Set while all updates wait for the budget.
-    resume_at: Option<Time>,
 }
 
 impl Fanout {
@@ -131,7 +154,7 @@ impl Fanout {
             if let Some(is_primary) = link.is_primary {
                 self.subscriber_counts[usize::from(is_primary)] -= 1;
             }
-            self.pacer.remove_update(id);
+            link.in_flight.iter().for_each(|update| self.pacer.remove_update(update.ticket));
             let sent = link.in_flight.into_iter().flat_map(|update| update.revisions);
             for revision in link.effects.iter().map(|chained| chained.effect.revision).chain(sent) {
                 self.outstanding.count_down(revision);
@@ -178,6 +201,10 @@ impl Fanout {
     pub fn add_delivery(&mut self, Delivery { effect, targets }: Delivery, now: Time) {
         let is_wide = targets.len() >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
         let size_bytes = effect.estimate_size_bytes();
+        // A whole state is for one host, and no change's other hosts wait for it.
+        let host_count = if targets.len() >= PACED_HOST_COUNT { targets.len() } else { self.slots.len() };
+        let due_at = now + PRECEDENCE_PER_HOST * host_count.saturating_as::<u32>();
+        self.pacer.expire_updates(now);
         for (slot, distance) in targets {
             let links = self.slots.get_mut(slot as usize).into_iter().flatten();
             for link in links.filter(|link| link.is_primary.is_some()) {
@@ -198,12 +225,12 @@ impl Fanout {
                 self.outstanding.count_up(effect.revision, now);
                 // A cutover waits for its target to have every change that its source has.
                 let has_migration = link.report.as_ref().is_some_and(|report| !report.statuses.is_empty());
-                let priority = if is_wide && !has_migration { Priority::Paced } else { Priority::Urgent };
+                let priority = if is_wide && !has_migration { Priority::Paced { due_at } } else { Priority::Urgent };
                 let previous_priority = link.get_due_priority();
                 link.priority = Some(link.priority.map_or(priority, |other| other.min(priority)));
                 if let Some(priority) = link.get_due_priority().filter(|&priority| Some(priority) != previous_priority)
                 {
-                    self.queues[priority as usize].push_back((slot, link.id));
+                    self.queues.push_link(priority, slot, link.id);
                 }
             }
         }
@@ -212,42 +239,39 @@ impl Fanout {
     pub fn get_path_state(&self) -> PathState {
         PathState {
             idle_round_trip: self.pacer.get_idle_round_trip(),
-            has_paced_updates: !self.queues[Priority::Paced as usize].is_empty(),
+            has_paced_updates: !self.queues.paced.is_empty(),
         }
     }
 
     pub fn count_queued(&self) -> usize {
-        let [urgent, paced] = &self.queues;
-        if self.resume_at.is_some() { 0 } else { urgent.len() + paced.len().min(self.pacer.get_capacity()) }
+        UpdateClass::ALL
+            .into_iter()
+            .map(|class| self.queues.count_links(class).min(self.pacer.get_capacity(class)))
+            .sum()
+    }
+
+    /// Returns whether a host has yet to answer a narrow change.
+    pub fn has_urgent_updates(&self) -> bool {
+        self.queues.urgent.len() + self.pacer.count_in_flight(UpdateClass::Urgent) > 0
     }
 
     pub fn take_update(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>)> {
-        let priorities: &[Priority] = match self.pacer.get_capacity() {
-            _ if self.resume_at.is_some() => &[],
-            0 => &[Priority::Urgent],
-            _ if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) => &[Priority::Paced, Priority::Urgent],
-            _ => &[Priority::Urgent, Priority::Paced],
-        };
-        for &priority in priorities {
-            while let Some((slot, id)) = self.queues[priority as usize].pop_front() {
+        let mut classes = UpdateClass::ALL;
+        if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) {
+            classes.reverse();
+        }
+        for class in classes {
+            while self.pacer.get_capacity(class) > 0
+                && let Some((priority, slot, id)) = self.queues.pop_link(class)
+            {
                 let link =
                     find_link(&mut self.slots, slot, id).filter(|link| link.get_due_priority() == Some(priority));
                 let Some(link) = link else { continue };
                 link.priority = None;
                 link.in_flight.push_back(SentUpdate {
                     revisions: link.effects.iter().map(|chained| chained.effect.revision).collect(),
-                    sent_at: now,
-                    priority,
-                    is_round_trip_sample: self.pacer.is_idle(),
+                    ticket: self.pacer.add_update(class, now),
                 });
-                if priority == Priority::Paced {
-                    self.pacer.add_update(id, now);
-                } else {
-                    let host_count =
-                        u32::try_from(self.subscriber_counts[usize::from(true)]).unwrap_or(u32::MAX).max(1);
-                    self.budget.charge(UPDATE_COST.min(UPDATE_ROUND_LIMIT / host_count), now);
-                    self.resume_at = (!self.budget.is_available(UPDATE_BURST, now)).then_some(now + UPDATE_PAUSE);
-                }
                 self.update_count += 1;
                 return Some((id, std::mem::take(&mut link.effects)));
             }
@@ -261,43 +285,39 @@ impl Fanout {
         let Some(link) = find_link(&mut self.slots, slot, id) else { return answer };
         let previous_priority = link.get_due_priority();
         let mut hold_limit = None;
-        while let Some(update) = link.in_flight.pop_front_if(|_| link.answered_count < update_count) {
+        while let Some(SentUpdate { revisions, ticket }) =
+            link.in_flight.pop_front_if(|_| link.answered_count < update_count)
+        {
             link.answered_count += 1;
-            let round_trip = now.saturating_sub(update.sent_at);
-            if update.priority == Priority::Paced {
-                self.pacer.remove_update(id);
-                self.pacer.record_paced_round_trip(round_trip);
-            }
-            if update.is_round_trip_sample {
-                self.pacer.record_idle_round_trip(round_trip);
-            }
-            let is_sending = update.priority == Priority::Paced && !self.queues[Priority::Paced as usize].is_empty();
+            self.pacer.record_answer(ticket, now);
+            let round_trip = now.saturating_sub(ticket.sent_at);
+            let is_sending = ticket.class == UpdateClass::Paced && !self.queues.paced.is_empty();
             let limit = if is_sending { WIDE_REPORT_HOLD_LIMIT } else { REPORT_HOLD_LIMIT };
             hold_limit = Some(hold_limit.map_or(limit, |other| limit.min(other)));
-            for revision in update.revisions {
+            for revision in revisions {
                 let Some(arrived_at) = self.outstanding.count_down(revision) else { continue };
-                let queue_us = to_microseconds(update.sent_at.saturating_sub(arrived_at));
+                let queue_us = to_microseconds(ticket.sent_at.saturating_sub(arrived_at));
                 answer
                     .completed
                     .push((revision, RelayTiming { queue_us, host_us: to_microseconds(round_trip), batch_us: 0 }));
             }
         }
         if let Some(priority) = link.get_due_priority().filter(|_| previous_priority.is_none()) {
-            self.queues[priority as usize].push_back((slot, id));
+            self.queues.push_link(priority, slot, id);
         }
         answer.hold_limit = hold_limit.filter(|_| answer.completed.is_empty()).unwrap_or_default();
         answer
     }
 
-    /// Returns when the paced updates stop waiting for a silent host, or all updates for the budget.
+    /// Returns when queued updates stop waiting for a silent host.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        let expires_at = self.pacer.get_next_deadline().filter(|_| !self.queues[Priority::Paced as usize].is_empty());
-        expires_at.into_iter().chain(self.resume_at).min()
+        let waiting_classes = UpdateClass::ALL.into_iter().filter(|&class| self.queues.count_links(class) > 0);
+        let blocked_classes = waiting_classes.filter(|&class| self.pacer.get_capacity(class) == 0);
+        blocked_classes.filter_map(|class| self.pacer.get_expiry_time(class)).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.pacer.expire_updates(now);
-        self.resume_at.take_if(|resume_at| now >= *resume_at);
     }
 }
 

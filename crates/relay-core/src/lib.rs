@@ -106,7 +106,8 @@ impl Relay {
             return Some(action);
         }
         // Without a leader the batch is dropped. The next leader gets every host's last report.
-        if let Some(batch) = self.batcher.take_due_batch(self.directory.relays.len(), now)
+        if let Some(batch) =
+            self.batcher.take_due_batch(self.directory.relays.len(), self.fanout.has_urgent_updates(), now)
             && let Some(link) = self.stores.get_leader_link()
         {
             return Some(RelayAction::SendToStore(link, RelayToStore::Hosts(batch)));
@@ -146,7 +147,7 @@ impl Relay {
         let (stale_links, directory_at) = &self.stale_links;
         let directory_at = (!stale_links.is_empty()).then_some(*directory_at);
         [
-            self.batcher.get_next_deadline(),
+            self.batcher.get_next_deadline(self.fanout.has_urgent_updates()),
             self.fanout.get_next_deadline(),
             self.bodies.get_next_deadline(),
             directory_at,
@@ -186,6 +187,7 @@ impl Relay {
             StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
             // Effects are committed, whichever leader sent them.
             StoreToRelay::Deliver(deliveries) => {
+                self.batcher.add_credit();
                 for delivery in deliveries {
                     match delivery.effect.get_announced_term() {
                         Some(term) => self.terms.record_notice(delivery.effect, term),

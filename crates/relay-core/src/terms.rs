@@ -28,23 +28,18 @@ impl TermNotices {
     }
 
     /// Puts its era's notice before each run of effects, because an agent may handle a link's updates in any order.
-    pub fn insert_notices(&self, effects: Vec<ChainedEffect>) -> Vec<ChainedEffect> {
-        let mut update = Vec::with_capacity(effects.len() + 1);
-        let mut previous_key = None;
-        for chained in effects {
-            let key = (chained.effect.history, chained.effect.era);
-            if previous_key.replace(key) != Some(key) {
-                let notice = self.0.iter().find(|(other, _)| *other == key);
-                update.extend(
-                    notice.map(|(_, notice)| ChainedEffect { previous: Revision::ZERO, effect: notice.clone() }),
-                );
-            }
+    pub fn insert_notices(&self, mut effects: Vec<ChainedEffect>) -> Vec<ChainedEffect> {
+        let get_key = |chained: &ChainedEffect| (chained.effect.history, chained.effect.era);
+        for index in (0..effects.len()).rev() {
+            let key = get_key(&effects[index]);
             // The notice counts only for a host that is in its era, which a whole state may have brought about just now.
-            if matches!(chained.effect.kind, EffectKind::Host(_)) {
-                previous_key = None;
+            let continues_run = effects[..index].last().is_some_and(|previous| {
+                get_key(previous) == key && !matches!(previous.effect.kind, EffectKind::Host(_))
+            });
+            if !continues_run && let Some((_, notice)) = self.0.iter().find(|(other, _)| *other == key) {
+                effects.insert(index, ChainedEffect { previous: Revision::ZERO, effect: notice.clone() });
             }
-            update.push(chained);
         }
-        update
+        effects
     }
 }

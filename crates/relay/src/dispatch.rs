@@ -14,6 +14,7 @@ use epochwall_transport::{Outbox, Sender};
 
 use crate::RelayNode;
 use crate::throttle::Throttle;
+use crate::update_encoder::encode_message;
 use crate::workers::IdleWorkers;
 
 /// The number of updates, and of other messages, that a thread takes for each acquisition of the lock.
@@ -59,7 +60,7 @@ impl RelayCore {
 
     /// Returns the next batch of writes, updates first.
     fn take_messages(&mut self, now: Time) -> Vec<(Sender, AgentMessage)> {
-        let mut messages = Vec::new();
+        let mut messages = Vec::with_capacity(self.count_waiting_messages().min(WRITE_BATCH_SIZE));
         for (link, update) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
             messages.extend(self.senders.get(&link).map(|sender| (sender.clone(), AgentMessage::Control(update))));
         }
@@ -106,7 +107,7 @@ impl RelayNode {
         needed_workers.into_iter().for_each(|index| self.workers[index].wake());
         for (sender, message) in messages {
             match message {
-                AgentMessage::Control(message) => sender.send(&message),
+                AgentMessage::Control(message) => sender.send_encoded(encode_message(&message)),
                 AgentMessage::Body(encoded) => sender.send_bulk_encoded(encoded),
             }
         }

@@ -5,6 +5,7 @@
 mod dispatch;
 mod links;
 mod throttle;
+mod update_encoder;
 mod workers;
 
 use std::collections::HashSet;

@@ -487,25 +487,37 @@ fn reports_of_a_wide_change_are_held_longer_while_it_is_being_sent() {
 }
 
 #[test]
-fn updates_beyond_the_budget_wait_and_merge() {
+fn hosts_that_answer_promptly_get_every_change_at_once() {
+    let mut fixture = RelayFixture::new(30);
+    for revision in 2..100 {
+        fixture.deliver(Revision(revision - 1), Revision(revision), 0..30);
+        assert_eq!(fixture.take_updates().len(), 30);
+        (0..30).for_each(|link| fixture.send_report(link, |_| ()));
+    }
+}
+
+#[test]
+fn updates_beyond_the_window_wait_for_answers_or_their_timeout_and_merge() {
     let mut fixture = RelayFixture::new(50);
-    let mut update_count = 0;
-    for revision in 2..22 {
-        fixture.deliver(Revision(revision - 1), Revision(revision), 0..50);
-        for (link, _) in fixture.take_updates() {
-            fixture.send_report(link, |_| ());
-            update_count += 1;
-        }
-    }
-    assert_eq!(update_count, 334, "20 ms at 60 µs each");
+    fixture.deliver(Revision(1), Revision(2), 0..50);
+    assert_eq!(fixture.take_updates().len(), 32);
+    fixture.deliver(Revision(2), Revision(3), 32..50);
     assert_eq!(fixture.relay.count_queued_updates(), 0);
-    let mut updates = Vec::new();
-    for _ in 0..4 {
-        fixture.run_for(1);
-        updates.extend(fixture.take_updates());
+    fixture.report(0);
+    assert_eq!(fixture.take_updates(), [(32, vec![Revision(2), Revision(3)])]);
+    fixture.run_for(4);
+    assert_eq!(fixture.take_updates().len(), 17);
+}
+
+#[test]
+fn paced_change_overtakes_a_wider_one_unless_that_has_waited_long() {
+    for (delay_ms, expected_first_link) in [(1, 36), (2, 0)] {
+        let mut fixture = RelayFixture::new(100);
+        fixture.deliver(Revision(1), Revision(2), 0..100);
+        fixture.run_for(delay_ms);
+        fixture.deliver(Revision(2), Revision(3), 36..100);
+        assert_eq!(fixture.take_updates()[0].0, expected_first_link);
     }
-    assert_eq!(updates.len(), 50);
-    assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&Revision(21))));
 }
 
 /// Returns a relay whose idle round trip is 3 ms, and whose 100 hosts wait for one body of `size_bytes`.
