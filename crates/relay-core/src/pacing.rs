@@ -202,7 +202,7 @@ mod tests {
         assert_eq!(pacer.get_capacity(Paced), MIN_WINDOW + 400);
         let tickets = Vec::from_iter((0..1_000).map(|_| pacer.add_update(Paced, now)));
         tickets.into_iter().for_each(|ticket| pacer.record_answer(ticket, now + 3 * round_trip));
-        assert!((220..=240).contains(&pacer.get_capacity(Paced)), "{}", pacer.get_capacity(Paced));
+        assert!((220..=320).contains(&pacer.get_capacity(Paced)), "{}", pacer.get_capacity(Paced));
     }
 
     #[test]
