@@ -49,7 +49,7 @@ pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use epochwall_lease::{Datagram, Renewer, SerialDigest};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, Body, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
+    AbandonedSession, AgentToRelay, Body, Directory, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
 };
 use epochwall_protocol::{Epoch, LinkId, Revision, Time};
 
@@ -310,9 +310,13 @@ impl<I: RuleIndex> Agent<I> {
             self.fetches.requests.request_check();
         }
         match message {
-            RelayToAgent::Directory(directory) => {
-                let revoked_serials = self.uplinks.adopt_directory(&self.config, directory, now);
-                self.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
+            RelayToAgent::Directory(directory) => self.adopt_directory(directory, now),
+            RelayToAgent::DirectoryDelta(delta) => {
+                let (directory, is_exact) = delta.merge_directory(self.uplinks.get_directory());
+                if !is_exact && directory.stamp >= self.uplinks.get_directory().stamp {
+                    self.actions.push_back(AgentAction::Send(link, AgentToRelay::FetchDirectory));
+                }
+                self.adopt_directory(directory, now);
             }
             RelayToAgent::Update(effects) => {
                 self.uplinks.record_update(link, now);
@@ -337,6 +341,11 @@ impl<I: RuleIndex> Agent<I> {
             }
         }
         self.reconcile(now);
+    }
+
+    fn adopt_directory(&mut self, directory: Arc<Directory>, now: Time) {
+        let revoked_serials = self.uplinks.adopt_directory(&self.config, directory, now);
+        self.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
     }
 
     fn adopt_body(&mut self, body: Body) {

@@ -256,7 +256,8 @@ impl Uplinks {
         directory: Arc<Directory>,
         now: Time,
     ) -> Option<Vec<String>> {
-        if directory.stamp <= self.directory.stamp {
+        // A delta may have brought this stamp without all of its serial numbers.
+        if directory.stamp < self.directory.stamp || directory == self.directory {
             return None;
         }
         let old = std::mem::replace(&mut self.directory, directory);

@@ -7,6 +7,7 @@
 
 mod batching;
 mod bodies;
+mod directory;
 mod fanout;
 mod pacing;
 mod stores;
@@ -27,9 +28,10 @@ pub use self::bodies::is_body_found;
 use epochwall_protocol::messages::{
     AgentToRelay, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, SessionRequest, Slot, StoreToRelay,
 };
-use epochwall_protocol::timing::{DIRECTORY_SPREAD, RELAY_PING_INTERVAL, REPORT_HOLD_LIMIT};
+use epochwall_protocol::timing::REPORT_HOLD_LIMIT;
 use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
+use self::directory::DirectorySpreader;
 use self::fanout::Fanout;
 use self::stores::StoreLinks;
 use self::terms::TermNotices;
@@ -77,9 +79,7 @@ pub struct Relay {
     terms: TermNotices,
     batcher: ReportBatcher,
     bodies: BodyCache,
-    directory: Arc<Directory>,
-    /// The links that lack the current directory, and when the next of them get it.
-    stale_links: (Vec<LinkId>, Time),
+    directory: DirectorySpreader,
     actions: VecDeque<RelayAction>,
 }
 
@@ -95,8 +95,7 @@ impl Relay {
             fanout: Fanout::default(),
             terms: TermNotices::default(),
             batcher: ReportBatcher::default(),
-            directory: Arc::default(),
-            stale_links: (Vec::new(), Time::ZERO),
+            directory: DirectorySpreader::default(),
             actions: VecDeque::new(),
         }
     }
@@ -107,7 +106,7 @@ impl Relay {
         }
         // Without a leader the batch is dropped. The next leader gets every host's last report.
         if let Some(batch) =
-            self.batcher.take_due_batch(self.directory.relays.len(), self.fanout.has_urgent_updates(), now)
+            self.batcher.take_due_batch(self.directory.current.relays.len(), self.fanout.has_urgent_updates(), now)
             && let Some(link) = self.stores.get_leader_link()
         {
             return Some(RelayAction::SendToStore(link, RelayToStore::Hosts(batch)));
@@ -138,19 +137,21 @@ impl Relay {
         self.bodies.get_size_bytes()
     }
 
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.directory.current.clone()
+    }
+
     pub fn has_leader(&self) -> bool {
         self.stores.get_leader_link().is_some()
     }
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        let (stale_links, directory_at) = &self.stale_links;
-        let directory_at = (!stale_links.is_empty()).then_some(*directory_at);
         [
             self.batcher.get_next_deadline(self.fanout.has_urgent_updates()),
             self.fanout.get_next_deadline(),
             self.bodies.get_next_deadline(),
-            directory_at,
+            self.directory.get_next_deadline(),
         ]
         .into_iter()
         .flatten()
@@ -195,7 +196,7 @@ impl Relay {
                     }
                 }
             }
-            StoreToRelay::Directory(directory) if directory.stamp > self.directory.stamp => {
+            StoreToRelay::Directory(directory) if directory.stamp > self.directory.current.stamp => {
                 self.adopt_directory(directory, now);
             }
             StoreToRelay::Directory(_) => {}
@@ -220,7 +221,10 @@ impl Relay {
         });
         self.slots_by_link.insert(link, slot);
         self.fanout.add_link(slot, link);
-        self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone())));
+        self.actions.push_back(RelayAction::SendToAgent(
+            link,
+            RelayToAgent::DirectoryDelta(self.directory.first_message.clone()),
+        ));
         if let Some(oldest) = self.fanout.find_surplus_link(slot, LINKS_PER_HOST_LIMIT) {
             self.close_agent_link(oldest, now);
         }
@@ -262,6 +266,9 @@ impl Relay {
             }
             AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
             AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link, now),
+            AgentToRelay::FetchDirectory => {
+                self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Directory(self.get_directory())))
+            }
             AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
         }
     }
@@ -269,8 +276,8 @@ impl Relay {
     /// A store node that the directory omits is the last resort of hosts below their floors, so it admits every host in place
     /// of its oldest link. Link ids grow. Any other relay keeps its hosts, because the newcomer has a choice.
     fn choose_evicted_link(&self, is_primary: bool) -> Option<LinkId> {
-        let is_listed = self.directory.relays.iter().any(|relay| relay.address == self.config.location.address);
-        if is_listed || self.directory.stamp == Default::default() {
+        let is_listed = self.directory.current.relays.iter().any(|relay| relay.address == self.config.location.address);
+        if is_listed || self.directory.current.stamp == Default::default() {
             return None;
         }
         let mut links = self.slots_by_link.iter();
@@ -338,30 +345,16 @@ impl Relay {
     }
 
     fn adopt_directory(&mut self, directory: Arc<Directory>, now: Time) {
-        let previous = std::mem::replace(&mut self.directory, directory);
-        if previous.revoked_serials != self.directory.revoked_serials {
-            self.actions.push_back(RelayAction::SetRevokedSerials(self.directory.revoked_serials.clone()));
-        } else if previous.relays == self.directory.relays {
-            return;
+        if self.directory.adopt_directory(directory, self.slots_by_link.keys().copied(), now) {
+            self.actions.push_back(RelayAction::SetRevokedSerials(self.directory.current.revoked_serials.clone()));
         }
-        self.stale_links = (self.slots_by_link.keys().copied().collect(), now);
         self.spread_directory(now);
     }
 
-    /// Telling every agent at once would cost as much as several wide changes.
-    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     fn spread_directory(&mut self, now: Time) {
-        let (links, due_at) = &mut self.stale_links;
-        if now < *due_at {
-            return;
-        }
-        *due_at = now + RELAY_PING_INTERVAL;
-        let step_count = DIRECTORY_SPREAD.div_duration_f32(RELAY_PING_INTERVAL) as usize;
-        let due_links =
-            links.drain(links.len().saturating_sub(self.slots_by_link.len().div_ceil(step_count).max(16))..);
-        self.actions.extend(
-            due_links.map(|link| RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone()))),
-        );
+        let messages = self.directory.take_due_messages(self.slots_by_link.len(), now);
+        self.actions
+            .extend(messages.map(|(link, delta)| RelayAction::SendToAgent(link, RelayToAgent::DirectoryDelta(delta))));
     }
 }
 

@@ -116,6 +116,12 @@ impl RelayNode {
 
     fn start_action(&self, core: &mut RelayCore, action: RelayAction) {
         match action {
+            RelayAction::SendToAgent(link, RelayToAgent::DirectoryDelta(_))
+                if core.senders.get(&link).is_some_and(|sender| !sender.carries_extensions()) =>
+            {
+                let directory = RelayToAgent::Directory(core.relay.get_directory());
+                core.queue_agent_message(link, AgentMessage::Control(directory));
+            }
             RelayAction::SendToAgent(link, message) => core.queue_agent_message(link, AgentMessage::Control(message)),
             RelayAction::SendBodyToAgent(link, encoded) => {
                 if let Some(throttle) = core.throttles_by_link.get(&link) {

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 /// How far a host's spending may run ahead of the clock.
 const BURST: Duration = Duration::from_secs(2);
 const MESSAGE_COST: Duration = Duration::from_micros(100);
-/// An `Open` or an `End` can become a log entry, and a `Subscribe` can make the leader send the host's whole state.
+/// An `Open` or an `End` can become a log entry, and a `Subscribe` can make the leader send the host's whole state. A
+/// directory can be as large.
 const SESSION_MESSAGE_COST: Duration = Duration::from_millis(50);
 /// A miss is passed on to a store node.
 const FETCH_COST: Duration = Duration::from_micros(500);
@@ -39,7 +40,10 @@ pub(crate) struct Throttle {
 impl Throttle {
     pub fn charge_request(&self, message: &AgentToRelay, size_bytes: usize) {
         let message_cost = match message {
-            AgentToRelay::Open(_) | AgentToRelay::End(_) | AgentToRelay::Subscribe { .. } => SESSION_MESSAGE_COST,
+            AgentToRelay::Open(_)
+            | AgentToRelay::End(_)
+            | AgentToRelay::Subscribe { .. }
+            | AgentToRelay::FetchDirectory => SESSION_MESSAGE_COST,
             AgentToRelay::Fetch(_) => FETCH_COST,
             AgentToRelay::Report { .. }
             | AgentToRelay::BodyReceived

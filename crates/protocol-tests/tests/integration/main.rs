@@ -6,6 +6,7 @@ mod batches;
 mod changes;
 mod claimed_releases;
 mod deltas;
+mod directories;
 mod fetches;
 mod fixture;
 mod formats;

@@ -171,6 +171,12 @@ fn encode_variants<M: Serialize + DeserializeOwned>(messages: &[M]) -> Vec<u8> {
     encodings.concat()
 }
 
+/// Like [`encode_variants`], but returns only the variants that release 0.3 has. It is never sent the others.
+fn encode_released_variants<M: Serialize + DeserializeOwned>(messages: &[M], released_count: usize) -> Vec<u8> {
+    encode_variants(messages);
+    messages[..released_count].iter().flat_map(encode_message).collect()
+}
+
 #[test]
 fn agent_service_matches_the_golden_file() {
     let requests = [
@@ -182,6 +188,7 @@ fn agent_service_matches_the_golden_file() {
         AgentToRelay::BodyReceived,
         AgentToRelay::Ping,
         AgentToRelay::Abandoned(build_abandoned_session()),
+        AgentToRelay::FetchDirectory,
     ];
     let replies = [
         RelayToAgent::Directory(build_directory()),
@@ -198,12 +205,11 @@ fn agent_service_matches_the_golden_file() {
             rules: None,
             revocations: Default::default(),
         }),
+        RelayToAgent::DirectoryDelta(DirectoryDelta::new(&build_directory(), |_| true)),
     ];
-    // Release 0.3 lacks the last variant, and is never sent it.
-    let unreleased_reply = encode_message(replies.last().unwrap());
     let encodings = [
-        encode_variants(&requests),
-        encode_variants(&replies).strip_suffix(&unreleased_reply[..]).unwrap().to_vec(),
+        encode_released_variants(&requests, 8),
+        encode_released_variants(&replies, 5),
         encode_variants(&list_effect_kinds()),
         encode_variants(&list_policy_sources()),
         encode_variants(&GRANT_STATES),

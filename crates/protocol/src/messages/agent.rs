@@ -7,7 +7,7 @@ use epochwall_encoding::Encoded;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::{Body, BodyKey, ChainedEffect, SessionKey};
+use super::{Body, BodyKey, ChainedEffect, DirectoryDelta, SessionKey};
 use crate::content::PackedDelta;
 use crate::feature_level::AgentLevel;
 use crate::lineage::{EraField, Position};
@@ -35,6 +35,8 @@ pub enum AgentToRelay {
     Ping,
     /// Precedes `Open`.
     Abandoned(AbandonedSession),
+    /// Answers a [`RelayToAgent::DirectoryDelta`] that does not lead to the relay's directory.
+    FetchDirectory,
 }
 
 /// A host's last session. A store learns from it of lost entries, and of witnesses that the source of a restore predates.
@@ -46,7 +48,7 @@ pub struct AbandonedSession {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToAgent {
-    /// The first message on every link, and repeated after a change.
+    /// Answers [`AgentToRelay::FetchDirectory`]. An agent of release 0.3 gets it in place of each [`Self::DirectoryDelta`].
     Directory(Arc<Directory>),
     Update(Vec<ChainedEffect>),
     Body(Body),
@@ -57,6 +59,8 @@ pub enum RelayToAgent {
     /// Answers a [delta key](BodyKey::derive_delta_key), unless the whole body is hardly larger. Release 0.3 asks for none. The
     /// revision is that of the base.
     Delta(Body<PackedDelta>),
+    /// The first message on every link, and repeated after a change.
+    DirectoryDelta(DirectoryDelta),
 }
 
 /// Returns an encoded [`RelayToAgent::Body`] without content.
@@ -190,6 +194,7 @@ pub struct Directory {
     /// A greater stamp replaces a lesser one.
     pub stamp: (HistoryId, Term, u64),
     pub relays: Vec<DirectoryEntry>,
+    /// Sorted.
     pub revoked_serials: Vec<String>,
 }
 

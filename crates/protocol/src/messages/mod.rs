@@ -1,6 +1,7 @@
 //! The wire messages. A change to their encoding needs a new version in the transport's service names.
 
 mod agent;
+mod directory_delta;
 mod effects;
 mod queries;
 mod sessions;
@@ -10,6 +11,7 @@ mod vms;
 mod witness_sets;
 
 pub use self::agent::*;
+pub use self::directory_delta::*;
 pub use self::effects::*;
 pub use self::queries::*;
 pub use self::sessions::*;
