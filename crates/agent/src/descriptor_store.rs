@@ -1,15 +1,20 @@
-//! Keeps a reference to each packet socket in systemd's file descriptor store. Without systemd it does nothing.
+//! Keeps a reference to each packet socket and each flow cache in systemd's file descriptor store. Without systemd it does nothing.
 //!
 //! The last close of a packet socket waits for an RCU grace period, about 30 ms. A process that holds the last reference
 //! to each of its sockets therefore needs over a second to exit, and its successor cannot start until then.
+//!
+//! Without the descriptor of a flow cache, the next process needs `CAP_SYS_ADMIN` to continue it.
 
-use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use epochwall_datapath::{DeviceKind, KernelDevice, PortDevice, PortDevices, PortId, compute_stable_hash};
 use sd_notify::NotifyState;
 
 /// systemd ignores a longer name (`sd_notify(3)`), as that of a port with two ids of 128 characters is.
 const MAX_NAME_LENGTH: usize = 255;
+
+/// Followed by the id of a BPF map. No port's name has a space.
+const MAP_NAME_PREFIX: &str = "flow cache ";
 
 fn shorten_name(port: &str) -> String {
     if port.len() <= MAX_NAME_LENGTH {
@@ -42,14 +47,41 @@ pub(crate) fn remove_sockets(port: &str) {
     }
 }
 
+pub(crate) fn store_map(map_id: u32, descriptor: BorrowedFd<'_>) {
+    let name = format!("{MAP_NAME_PREFIX}{map_id}");
+    let message = [NotifyState::FdStore, NotifyState::FdName(&name), NotifyState::Custom("FDPOLL=0")];
+    if let Err(error) = sd_notify::notify_with_fds(&message, &[descriptor]) {
+        tracing::warn!(map_id, %error, "cannot pass a flow cache to systemd");
+    }
+}
+
+pub(crate) fn remove_map(map_id: u32) {
+    remove_sockets(&format!("{MAP_NAME_PREFIX}{map_id}"));
+}
+
+/// Returns copies of the descriptors of flow caches that an earlier process stored. They stay in the store.
+#[allow(unsafe_code)]
+pub(crate) fn list_inherited_maps() -> Vec<OwnedFd> {
+    if ARE_DISCARDED.is_completed() {
+        return Vec::new();
+    }
+    let inherited = sd_notify::listen_fds_with_names().into_iter().flatten();
+    // SAFETY: systemd passed the descriptor to this process, and `discard_inherited_sockets` has not closed it.
+    let copy_descriptor = |(descriptor, _)| unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned().ok();
+    inherited.filter(|(_, name)| name.starts_with(MAP_NAME_PREFIX)).filter_map(copy_descriptor).collect()
+}
+
+static ARE_DISCARDED: std::sync::Once = std::sync::Once::new();
+
 /// Discards the sockets that an earlier process stored. Call this before storing any, and before running a program.
 #[allow(unsafe_code)]
 pub(crate) fn discard_inherited_sockets() {
-    static DISCARD: std::sync::Once = std::sync::Once::new();
-    DISCARD.call_once(|| match sd_notify::listen_fds_with_names() {
+    ARE_DISCARDED.call_once(|| match sd_notify::listen_fds_with_names() {
         Ok(inherited) => {
             let adopt_socket = |(descriptor, port): (_, String)| {
-                remove_sockets(&port);
+                if !port.starts_with(MAP_NAME_PREFIX) {
+                    remove_sockets(&port);
+                }
                 // SAFETY: systemd passed the descriptor to this process, and nothing else takes ownership of it.
                 unsafe { OwnedFd::from_raw_fd(descriptor) }
             };

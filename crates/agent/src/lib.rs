@@ -111,6 +111,7 @@ pub struct AgentNode {
     data_directory: PathBuf,
     resources: Resources,
     ports: local::PortRegistry,
+    flow_caches: local::FlowCacheRegistry,
     launcher: takeover::SuccessorLauncher,
     fixed_settings: String,
     core: Mutex<AgentCore>,
@@ -171,7 +172,8 @@ impl AgentNode {
         handoff_address: String,
     ) -> anyhow::Result<Arc<Self>> {
         let agent_config = config.create_agent_config(&endpoint, &handoff_address);
-        let agent = Agent::new(agent_config, lock.read_secrets(), read_lease_clock());
+        let (inherited_caches, secrets) = local::InheritedCaches::recover(&lock);
+        let agent = Agent::new(agent_config, secrets, read_lease_clock());
         let resources = Resources {
             lock,
             api_listener: local::bind_private_socket(&config.data_directory.join(AGENT_SOCKET_NAME))?,
@@ -181,6 +183,7 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
+        node.adopt_flow_caches(inherited_caches);
         node.update(|_, _| ());
         node.restore_tables();
         descriptor_store::discard_inherited_sockets();
@@ -226,6 +229,7 @@ impl AgentNode {
             endpoint,
             datapath,
             ports: local::PortRegistry::load(&config.data_directory, resources.lock.get_boot_id())?,
+            flow_caches: local::FlowCacheRegistry::new(config.datapath.flow_cache),
             data_directory: config.data_directory.clone(),
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
@@ -282,6 +286,7 @@ impl AgentNode {
 
     async fn run_shutdown(self: &Arc<Self>) {
         local::close_ports(&self.datapath);
+        self.release_flow_caches();
         // A target refuses the table once this session has ended.
         self.flush_transfers().await;
         self.update(Agent::shut_down);

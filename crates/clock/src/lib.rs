@@ -95,6 +95,12 @@ pub fn convert_boot_time_to_lease_time(boot_time: Duration) -> Duration {
     convert_boot_time(boot_time, &read_system_clock, &SUSPENDED_TIME_NS)
 }
 
+/// Returns a time of [`read_boot_clock`] that is not after `deadline`, a time of [`read_lease_clock`], however the boot clock
+/// is slewed until then. Returns `None` if `deadline` has passed.
+pub fn convert_lease_deadline_to_boot_time(deadline: Duration) -> Option<Duration> {
+    convert_lease_deadline(deadline, &read_system_clock, &SUSPENDED_TIME_NS)
+}
+
 #[inline]
 fn read_system_clock(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
@@ -153,6 +159,17 @@ fn read_upper_bound(
     current.last_reading_ns = current.last_reading_ns.max(boot_time + current.offset_ns);
     bound.set(current);
     to_duration(current.last_reading_ns)
+}
+
+fn convert_lease_deadline(
+    deadline: Duration,
+    read_clock: &impl Fn(ClockId) -> i64,
+    suspended_time: &AtomicI64,
+) -> Option<Duration> {
+    // In this order, a delay between the reads makes the result earlier.
+    let boot_time = to_duration(read_clock(ClockId::Boottime));
+    let remaining_time = deadline.checked_sub(to_duration(measure_lease_clock(read_clock, suspended_time)))?;
+    Some(boot_time.saturating_add(remaining_time - remaining_time / (SLEW_DIVISOR + 1)))
 }
 
 fn convert_boot_time(

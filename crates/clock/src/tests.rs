@@ -122,6 +122,27 @@ fn converted_boot_time_is_never_later_than_the_true_time() {
 }
 
 #[test]
+fn boot_clock_reaches_a_converted_deadline_before_the_lease_ends() {
+    for (rate, delayed_read) in RATES.into_iter().flat_map(|rate| [None, Some(0), Some(1)].map(|read| (rate, read))) {
+        let kernel = SimulatedKernel::new(rate);
+        let deadline = kernel.get_true_time() + 10 * SECOND;
+        let convert_deadline = || {
+            convert_lease_deadline(
+                to_duration(deadline),
+                &|clock| kernel.read_clock(clock),
+                &kernel.measured_suspended_time,
+            )
+        };
+        kernel.delayed_read.set(delayed_read);
+        let converted = convert_deadline().unwrap();
+        assert!(to_duration(kernel.read_clock(ClockId::Boottime) + SECOND) < converted, "{rate}");
+        kernel.run_for(deadline - kernel.get_true_time());
+        assert!(converted < to_duration(kernel.read_clock(ClockId::Boottime)), "{rate}");
+        assert_eq!(convert_deadline(), None);
+    }
+}
+
+#[test]
 fn system_clocks_agree_with_each_other() {
     let start = read_lease_clock();
     assert!(read_lease_clock_upper_bound() >= start);

@@ -1,6 +1,6 @@
 //! The datapath's command-line options.
 
-use clap::{Args, Command, FromArgMatches, value_parser};
+use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 
 /// Thirty days. The transfer format stores a remaining time as 32 bits of milliseconds.
 const MAX_TIMEOUT_SECONDS: i64 = 30 * 86_400;
@@ -14,6 +14,9 @@ pub struct DatapathConfig {
     /// Pin the workers to these CPUs, in order [default: not pinned]
     #[arg(long, env = "EPOCHWALL_WORKER_CPUS", value_delimiter = ',', value_name = "CPU,...")]
     pub worker_cpus: Vec<usize>,
+    /// Whether the kernel forwards the permitted connections of a port between two interfaces
+    #[arg(long, env = "EPOCHWALL_FLOW_CACHE", value_enum, default_value_t = FlowCacheMode::Auto)]
+    pub flow_cache: FlowCacheMode,
     /// Open the probe port on this UDP address. It is unauthenticated and creates connections: use it only for tests
     #[cfg(feature = "test-tools")]
     #[arg(long, env = "EPOCHWALL_PROBE_ADDRESS", value_name = "IP:PORT")]
@@ -34,6 +37,13 @@ pub struct DatapathConfig {
     pub synthetic_churn: bool,
     #[command(flatten)]
     pub connections: ConnectionConfig,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FlowCacheMode {
+    /// Wherever the kernel and the agent's capabilities allow it
+    Auto,
+    Off,
 }
 
 /// The limit and the idle timeouts of each VM's connection table.

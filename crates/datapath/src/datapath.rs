@@ -1,5 +1,6 @@
 //! The agent's handle on the workers.
 
+mod flow_caches;
 #[cfg(feature = "test-tools")]
 mod test_ports;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use epochwall_policy::{Direction, Id};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::flow_cache::bindings::CacheBindings;
 use crate::gate::Gates;
 use crate::pipeline::Pipeline;
 use crate::ports::replay::ReplayPort;
@@ -44,6 +46,8 @@ pub struct Descriptors {
 #[derive(Default)]
 struct Ports {
     real: BTreeMap<PortId, (Arc<Mutex<VmPort>>, Registration)>,
+    /// A cache stays while its port is suspended, and can precede the port after a restart.
+    flow_caches: CacheBindings,
     /// Set by [`Datapath::stop_ports`].
     is_stopped: bool,
     #[cfg(feature = "test-tools")]
@@ -94,13 +98,15 @@ impl Datapath {
     ///
     /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        self.change_gates(lease_deadline, move |current| *current = Gates::new(&gates));
+        let vms = self.ports.lock().flow_caches.iter_caches().map(|(id, _)| id.vm.clone()).collect();
+        self.change_gates(lease_deadline, vms, move |current| *current = Gates::new(&gates));
     }
 
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
         let changes: Vec<_> = changes.into_iter().collect();
-        self.change_gates(lease_deadline, move |gates| {
+        let vms = self.select_cached_vms(changes.iter().map(|(vm, _)| vm));
+        self.change_gates(lease_deadline, vms, move |gates| {
             changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone()))
         });
     }
@@ -111,18 +117,22 @@ impl Datapath {
     /// # Panics
     /// If an open gate lacks the policy or the set of its replacement.
     pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) {
+        let vms = self.select_cached_vms(replacements.iter().flat_map(|replacement| replacement.vms.iter()));
         let mut publisher = self.publisher.lock();
         let lease_deadline = publisher.inspect(|deadline, _| deadline);
         let change =
             move |gates: &mut Gates| replacements.iter().for_each(|replacement| gates.replace_index(replacement));
         publisher.publish(lease_deadline, change, |_, _, _| ());
+        publisher.inspect(|_, gates| self.ports.lock().flow_caches.follow_gates(lease_deadline, gates, &vms));
     }
 
-    fn change_gates(&self, lease_deadline: Duration, change: impl Fn(&mut Gates) + Send + 'static) {
-        let (mut publisher, ports) = (self.publisher.lock(), self.ports.lock());
+    /// `vms` includes each VM with a flow cache whose gate `change` affects.
+    fn change_gates(&self, lease_deadline: Duration, vms: Vec<Id>, change: impl Fn(&mut Gates) + Send + 'static) {
+        let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
         publisher.publish(lease_deadline, change, |current_deadline, current, next| {
             ports.lock_opening_ports((current_deadline, current), (lease_deadline, next))
         });
+        publisher.inspect(|_, gates| ports.flow_caches.follow_gates(lease_deadline, gates, &vms));
         publisher.apply_pending_change();
         #[cfg(feature = "test-tools")]
         publisher.inspect(|_, gates| self.update_synthetic_ports(ports, gates));
@@ -131,11 +141,12 @@ impl Datapath {
     /// Replaces the lease and keeps the gates. It does not wait for the workers, so use [`Self::publish`] to shorten
     /// a lease.
     pub fn extend_lease(&self, lease_deadline: Duration) {
-        let (mut publisher, ports) = (self.publisher.lock(), self.ports.lock());
+        let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
         let opening_ports =
             publisher.inspect(|deadline, gates| ports.lock_opening_ports((deadline, gates), (lease_deadline, gates)));
         publisher.extend_lease(lease_deadline);
         drop(opening_ports);
+        ports.flow_caches.follow_lease(lease_deadline);
         publisher.apply_pending_change();
     }
 
@@ -152,6 +163,7 @@ impl Datapath {
     /// Returns the counters of all VMs and ports since the start.
     pub fn get_counters(&self) -> PacketCounters {
         let mut counters = VerdictCounters::sum(self.counters.iter().map(Arc::as_ref));
+        counters.forwarded += self.ports.lock().flow_caches.count_hits();
         // A frame counts as forwarded until its transmission has failed, and a metric must not decrease.
         counters.forwarded =
             counters.forwarded.max(self.forwarded_count.fetch_max(counters.forwarded, Ordering::Relaxed));
@@ -167,10 +179,11 @@ impl Datapath {
 
     /// Connects `devices` through the gate of the port's VM, which need not be open yet.
     pub fn attach_port(&self, id: PortId, devices: PortDevices) -> io::Result<()> {
-        self.resume_port(id, devices, PortBacklogs::default())
+        self.resume_port(id, devices, None)
     }
 
-    fn resume_port(&self, id: PortId, devices: PortDevices, backlogs: PortBacklogs) -> io::Result<()> {
+    /// `backlogs` is `None` for devices that no port has used.
+    fn resume_port(&self, id: PortId, devices: PortDevices, backlogs: Option<PortBacklogs>) -> io::Result<()> {
         let mut ports = self.ports.lock();
         if ports.is_stopped {
             return Err(io::Error::other("the agent is stopping"));
@@ -178,7 +191,17 @@ impl Datapath {
         if ports.real.contains_key(&id) {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {id} already has a port")));
         }
-        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices, backlogs)));
+        let is_new = backlogs.is_none();
+        let mut port = VmPort::new(id.clone(), devices, backlogs.unwrap_or_default());
+        if let Some(cache) = ports.flow_caches.get_cache(&id) {
+            port.set_flow_cache(Some(cache.clone()));
+            if is_new {
+                port.select_frames(true)?;
+                // The sockets have had copies of the hits until now.
+                port.discard_frames();
+            }
+        }
+        let port = Arc::new(Mutex::new(port));
         let mut locked_port = port.lock();
         let registration = self.select_worker().add_port(port.clone());
         let mut devices = locked_port.devices.iter_mut().flat_map(PortDevices::iter_mut);
@@ -197,7 +220,10 @@ impl Datapath {
 
     /// Like [`Self::detach_port`], but leaves the closing of the devices to the caller.
     pub fn take_port(&self, id: &PortId) -> Option<PortDevices> {
-        let removed = self.ports.lock().real.remove(id);
+        let mut ports = self.ports.lock();
+        ports.flow_caches.remove_cache(id);
+        let removed = ports.real.remove(id);
+        drop(ports);
         removed.and_then(|(port, registration)| take_devices(&port, &registration))
     }
 
@@ -227,7 +253,7 @@ impl Datapath {
             .try_for_each(|(id, (port, _))| port.lock().devices.iter().try_for_each(|devices| visit(id, devices)))
     }
 
-    /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.
+    /// Takes the probe socket and every port from the workers. Only the flow caches forward their frames after the call.
     pub fn suspend(&self) -> Descriptors {
         let mut ports = self.ports.lock();
         let probe_socket = ports.take_probe_socket();
@@ -250,7 +276,11 @@ impl Datapath {
 
     /// As [`Self::suspend`], and refuses every later port, so that the connection tables are final.
     pub fn stop_ports(&self) -> Descriptors {
-        self.ports.lock().is_stopped = true;
+        let caches = self.list_flow_caches();
+        let mut ports = self.ports.lock();
+        ports.is_stopped = true;
+        caches.iter().for_each(|(id, _)| ports.flow_caches.remove_cache(id));
+        drop(ports);
         self.suspend()
     }
 
@@ -264,7 +294,7 @@ impl Datapath {
         let mut result = Ok(());
         for (id, devices) in descriptors.ports {
             let port_result =
-                self.resume_port(id.clone(), devices, descriptors.backlogs.remove(&id).unwrap_or_default());
+                self.resume_port(id.clone(), devices, Some(descriptors.backlogs.remove(&id).unwrap_or_default()));
             result =
                 result.and(port_result.map_err(|error| io::Error::new(error.kind(), format!("port {id}: {error}"))));
         }

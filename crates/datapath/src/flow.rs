@@ -4,15 +4,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
+pub(crate) use epochwall_flow_cache_program::tcp_flag;
 use epochwall_policy::{Direction, PacketHeader, VmIdentity, protocol};
 use serde::{Deserialize, Serialize};
-
-pub(crate) mod tcp_flag {
-    pub const FIN: u8 = 0x01;
-    pub const SYN: u8 = 0x02;
-    pub const RST: u8 = 0x04;
-    pub const ACK: u8 = 0x10;
-}
 
 /// The two ends of a connection as its VM sees them, so both directions have one key.
 ///

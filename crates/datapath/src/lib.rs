@@ -12,6 +12,7 @@ mod connections;
 mod datapath;
 mod filter;
 mod flow;
+mod flow_cache;
 mod frame;
 mod gate;
 mod mask;
@@ -28,17 +29,20 @@ mod verdict;
 mod worker;
 
 pub use clock::read_clock;
-pub use config::{ConnectionConfig, DatapathConfig};
+pub use config::{ConnectionConfig, DatapathConfig, FlowCacheMode};
 pub use connections::{
     ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk,
     decode_released_notice, encode_released_notice,
 };
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
+pub use epochwall_flow_cache_program::AGENT_MARK;
 pub use filter::{
     Decision, Prediction, SavedFilterState, is_configuration_message, is_identity_declared, predict_verdict,
 };
 pub use flow::{compute_stable_hash, has_distinct_tag};
+pub use flow_cache::FlowCache;
+pub use flow_cache::program::{FlowCacheAttachment, FlowCacheProgram};
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};
 pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use epochwall_policy::Direction;
+use epochwall_policy::{Direction, Id};
 
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
+use crate::flow_cache::maintenance::CacheActivity;
 use crate::gate::Gates;
 use crate::mask::select_bits;
 use crate::publication::Reader;
 use crate::statistics::VerdictCounters;
 use crate::verdict::{BatchResult, Verdict};
-use crate::{ConnectionTable, DropReason};
+use crate::{ConnectionTable, DropReason, PortId};
 
 /// One worker's access to the gates.
 pub(crate) struct Pipeline {
@@ -49,6 +50,18 @@ impl Pipeline {
                 gate.connections.lock().record_transmit_failures(direction, count);
             }
         });
+    }
+
+    /// Runs under a snapshot, as a batch does, because it can give permissions to slots.
+    pub fn maintain_flow_cache(&mut self, PortId { vm, nic }: &PortId) -> CacheActivity {
+        let (nic, now) = (nic.as_ref().map(Id::as_str), to_milliseconds(self.now));
+        self.reader.enter(|snapshot| {
+            let Some(gate) = snapshot.gates.find(vm.as_str()) else { return CacheActivity::Idle };
+            let mut state = gate.connections.lock();
+            let activity = state.maintain_flow_cache(gate, nic, now);
+            self.set_search_count += state.policies.finish_batch();
+            activity
+        })
     }
 
     /// `connections` replaces the table of the VM's gate.

@@ -59,6 +59,10 @@ impl VerdictCounters {
         result.iter_drops().for_each(|(_, reason)| self.add_count(reason as usize, 1));
     }
 
+    pub fn add_forwarded(&self, count: u64) {
+        self.add_count(0, count);
+    }
+
     /// Turns `count` frames that were counted as forwarded into drops.
     pub fn add_transmit_failures(&self, count: usize) {
         self.add_count(DropReason::TransmitFailed as usize, count as u64);

@@ -7,15 +7,13 @@ use std::io;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use epochwall_datapath::KernelDevice;
+use epochwall_datapath::{AGENT_MARK, KernelDevice};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-/// Marks the frames that the agent sends to a VM.
-const AGENT_MARK: u32 = 0x4557_4c4c;
 /// Classic BPF in `tc`'s notation: return TC_ACT_SHOT. Packet sockets see a frame before the ingress filter does.
 const DROP_ALL_PROGRAM: &str = "1,6 0 0 2";
 /// SKF_AD_OFF + SKF_AD_MARK.

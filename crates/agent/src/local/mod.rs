@@ -1,5 +1,6 @@
 //! The local API: HTTP and JSON on a Unix socket that only the agent's user can open.
 
+mod flow_caches;
 mod gates;
 mod interfaces;
 mod port_sides;
@@ -26,6 +27,7 @@ use epochwall_client::MAX_BODY_BYTES;
 use epochwall_client::local::SocketPath;
 use socket2::{Domain, SockAddr, Socket, Type};
 
+pub(crate) use self::flow_caches::{FlowCacheRegistry, InheritedCaches};
 pub(crate) use self::ports::{PortRegistry, close_ports};
 use self::problem::LocalError;
 pub(crate) use self::statistics::{convert_counters, describe_drops};

@@ -17,13 +17,23 @@ pub(super) struct PortFaults {
 
 impl PortFaults {
     /// `status` is `None` if the datapath lacks the port, and `failure` then says why.
-    pub fn inspect(record: &PortRecord, status: Option<&PortStatus>, failure: Option<&str>) -> Self {
+    pub fn inspect(
+        node: &AgentNode,
+        id: &PortId,
+        record: &PortRecord,
+        status: Option<&PortStatus>,
+        failure: Option<&str>,
+    ) -> Self {
         let mut disconnections = status.map(|status| status.disconnections.clone()).unwrap_or_default();
         disconnections.extend(record.list_lost_interfaces());
         if status.is_none() {
             disconnections.push(format!("not attached: {}", failure.unwrap_or("the agent is attaching it")));
         }
         disconnections.extend(record.list_link_faults());
+        if disconnections.is_empty() && node.is_program_missing(id) {
+            disconnections
+                .push("the flow cache's program was detached from an interface; repeat `port attach`".to_owned());
+        }
         let mut size_limits = Vec::new();
         if let Some([guest_mtu, uplink_mtu]) = status.and_then(|status| status.mtus).filter(|mtus| mtus[0] != mtus[1]) {
             let [tap, uplink] = [&record.spec.tap, &record.spec.uplink].map(|name| name.as_deref().unwrap_or_default());
@@ -53,7 +63,7 @@ impl AgentNode {
             let id = PortId { vm: vm.clone(), nic };
             let (record, status) = (recorded.ports.get(&id), self.datapath.get_port_status(&id));
             let failure = recorded.failures.get(&id).map(String::as_str);
-            let faults = record.map(|record| PortFaults::inspect(record, status.as_ref(), failure));
+            let faults = record.map(|record| PortFaults::inspect(self, &id, record, status.as_ref(), failure));
             NicPort {
                 state: self.find_port_state(&id, faults.as_ref()),
                 nic: id.nic,

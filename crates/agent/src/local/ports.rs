@@ -1,6 +1,7 @@
 //! Attaches and detaches ports, and records them so that the next agent process attaches them again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::symlink;
 use std::path::{Path as FilePath, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -10,7 +11,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use epochwall_agent_core::Agent;
-use epochwall_client::local::{Port, PortSpec};
+use epochwall_client::local::{FlowCacheStatus, Port, PortSpec};
 use epochwall_datapath::{
     Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
@@ -28,6 +29,10 @@ use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
 
 const FILE_NAME: &str = "ports.json";
+/// Replaces [`FILE_NAME`] while a flow cache may forward.
+const CACHED_FILE_NAME: &str = "ports-with-flow-caches.json";
+/// [`FILE_NAME`] then links to this name inside that file. No agent of release 0.3 starts with such a link.
+const REFUSAL_NAME: &str = "start-and-stop-the-later-release-before-a-downgrade";
 const FORMAT_VERSION: u32 = 1;
 
 /// A name can pass to another VM's interface. Within one boot, an interface index does not.
@@ -40,6 +45,11 @@ pub(super) struct PortRecord {
 impl PortRecord {
     fn new(spec: PortSpec, sides: &PortSides) -> Self {
         Self { spec, interface_indexes: sides.get_interface_indexes() }
+    }
+
+    /// Returns `None` unless both sides are interfaces.
+    pub fn get_both_indexes(&self) -> Option<[u32; 2]> {
+        Some([self.interface_indexes[0]?, self.interface_indexes[1]?])
     }
 
     fn iter_sockets(&self) -> impl Iterator<Item = &PathBuf> {
@@ -83,7 +93,8 @@ pub(super) struct PortFile {
 }
 
 pub(crate) struct PortRegistry {
-    path: PathBuf,
+    /// Has [`FILE_NAME`] or [`CACHED_FILE_NAME`].
+    path: parking_lot::Mutex<PathBuf>,
     /// Held throughout each change.
     pub(super) file: Mutex<PortFile>,
     /// A copy of `file` for readers that must not wait for a change.
@@ -94,14 +105,19 @@ pub(crate) struct PortRegistry {
 
 impl PortRegistry {
     pub fn load(data_directory: &FilePath, boot_id: &str) -> anyhow::Result<Self> {
-        let path = data_directory.join(FILE_NAME);
+        let mut path = data_directory.join(FILE_NAME);
+        let mut content = fs::read(&path);
+        if content.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotADirectory) {
+            path.set_file_name(CACHED_FILE_NAME);
+            content = fs::read(&path);
+        }
         let mut file = PortFile {
             format_version: FORMAT_VERSION,
             boot_id: boot_id.to_owned(),
             ports: BTreeMap::new(),
             failures: BTreeMap::new(),
         };
-        match fs::read(&path).map(|bytes| serde_json::from_slice::<PortFile>(&bytes)) {
+        match content.map(|bytes| serde_json::from_slice::<PortFile>(&bytes)) {
             Ok(Ok(saved)) if saved.boot_id != boot_id => {}
             Ok(Ok(saved)) if saved.format_version == FORMAT_VERSION => file = saved,
             // The file is not synced, because it is of no use after a reboot. A power loss can therefore truncate it.
@@ -110,7 +126,27 @@ impl PortRegistry {
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
         let published_file = Arc::new(file.clone()).into();
-        Ok(Self { path, file: Mutex::new(file), published_file, detached_ports: Default::default() })
+        Ok(Self { path: path.into(), file: Mutex::new(file), published_file, detached_ports: Default::default() })
+    }
+
+    /// Renames the file, so that release 0.3 can or cannot read it. A crash leaves one of the two forms.
+    pub(super) fn set_released_agents_refused(&self, is_refused: bool) -> anyhow::Result<()> {
+        let mut path = self.path.lock();
+        let next_path = path.with_file_name(if is_refused { CACHED_FILE_NAME } else { FILE_NAME });
+        let link_path = next_path.with_extension("link");
+        let result = if *path == next_path {
+            Ok(())
+        } else if is_refused {
+            let _ = fs::remove_file(&link_path);
+            fs::copy(&*path, &next_path)
+                .and_then(|_| symlink(FilePath::new(CACHED_FILE_NAME).join(REFUSAL_NAME), &link_path))
+                .and_then(|()| fs::rename(&link_path, &*path))
+        } else {
+            fs::rename(&*path, &next_path)
+        };
+        result.with_context(|| format!("cannot move {} to {}", path.display(), next_path.display()))?;
+        *path = next_path;
+        Ok(())
     }
 
     pub(super) fn get_published_file(&self) -> Arc<PortFile> {
@@ -174,10 +210,11 @@ impl PortRegistry {
         changed.ports.remove(id);
         changed.failures.remove(id);
         changed.ports.extend(record.map(|record| (id.clone(), record)));
-        let temporary_path = self.path.with_extension("new");
+        let path = self.path.lock();
+        let temporary_path = path.with_extension("new");
         let result = fs::write(&temporary_path, serde_json::to_vec(&changed)?);
-        let result = result.and_then(|()| fs::rename(&temporary_path, &self.path));
-        result.with_context(|| format!("cannot write {}", self.path.display()))?;
+        let result = result.and_then(|()| fs::rename(&temporary_path, &*path));
+        result.with_context(|| format!("cannot write {}", path.display()))?;
         *file = changed;
         self.publish_file(file);
         Ok(())
@@ -239,7 +276,13 @@ pub(super) fn find_drop_reason(node: &AgentNode, id: &PortId) -> Option<DropReas
 /// `failure` says why the datapath lacks the port, if it does.
 fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Option<&str>) -> Port {
     let status = node.datapath.get_port_status(id);
-    let PortFaults { disconnections, size_limits } = PortFaults::inspect(record, status.as_ref(), failure);
+    let PortFaults { disconnections, size_limits } = PortFaults::inspect(node, id, record, status.as_ref(), failure);
+    let cached = status.as_ref().and_then(|status| status.cache_hit_count);
+    let flow_cache = FlowCacheStatus {
+        is_used: cached.is_some(),
+        forwarded: cached.unwrap_or(0),
+        reason: cached.is_none().then(|| node.explain_missing_cache(id, record)),
+    };
     let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } =
         status.unwrap_or_default().counters;
     let drop_reason = find_drop_reason(node, id).map(|reason| reason.to_string());
@@ -256,6 +299,7 @@ fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Op
         receive_errors,
         discarded,
         drop_reason,
+        flow_cache,
     }
 }
 
@@ -275,7 +319,9 @@ pub(super) async fn attach_port(
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
     let AgentNode { ports, datapath, .. } = &*node;
-    let exposure = ports.attach_port(datapath, &id, spec.clone()).await.map_err(describe_refusal)?;
+    let result = ports.attach_port(datapath, &id, spec.clone()).await;
+    node.update_flow_cache(&*ports.file.lock().await, &id).await;
+    let exposure = result.map_err(describe_refusal)?;
     tracing::info!(port = %id, ?spec, "port attached");
     let mut port = describe_recorded_port(&node, &id, &ports.get_published_file())?;
     port.warnings.extend(exposure);
@@ -293,6 +339,7 @@ pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) 
     let mut file = node.ports.file.lock().await;
     let port = describe_recorded_port(&node, &id, &file)?;
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
+    node.update_flow_cache(&file, &id).await;
     tracing::info!(port = %id, "port detached");
     Ok(Json(port))
 }
@@ -308,6 +355,23 @@ mod tests {
     use epochwall_datapath::{DatapathConfig, DeviceKind, KernelDevice};
 
     use super::*;
+
+    #[test]
+    fn release_0_3_cannot_read_the_ports_while_it_is_refused_and_this_release_can() {
+        let directory = tempfile::tempdir().unwrap();
+        let (id, spec): (PortId, _) = ("vm".parse().unwrap(), serde_json::json!({"tap": "a", "uplink": "b"}));
+        let record = PortRecord { spec: serde_json::from_value(spec).unwrap(), interface_indexes: [Some(2), Some(3)] };
+        let load_registry = || PortRegistry::load(directory.path(), "boot").unwrap();
+        let registry = load_registry();
+        registry.write_record(&mut registry.file.blocking_lock(), &id, Some(record)).unwrap();
+        for is_refused in [true, true, false, false, true] {
+            load_registry().set_released_agents_refused(is_refused).unwrap();
+            // That release starts unless the read fails in another way than with `NotFound`.
+            let error = fs::read(directory.path().join(FILE_NAME)).err().map(|error| error.kind());
+            assert_eq!(error, is_refused.then_some(io::ErrorKind::NotADirectory));
+            assert!(load_registry().get_published_file().ports.contains_key(&id));
+        }
+    }
 
     /// The close of a lingering socket with unsent data blocks until its peer is closed.
     #[tokio::test]

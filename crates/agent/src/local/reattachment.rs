@@ -18,9 +18,14 @@ const RETRY_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(10), Dura
 
 impl AgentNode {
     /// Returns once each port has had one attempt. A task retries those that failed.
-    ///
-    /// The filters outlive an agent, so they are renewed only once every port forwards.
     pub async fn reattach_ports(self: &Arc<Self>) {
+        self.attach_missing_ports().await;
+        let node = self.clone();
+        tokio::spawn(async move { node.update_flow_caches().await });
+    }
+
+    /// The filters outlive an agent, so they are renewed only once every port forwards.
+    async fn attach_missing_ports(self: &Arc<Self>) {
         let mut file = self.ports.file.lock().await;
         let records = self.list_missing_ports(&mut file);
         if records.is_empty() {
@@ -73,8 +78,9 @@ impl AgentNode {
                 }
                 match async { connect_sides(&self.datapath, &id, &inspect_record(&record, &[]).await?).await }.await {
                     Ok(()) => tracing::info!(port = %id, "port attached again"),
-                    Err(error) => self.record_failure(&mut file, id, &error),
+                    Err(error) => self.record_failure(&mut file, id.clone(), &error),
                 }
+                self.update_flow_cache(&file, &id).await;
             }
         }
     }

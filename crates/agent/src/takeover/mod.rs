@@ -14,6 +14,7 @@
 //!
 //! The last `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
 //! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended.
+//! The flow caches forward throughout. The successor judges their slots after the commit point, before it reports anything.
 
 mod channel;
 mod predecessor;
@@ -40,7 +41,7 @@ pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
 /// Raise this with any change to the base encoding of the messages below, [`SavedAgent`] and table chunks included.
 const FORMAT_VERSION: u32 = 4;
-/// That of release 0.3, which differs only in its table chunks. That release cannot take over from this one.
+/// That of release 0.3, which has other table chunks and no flow caches. That release cannot take over from this one.
 const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
@@ -71,7 +72,8 @@ enum Answer {
     },
 }
 
-/// Followed by the descriptors of the lock and of the two Unix listeners.
+/// Followed by the descriptors of the lock and of the two Unix listeners. From format 4 on, a list of the ports with flow
+/// caches follows those, and then the descriptor of each cache.
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
     agent: SavedAgent,

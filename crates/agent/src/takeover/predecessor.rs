@@ -182,6 +182,9 @@ impl AgentNode {
         channel.send_descriptor(&self.resources.lock.file)?;
         channel.send_descriptor(&self.resources.api_listener)?;
         channel.send_descriptor(&self.resources.takeover_listener)?;
+        let caches = self.datapath.list_flow_caches();
+        channel.send_message(&Vec::from_iter(caches.iter().map(|(id, _)| id)))?;
+        caches.iter().try_for_each(|(_, cache)| channel.send_descriptor(cache.get_descriptor()))?;
         channel.receive_message::<()>().context("the successor did not load the state")?;
         let (descriptors, result) =
             self.send_buffering_ports(core, channel).context("cannot create the ports' backlogs")?;

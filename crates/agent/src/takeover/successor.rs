@@ -25,6 +25,7 @@ use super::{
     Answer, BacklogPositions, FORMAT_VERSION, FilterStates, PREVIOUS_FORMAT_VERSION, Remainder, Request, SOCKET_NAME,
     Snapshot, TableChunks,
 };
+use crate::local::InheritedCaches;
 use crate::lock::DirectoryLock;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 
@@ -63,6 +64,7 @@ impl AgentNode {
             Err(error) if is_disconnection(&error) => return Ok(Takeover::NoPredecessor),
             result => result.context("the running agent did not answer")?,
         };
+        let has_flow_caches = matches!(answer, Answer::Accepted { format_version: FORMAT_VERSION });
         let snapshot = match answer {
             Answer::Accepted { format_version: PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION } => {
                 receive_snapshot(&mut channel)
@@ -75,8 +77,9 @@ impl AgentNode {
             }
             Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
         };
-        let result = snapshot
-            .and_then(|(snapshot, policies)| Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies));
+        let result = snapshot.and_then(|(snapshot, policies)| {
+            Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies, has_flow_caches)
+        });
         result.map_err(|error| match error.downcast_ref::<io::Error>().filter(|error| is_disconnection(error)) {
             Some(_) => anyhow!("the takeover failed: the running agent gave it up or exited, and its log says why"),
             None => error.context("the takeover failed"),
@@ -89,6 +92,7 @@ impl AgentNode {
         channel: &mut Channel,
         Snapshot { mut agent, tables, listen_address, handoff_address, additions }: Snapshot,
         policies: &PreloadedPolicies,
+        has_flow_caches: bool,
     ) -> Result<Takeover> {
         let started_at = Instant::now();
         let now = read_lease_clock();
@@ -102,6 +106,9 @@ impl AgentNode {
             listen_address,
             handoff_address,
         };
+        let cached_ports: Vec<PortId> = if has_flow_caches { channel.receive_message()? } else { Vec::new() };
+        let cache_descriptors = cached_ports.into_iter().map(|id| Ok((id, channel.receive_descriptor()?)));
+        let caches = InheritedCaches::from_descriptors(&resources.lock, cache_descriptors.collect::<io::Result<_>>()?)?;
         let datapath = Datapath::start_suspended(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint.clone(), agent, datapath, resources)?;
         node.import_tables(tables)?;
@@ -118,6 +125,7 @@ impl AgentNode {
         channel.send_message(&())?;
         // This is the host's only agent now, so no error may end it.
         drop(spare_descriptors);
+        node.adopt_flow_caches(caches);
         // A port that fails is left to `reattach_ports`.
         if let Err(error) = node.datapath.resume(descriptors) {
             tracing::warn!(%error, "cannot resume a port");

@@ -194,6 +194,11 @@ fn format_ports(ports: &[Port]) -> String {
             (None, Some(warning)) => format!("lossy: {warning}"),
             (None, None) => "open".to_owned(),
         };
+        let flow_cache = match &port.flow_cache.reason {
+            _ if port.flow_cache.is_used => format!("{} frames", port.flow_cache.forwarded),
+            Some(reason) => format!("off: {reason}"),
+            None => "off".to_owned(),
+        };
         let [received, transmitted, receive_errors, transmit_errors] =
             [port.received, port.transmitted, port.receive_errors, port.transmit_errors].map(|count| count.to_string());
         [
@@ -205,10 +210,21 @@ fn format_ports(ports: &[Port]) -> String {
             transmit_errors,
             receive_errors,
             state,
+            flow_cache,
         ]
     });
     format_table(
-        ["VM", "GUEST", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS", "RECEIVE ERRORS", "STATE"],
+        [
+            "VM",
+            "GUEST",
+            "UPLINK",
+            "RECEIVED",
+            "TRANSMITTED",
+            "TRANSMIT ERRORS",
+            "RECEIVE ERRORS",
+            "STATE",
+            "FLOW CACHE",
+        ],
         rows,
     )
 }

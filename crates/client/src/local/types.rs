@@ -90,6 +90,18 @@ pub struct Port {
     pub discarded: u64,
     /// `gate_closed`, `identity_undeclared` or `lease_expired` while the VM's or the host's state makes the port drop every frame.
     pub drop_reason: Option<String>,
+    #[serde(default)]
+    pub flow_cache: FlowCacheStatus,
+}
+
+/// Whether the kernel forwards the frames of a port's permitted connections.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FlowCacheStatus {
+    pub is_used: bool,
+    /// Why it is not used. An agent of release 0.3 gives no reason.
+    pub reason: Option<String>,
+    /// Those of the port's received and transmitted frames that the kernel has forwarded.
+    pub forwarded: u64,
 }
 
 /// What this agent process has counted for one VM since its epoch began.

@@ -164,6 +164,11 @@ impl Timeouts {
         self.0[usize::from(entry.attributes) % self.0.len()].into()
     }
 
+    /// Of TCP and UDP.
+    pub fn get_shortest_timeout(&self) -> u64 {
+        self.0[..=TimeoutClass::UdpStream as usize].iter().copied().fold(u32::MAX, u32::min).into()
+    }
+
     /// Returns the milliseconds for which an idle entry with `key` can last, in any state.
     pub fn get_longest_lifetime(&self, key: &FlowKey) -> u64 {
         let timeouts = [0, ANSWERED | ESTABLISHED].map(|flags| self.get_timeout(&Entry::new(*key, flags)));
@@ -299,11 +304,16 @@ impl Entry {
         self.attributes = class as u8 | self.attributes & (RESET_HINTS | MOVING_ATTRIBUTES);
     }
 
+    /// Whether a packet without SYN, FIN and RST leaves the flags as they are.
+    #[inline(always)]
+    pub(super) fn is_steady(&self) -> bool {
+        self.flags & (ESTABLISHED | RESET | HAS_NIC) == ESTABLISHED | HAS_NIC
+    }
+
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.
     #[inline(always)]
     pub(super) fn advance_state(&mut self, flow: &Flow, direction: Direction, now: u64, timeouts: &Timeouts) -> u8 {
-        let is_steady = self.flags & (ESTABLISHED | RESET | HAS_NIC) == ESTABLISHED | HAS_NIC;
-        if is_steady & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
+        if self.is_steady() & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
             self.advance_sequence(flow, direction);
             self.flags
         } else if self.key.get_protocol() == protocol::TCP {

@@ -31,6 +31,7 @@ impl ConnectionStore {
     ) -> Result<(), ImportError> {
         let TableContent { records, ranges, blocks, gap_expiries, complete_version, outdated_version, has_loss } =
             content;
+        self.flush_slots();
         if records.iter().any(Record::is_outdated) {
             self.lower_outdated_version(outdated_version);
         }

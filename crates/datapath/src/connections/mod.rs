@@ -2,6 +2,7 @@
 
 mod bitmap;
 mod bloom_filter;
+mod cached;
 mod chunk;
 mod entry;
 mod entry_array;
@@ -26,6 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, fs};
 
 use bytes::Bytes;
+pub(crate) use cached::{SlotLink, convert_key};
 pub use chunk::ImportError;
 use chunk::TableContent;
 pub(crate) use entry::{Entry, Origins};
@@ -101,7 +103,8 @@ impl ConnectionTable {
 
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
-        let now = read_table_time();
+        let (now, mut cursor) = (read_table_time(), 0);
+        while self.access_state(|state| state.connections.collect_next_part(&mut cursor, now)) == Some(true) {}
         let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else {
             return Vec::new();
         };

@@ -37,6 +37,7 @@ impl Record {
 
 impl ConnectionStore {
     pub(super) fn mark_outdated(&mut self) {
+        self.flush_slots();
         for index in 0..self.used_count {
             if self.get(index).expiry != 0 && self.get(index).has_one_tcp_origin() {
                 self.update_entry(index, |entry| {

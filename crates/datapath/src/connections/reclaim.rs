@@ -36,8 +36,11 @@ impl ConnectionStore {
             if let Some(upcoming) = self.entries.get(self.cursors.sweep_cursor as usize + 2 * PREFETCH_DISTANCE) {
                 prefetch(upcoming);
             }
-            if (1..=now).contains(&self.get(self.cursors.sweep_cursor).expiry) {
-                self.remove(self.cursors.sweep_cursor);
+            let index = self.cursors.sweep_cursor;
+            let is_expired = |store: &Self| (1..=now).contains(&store.get(index).expiry);
+            // The kernel may have forwarded later packets.
+            if is_expired(self) && (!self.release_slot(index) || is_expired(self)) {
+                self.remove(index);
             }
         }
     }
@@ -46,6 +49,12 @@ impl ConnectionStore {
     /// its own entries. Excess streams count only while the other classes are below their reserve.
     #[inline]
     pub(super) fn evict(&mut self, now: u64) {
+        while !self.try_eviction(now) {}
+    }
+
+    /// Returns false if the packets that the kernel has forwarded have taken the selected entry out of its class.
+    #[inline(always)]
+    fn try_eviction(&mut self, now: u64) -> bool {
         let stream_class = EvictionClass::ExcessStream as usize;
         let other_count = self.count_evictable() - self.evictable[stream_class].get_count();
         let has_reserve = other_count >= self.limit.div_ceil(EVICTABLE_RESERVE_DIVISOR);
@@ -60,11 +69,15 @@ impl ConnectionStore {
                 self.index.prefetch_bucket(self.hash_key(&later_entry.key));
             }
             self.cursors.eviction_cursors[class] = index + 1;
+            if self.release_slot(index) && !self.evictable[class].contains(index) {
+                return false;
+            }
             self.evict_entry(index, now);
         } else if now >= self.cursors.next_full_sweep {
             self.cursors.next_full_sweep = now + FULL_SWEEP_INTERVAL;
             self.sweep(self.used_count, now);
         }
+        true
     }
 
     /// Call this when entries may have become revoked.
@@ -92,6 +105,7 @@ impl ConnectionStore {
 
     #[inline]
     pub fn evict_entry(&mut self, index: u32, now: u64) {
+        self.release_slot(index);
         let entry = *self.get(index);
         self.record_eviction(&entry, now);
         self.evicted_count += 1;

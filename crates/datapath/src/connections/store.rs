@@ -9,6 +9,7 @@ use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
 use super::bloom_filter::MAX_BLOCK_SLOTS;
+use super::cached::CachedPort;
 use super::entry::{
     EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, RESET, Stamp, Timeouts,
 };
@@ -86,6 +87,7 @@ pub(crate) struct ConnectionStore {
     /// The TCP connections that have closed during the late gap. The late records must not revive them.
     pub(super) closed_keys: HashSet<FlowKey>,
     pub(super) cursors: ReclaimCursors,
+    pub(super) cached_ports: Vec<CachedPort>,
     pub created_count: u64,
     pub evicted_count: u64,
     /// The number of entries with [`FORMER_TENANT`].
@@ -126,6 +128,7 @@ impl ConnectionStore {
             outdated_version: None,
             export_waker: None,
             cursors: ReclaimCursors::default(),
+            cached_ports: Vec::new(),
             created_count: 0,
             evicted_count: 0,
             former_tenant_count: 0,
@@ -408,6 +411,7 @@ impl ConnectionStore {
 
     #[inline]
     pub(super) fn remove(&mut self, index: u32) {
+        self.release_slot(index);
         self.keep_pin(index);
         self.index.remove(self.hash_key(&self.get(index).key), index);
         let entry = &mut self.entries[index as usize];
@@ -487,6 +491,7 @@ impl ConnectionStore {
 
     /// Makes every entry unjudged.
     pub fn clear_generations(&mut self) {
+        self.flush_slots();
         self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.generation = 0);
     }
 }

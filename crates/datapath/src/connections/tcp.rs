@@ -4,6 +4,7 @@
 //! number that a blind sender does not know.
 
 use az::WrappingAs;
+use epochwall_flow_cache_program::{SEQUENCE_WINDOW, SequenceNumbers};
 use epochwall_policy::{Direction, protocol};
 
 use super::entry::{
@@ -13,8 +14,6 @@ use super::entry::{
 use crate::flow::Flow;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 
-/// How far the sequence number of remote data or of a remote FIN may be from the expected one.
-const SEQUENCE_WINDOW: u32 = 1 << 16;
 /// In milliseconds. A segment of the VM that follows a remote reset sooner may have left before the reset arrived.
 const RESET_CROSSING_TIME: u64 = 1000;
 
@@ -22,21 +21,22 @@ impl Entry {
     /// Records a segment of an established connection.
     #[inline(always)]
     pub(super) fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
+        let numbers = self.get_sequence_numbers();
         if direction == Direction::Ingress {
-            let end = flow.remote_sequence.wrapping_add(flow.sequence_length.into());
-            let is_next = end.wrapping_sub(self.next_sequence) <= SEQUENCE_WINDOW + u32::from(flow.sequence_length);
-            if is_next & (flow.sequence_length > 0) {
-                self.next_sequence = end;
-            }
+            self.set_sequence_numbers(numbers.add_remote_data(flow.remote_sequence, flow.sequence_length));
         } else if flow.tcp_flags & ACK != 0 {
-            // An acknowledgement that crosses newer data does not move `next_sequence` back.
-            let [lag, previous_lag] =
-                [flow.remote_sequence, self.acknowledged].map(|number| self.next_sequence.wrapping_sub(number));
-            if lag > previous_lag.saturating_add(SEQUENCE_WINDOW) {
-                self.next_sequence = flow.remote_sequence;
-            }
-            self.acknowledged = flow.remote_sequence;
+            self.set_sequence_numbers(numbers.add_acknowledgement(flow.remote_sequence));
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_sequence_numbers(&self) -> SequenceNumbers {
+        SequenceNumbers { next_sequence: self.next_sequence, acknowledged: self.acknowledged }
+    }
+
+    #[inline(always)]
+    pub(super) fn set_sequence_numbers(&mut self, numbers: SequenceNumbers) {
+        (self.next_sequence, self.acknowledged) = (numbers.next_sequence, numbers.acknowledged);
     }
 
     /// Records any segment, and returns the `flags` that follow from it. `idle_time` is the time in milliseconds since

@@ -78,7 +78,7 @@ impl VmState {
 
     /// See [`crate::ConnectionTable::has_connection`].
     pub fn has_connection(
-        &self,
+        &mut self,
         gate: &Gate,
         origin: Direction,
         header: &PacketHeader,
@@ -88,6 +88,7 @@ impl VmState {
         let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
         let addresses = [source, destination].map(to_bits);
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
+        self.connections.collect_key(key, now);
         let store = &self.connections;
         let mut indexes = store.find_live_entries(key, now).peekable();
         if indexes.peek().is_none() {

@@ -1,6 +1,7 @@
 //! Decides a batch of one VM's frames under one gate. It does no I/O, and takes the time as a parameter.
 
 mod addresses;
+mod caching;
 mod control;
 mod explain;
 mod extensions;
@@ -24,7 +25,7 @@ use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
-use epochwall_policy::{Direction, protocol};
+use epochwall_policy::{Direction, NicIdentity, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
 use link_history::LinkHistory;
@@ -131,20 +132,17 @@ impl VmState {
     pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
         let BatchResult { verdicts, has_first_fragment, frame_limit, .. } = result;
         let Batch { direction, port_kind, nic, .. } = *batch;
-        let identity = gate.identity.find_nic(nic).filter(|_| has_distinct_tag(&gate.identity, nic));
-        let Some(identity) = identity.filter(|identity| port_kind == PortKind::Test || is_identity_declared(identity))
-        else {
+        let Some(identity) = find_identity(gate, nic, port_kind) else {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
         };
         let (nic_tag, addresses) = (compute_nic_tag(nic), &AddressCheck::new(identity));
-        let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections, now) else {
+        let Some(batch_limit) = self.adopt_gate(gate, now) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
         let has_extension_rule = self.policies.has_extension_rule;
         let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now, has_extension_rule };
         *frame_limit = batch_limit;
-        self.connections.enter_epoch(gate.epoch);
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];
@@ -162,6 +160,9 @@ impl VmState {
                 Ok(Verdict::Hold) if !batch.can_hold => Verdict::Drop(DropReason::MissingFirstFragment),
                 result => result.unwrap_or_else(Verdict::Drop),
             };
+        }
+        if self.connections.has_flow_caches() {
+            self.fill_slots(&context, &packets, frames, verdicts);
         }
     }
 
@@ -352,8 +353,12 @@ impl VmState {
     }
 
     pub fn get_counters(&self) -> VmCounters {
-        let [ingress, egress] =
-            Direction::ALL.map(|direction| VerdictCounters::sum([&self.counters[direction as usize]]));
+        let hit_counts = self.connections.count_cache_hits();
+        let [ingress, egress] = Direction::ALL.map(|direction| {
+            let mut counters = VerdictCounters::sum([&self.counters[direction as usize]]);
+            counters.forwarded += hit_counts[direction as usize];
+            counters
+        });
         VmCounters {
             ingress,
             egress,
@@ -363,6 +368,13 @@ impl VmState {
             evicted_connections: self.connections.evicted_count,
         }
     }
+}
+
+/// Returns `None` if a port of `port_kind` must drop every frame of the NIC.
+#[inline]
+fn find_identity<'a>(gate: &'a Gate, nic: Option<&str>, port_kind: PortKind) -> Option<&'a NicIdentity> {
+    let identity = gate.identity.find_nic(nic).filter(|_| has_distinct_tag(&gate.identity, nic));
+    identity.filter(|identity| port_kind == PortKind::Test || is_identity_declared(identity))
 }
 
 /// Appends a packet without its hash. Returns false for those that are decided one at a time: fragments, control

@@ -187,6 +187,7 @@ impl PolicyTracker {
         self.generation += 1;
         connections.restart_revocation_search();
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
+        let previous_count = previous.len();
         let changed_sets = self.sets.adopt_bindings(&gate.sets);
         let had_all_sets = std::mem::replace(&mut self.has_all_sets, true);
         let mut marker =
@@ -224,6 +225,11 @@ impl PolicyTracker {
         self.tiers = gate.tiers;
         self.has_extension_rule = gate.policies.iter().any(|(_, index)| index.has_extension_rule());
         self.plan_searches(gate);
+        let is_unchanged =
+            |position| self.policies.get(position).is_some_and(|state: &PolicyState| state.valid_since < generation);
+        if !self.has_all_sets || !(0..previous_count).all(is_unchanged) {
+            connections.suspend_slots();
+        }
     }
 
     #[cold]
@@ -261,6 +267,12 @@ impl PolicyTracker {
     pub(super) fn is_current(&self, entry: &Entry) -> bool {
         let policy = self.policies.get(usize::from(entry.policy_position));
         entry.generation >= policy.map_or(self.generation, |policy| policy.valid_since)
+    }
+
+    /// Whether the entry is allowed, and stays so until a change marks it or makes its position stale.
+    #[inline]
+    pub(super) fn is_allowed_until_marked(&self, entry: &Entry) -> bool {
+        entry.policy_position != NO_POLICY && entry.has_action(Action::Allow) && self.is_current(entry)
     }
 
     /// Records the result of `query`, a resolved search for the first packet of `entry`.
@@ -477,6 +489,7 @@ impl EntryMarker<'_> {
                 && rule.matches_with(origin, &entry.key.to_header(origin), |_, _| true)
             {
                 entry.policy_position = NO_POLICY;
+                self.connections.suspend_slot(index);
             }
         }
         true

@@ -162,6 +162,11 @@ impl EnforcementHistory {
         self.batch_time = now;
     }
 
+    /// Says that packets may have passed until `now` under the version of the last batch, as they do in a flow cache.
+    pub fn extend_last_batch(&mut self, now: u64) {
+        self.batch_time = self.batch_time.max(now);
+    }
+
     fn find_revision(&self, time: u64) -> u64 {
         self.timeline.find_revision(time)
     }

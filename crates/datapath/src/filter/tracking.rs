@@ -24,6 +24,10 @@ pub(super) struct Packet {
 impl VmState {
     /// Writes the verdict of each of at most [`BATCH_SIZE`] packets.
     pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
+        if self.connections.has_flow_caches() {
+            self.connections.collect_records(context.now);
+            packets.iter().for_each(|packet| self.connections.prepare_packet(&packet.flow, packet.hash));
+        }
         let mut entry_indexes = [0; BATCH_SIZE];
         for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {
             *entry_index = self.connections.guess_entry(packet.hash);
@@ -223,13 +227,14 @@ impl VmState {
 
     /// Whether the table has a connection with `key` whose first packet the current rules allow.
     pub(super) fn is_connection_permitted(&mut self, context: &Context<'_>, key: &FlowKey) -> bool {
+        self.connections.collect_key(*key, context.now);
         let entry_index = self.connections.find(key, self.connections.hash_key(key), context.now);
         let entry_index = entry_index.or_else(|| self.connections.adopt_entry(key, context.now));
         entry_index.is_some_and(|entry_index| self.is_entry_permitted(context, entry_index))
     }
 
     #[inline(never)]
-    fn is_entry_permitted(&mut self, context: &Context<'_>, entry_index: u32) -> bool {
+    pub(super) fn is_entry_permitted(&mut self, context: &Context<'_>, entry_index: u32) -> bool {
         let entry = self.connections.get(entry_index);
         if !self.policies.is_current(entry) {
             let key = entry.key;

@@ -18,13 +18,13 @@ pub(crate) const NO_SEGMENTATION: u8 = 0;
 pub(crate) const TCP_IPV4: u8 = 1;
 pub(crate) const UDP_FRAGMENTS: u8 = 3;
 pub(crate) const TCP_IPV6: u8 = 4;
-const UDP_SEGMENTS: u8 = 5;
+pub(crate) const UDP_SEGMENTS: u8 = 5;
 /// Not a virtio kind. A port sets it on a frame that it must fragment before the filter, and never transmits it.
 pub(crate) const NEEDS_FRAGMENTATION: u8 = 0x7f;
 pub(crate) const ECN: u8 = 0x80;
 /// The most packets that one frame may stand for: 64 KiB in segments of 64 bytes. The kernel segments a frame within
 /// the worker's system call.
-pub(crate) const MAX_FRAME_SEGMENTS: usize = 1024;
+pub(crate) const MAX_FRAME_SEGMENTS: usize = epochwall_flow_cache_program::MAX_FRAME_SEGMENTS as usize;
 /// The offsets of the checksum in each protocol's header.
 const TCP_CHECKSUM_OFFSET: usize = 16;
 const UDP_CHECKSUM_OFFSET: usize = 6;

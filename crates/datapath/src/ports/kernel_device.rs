@@ -9,6 +9,7 @@ use std::ptr;
 
 use arrayvec::ArrayVec;
 use az::{Az, WrappingAs};
+use epochwall_flow_cache_program::MISS_MARK;
 use libc::c_int;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, sockopt};
@@ -71,12 +72,19 @@ impl KernelDevice {
                 .or_else(|_| sockopt::set_socket_recv_buffer_size(&descriptor, SOCKET_BUFFER_SIZE))?;
             sockopt::set_socket_send_buffer_size_force(&descriptor, SOCKET_BUFFER_SIZE)
                 .or_else(|_| sockopt::set_socket_send_buffer_size(&descriptor, SOCKET_BUFFER_SIZE))?;
+            attach_mark_filter(&descriptor, false)?;
             bind_to_interface(&descriptor, interface_index)?;
             Ok(Self::new(DeviceKind::PacketSocket, descriptor))
         };
         open().map_err(|error: io::Error| {
             io::Error::new(error.kind(), format!("cannot open interface {name:?}: {error}"))
         })
+    }
+
+    /// An interface with an active flow cache receives each miss a second time. A packet socket gets either those
+    /// frames, or the others.
+    pub(super) fn select_frames(&self, is_misses: bool) -> io::Result<()> {
+        Ok(attach_mark_filter(&self.descriptor, is_misses)?)
     }
 
     /// Returns why the interface `name` passes no frame, or `None` if it does or cannot be queried.
@@ -286,6 +294,25 @@ pub(super) fn set_packet_option<T>(socket: &OwnedFd, option: c_int, value: &T) -
     check_result(unsafe {
         libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, option, ptr::from_ref(value).cast(), size_of::<T>().az())
     })
+}
+
+/// Accepts a frame if whether it has [`MISS_MARK`] equals `is_miss`.
+fn attach_mark_filter(socket: &OwnedFd, is_miss: bool) -> Result<(), Errno> {
+    let create_instruction = |code: u32, jt, jf, k| libc::sock_filter { code: code.az(), jt, jf, k };
+    let mark_offset = (libc::SKF_AD_OFF + libc::SKF_AD_MARK).cast_unsigned();
+    let mut instructions = [
+        create_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0, mark_offset),
+        create_instruction(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, (!is_miss).into(), is_miss.into(), MISS_MARK),
+        create_instruction(libc::BPF_RET | libc::BPF_K, 0, 0, u32::MAX),
+        create_instruction(libc::BPF_RET | libc::BPF_K, 0, 0, 0),
+    ];
+    let program = libc::sock_fprog { len: instructions.len().az(), filter: instructions.as_mut_ptr() };
+    // SAFETY: the kernel reads the stated length from `program`, and copies `instructions`.
+    let result = unsafe {
+        let (value, length) = ((&raw const program).cast(), size_of_val(&program).az());
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, length)
+    };
+    check_result(result).map(drop)
 }
 
 fn bind_to_interface(socket: &OwnedFd, interface_index: c_int) -> Result<usize, Errno> {

@@ -1,5 +1,7 @@
 //! A real port: the only path between a VM's interface and its uplink.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -12,8 +14,10 @@ use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
 use super::{FRAME_CAPACITY, FrameBuffers, NextPoll, Port};
+use crate::FlowCache;
 use crate::clock::read_clock;
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
+use crate::flow_cache::maintenance::CacheMaintenance;
 use crate::mask::iter_bits;
 use crate::pipeline::Pipeline;
 use crate::verdict::{BatchResult, Verdict};
@@ -53,6 +57,8 @@ pub struct PortStatus {
     pub mtus: Option<[usize; 2]>,
     /// Whether a frame has recently exceeded 64 KiB, as those of BIG TCP do.
     pub has_oversized_frames: bool,
+    /// If the port has a flow cache, those of its received and transmitted frames that the kernel has forwarded.
+    pub cache_hit_count: Option<u64>,
 }
 
 /// The frames of one port since it was attached, in both directions.
@@ -88,6 +94,7 @@ pub(crate) struct VmPort {
     /// From the last batch.
     frame_limit: usize,
     has_event: bool,
+    flow_cache: Option<CacheMaintenance>,
 }
 
 impl VmPort {
@@ -106,7 +113,27 @@ impl VmPort {
             is_buffering: false,
             frame_limit: BATCH_SIZE,
             has_event: false,
+            flow_cache: None,
         }
+    }
+
+    pub fn set_flow_cache(&mut self, cache: Option<Arc<FlowCache>>) {
+        let hit_count = self.count_cache_hits().unwrap_or(0);
+        self.counters.received += hit_count;
+        self.counters.transmitted += hit_count;
+        self.flow_cache = cache.map(CacheMaintenance::new);
+    }
+
+    /// Makes the devices receive only the misses of an active flow cache, or else every frame.
+    pub fn select_frames(&mut self, is_misses: bool) -> io::Result<()> {
+        self.devices.iter_mut().flat_map(PortDevices::iter_mut).try_for_each(|device| match device {
+            PortDevice::Kernel(device) => device.select_frames(is_misses),
+            PortDevice::VhostUser(_) => Err(io::Error::other("a vhost-user device has no flow cache")),
+        })
+    }
+
+    fn count_cache_hits(&self) -> Option<u64> {
+        self.flow_cache.as_ref().map(|maintenance| maintenance.cache.count_hits().iter().sum())
     }
 
     pub fn read_status(&mut self) -> PortStatus {
@@ -115,8 +142,12 @@ impl VmPort {
             self.counters.receive_errors += device.take_overflow_count();
             disconnections.extend(device.get_vhost_user().and_then(|device| device.describe_disconnection()));
         }
+        let (mut counters, cache_hit_count) = (self.counters, self.count_cache_hits());
+        counters.received += cache_hit_count.unwrap_or(0);
+        counters.transmitted += cache_hit_count.unwrap_or(0);
         PortStatus {
-            counters: self.counters,
+            counters,
+            cache_hit_count,
             disconnections,
             mtus: self.devices.as_ref().and_then(|devices| devices.guest.read_both_mtus(&devices.uplink)),
             has_oversized_frames: self
@@ -262,10 +293,13 @@ impl Port for VmPort {
             forward_frames(pipeline, devices.get_path(direction).1, direction, &[frame], can_hold).verdicts[0]
         });
         counters.received += received_count;
+        let next_maintenance =
+            self.flow_cache.as_mut().map_or(NextPoll::Never, |cache| cache.poll_cache(pipeline, id, may_have_frames));
         if may_have_frames {
             return NextPoll::Immediately;
         }
-        devices.iter_mut().map(|device| device.prepare_to_sleep(pipeline.now)).fold(held.get_next_turn(), NextPoll::min)
+        let next_turn = held.get_next_turn().min(next_maintenance);
+        devices.iter_mut().map(|device| device.prepare_to_sleep(pipeline.now)).fold(next_turn, NextPoll::min)
     }
 
     fn note_event(&mut self) {
