@@ -57,7 +57,8 @@ def extract_instructions(object_file: Path, llvm_version: str) -> bytes:
     code_file = object_file.with_suffix(".bin")
     run_command(f"llvm-objcopy-{llvm_version}", "-O", "binary", "--only-section=.text", object_file, code_file)
     code = bytearray(code_file.read_bytes())
-    listing = run_command(f"llvm-objdump-{llvm_version}", "--reloc", "--section=.text", object_file)
+    listing = run_command(f"llvm-objdump-{llvm_version}", "--reloc", object_file)
+    listing = listing.split("RELOCATION RECORDS FOR [.text]:")[1].partition("RELOCATION RECORDS")[0]
     for position, kind, symbol in re.findall(r"^([0-9a-f]{16}) +(\S+) +(\S+)$", listing, flags=re.MULTILINE):
         if (kind, symbol) != ("R_BPF_64_64", "MEMORY"):
             sys.exit(f"the program refers to {symbol} ({kind}); it must be one function that cannot panic")

@@ -43,6 +43,8 @@ pub use filter::{
 pub use flow::{compute_stable_hash, has_distinct_tag};
 pub use flow_cache::FlowCache;
 pub use flow_cache::program::{FlowCacheAttachment, FlowCacheProgram};
+#[cfg(any(test, feature = "test-tools"))]
+pub use flow_cache::simulation::SimulatedPort;
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};
 pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};

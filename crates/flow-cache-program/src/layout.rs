@@ -106,7 +106,8 @@ pub struct Slot {
     pub last_hit_time: AtomicU32,
     /// The entry's expiry accounts for the packets until this time.
     pub covered_time: AtomicU32,
-    /// For TCP, packed [`crate::SequenceNumbers`]. For UDP, a bit for each direction with a hit that the agent has not read.
+    /// For TCP, packed [`crate::SequenceNumbers`]. For UDP, a bit for each direction with a hit that the agent has not read,
+    /// and in the high half the agent's time of the first reply.
     pub state: AtomicU64,
 }
 

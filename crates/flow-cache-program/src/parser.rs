@@ -87,8 +87,9 @@ impl Headers {
 
     #[inline(always)]
     fn read_mac(&self, offset: usize) -> u64 {
-        let read_pair = |index: usize| u64::from(self.read_u16(offset + 2 * index).swap_bytes()) << (16 * index);
-        read_pair(0) | read_pair(1) | read_pair(2)
+        u64::from(self.read_u16(offset).swap_bytes())
+            | u64::from(self.read_u16(offset + 2).swap_bytes()) << 16
+            | u64::from(self.read_u16(offset + 4).swap_bytes()) << 32
     }
 }
 

@@ -94,9 +94,11 @@ impl VmState {
             now,
             has_extension_rule: self.policies.has_extension_rule,
         });
-        context.iter().for_each(|context| self.update_changed_slots(context, position));
         for _ in 0..self.policies.get_search_limit().clamp(1, MAX_REVIEW_COUNT) {
-            let Some(link) = self.connections.take_unreviewed_slot(position, now) else { return false };
+            let Some(link) = self.connections.take_unreviewed_slot(position, now) else {
+                context.iter().for_each(|context| self.update_changed_slots(context, position));
+                return false;
+            };
             self.connections.collect_slot(link);
             match context.as_ref().filter(|context| self.is_entry_permitted(context, link.entry_index)) {
                 Some(context) => self.update_slot(context, position, link),
@@ -144,8 +146,10 @@ impl VmState {
 
     fn update_changed_slots(&mut self, context: &Context<'_>, position: usize) {
         for slot_index in self.connections.take_changed_slots(position) {
-            if let Some(link) = self.connections.get_link(position, slot_index) {
-                self.update_slot(context, position, link);
+            let Some(link) = self.connections.get_link(position, slot_index) else { continue };
+            match self.policies.is_current(self.connections.get(link.entry_index)) {
+                true => self.update_slot(context, position, link),
+                false => self.connections.suspend_slot(link.entry_index),
             }
         }
     }

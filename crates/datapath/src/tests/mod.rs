@@ -10,6 +10,7 @@ mod eviction;
 mod explain;
 mod extensions;
 pub(crate) mod fixture;
+mod flow_cache;
 mod fragments;
 pub(crate) mod frames;
 mod late_tables;

@@ -11,7 +11,7 @@ use epochwall_flow_cache_program::SequenceNumbers;
 use epochwall_flow_cache_program::layout::{RECORD_COUNT, Record, SLOT_COUNT, stamp};
 use epochwall_policy::{Direction, protocol};
 
-use super::SlotLink;
+use super::{DIRECTION_BITS, SlotLink};
 use crate::connections::entry::{ANSWERED, ESTABLISHED, EXPORTED};
 use crate::connections::store::ConnectionStore;
 use crate::flow::tcp_flag::SYN;
@@ -51,6 +51,14 @@ impl ConnectionStore {
             let link = self.find_any(&key, self.hash_key(&key)).and_then(|index| self.find_link(index));
             link.into_iter().for_each(|link| self.collect_slot(link));
         }
+    }
+
+    /// Returns the flags, attributes, expiry and TCP numbers of the unexpired entry with `key`.
+    #[cfg(test)]
+    pub fn describe_entry(&self, key: &FlowKey, now: u64) -> Option<(u8, u8, u64, Option<SequenceNumbers>)> {
+        let entry = self.get(self.find(key, self.hash_key(key), now)?);
+        let numbers = (key.get_protocol() == protocol::TCP).then(|| entry.get_sequence_numbers());
+        Some((entry.flags & !EXPORTED, entry.attributes, entry.expiry, numbers))
     }
 
     /// Collects the next part of the dirty slots, from `cursor`, which starts at 0. Returns whether any part is left.
@@ -102,7 +110,8 @@ impl ConnectionStore {
                 }
             }
         } else {
-            let directions = if slot.state.load(Relaxed) == 0 { 0 } else { slot.state.swap(0, SeqCst) };
+            let has_hits = slot.state.load(Relaxed) & DIRECTION_BITS != 0;
+            let directions = if has_hits { slot.state.fetch_and(!DIRECTION_BITS, SeqCst) & DIRECTION_BITS } else { 0 };
             let origin = entry.get_origin();
             let is_reply = entry.flags & ANSWERED != 0 && directions >> origin as u32 & 1 == 0;
             let direction = if is_reply { reverse_direction(origin) } else { origin };
@@ -132,8 +141,8 @@ impl ConnectionStore {
         let (port, entry) = (&self.cached_ports[link.position], self.get(link.entry_index));
         let mut time = entry.expiry.saturating_sub(self.timeouts.get_timeout(entry));
         if entry.flags & (ANSWERED | ESTABLISHED) == ANSWERED {
-            // Any packet may make the flow a stream, also within the slack of an exported entry.
-            time = time.min(port.clock_readings.0);
+            // Any packet may change the flags, also in this millisecond, or within the slack of an exported entry.
+            time = time.min(port.clock_readings.0).saturating_sub(1);
         }
         let (covered_time, time) = (&self.get_slot(link).covered_time, port.to_slot_time(time));
         if covered_time.load(Relaxed) != time {

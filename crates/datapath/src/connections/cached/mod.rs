@@ -13,7 +13,7 @@ use epochwall_flow_cache_program::layout::{BUCKET_SIZE, SLOT_COUNT, Slot, stamp}
 use epochwall_flow_cache_program::{EGRESS, INGRESS, Key};
 use epochwall_policy::{Direction, protocol};
 
-use super::entry::{ANSWERED, HAS_NIC};
+use super::entry::{ANSWERED, ESTABLISHED, HAS_NIC};
 use super::store::{ConnectionStore, HEADER_INDEX};
 use crate::flow::{FlowKey, reverse_direction};
 use crate::flow_cache::FlowCache;
@@ -24,6 +24,8 @@ const MAX_IDLE_TIME: u64 = 10_000;
 const REPLACEABLE_IDLE_TIME: u32 = 1000;
 /// The reviews of each slot within the time after which it is idle.
 const REVIEWS_PER_IDLE_TIME: u64 = 4;
+/// Of the state of a UDP slot.
+const DIRECTION_BITS: u64 = 3;
 const MAX_GENERATION: u32 = u32::MAX >> stamp::GENERATION_SHIFT;
 
 const _: () = assert!(INGRESS == Direction::Ingress as usize && EGRESS == Direction::Egress as usize);
@@ -163,7 +165,14 @@ impl ConnectionStore {
                 let is_unlinked =
                     |&index: &u32| port.slot_numbers.get(index as usize).is_none_or(|&number| number == 0);
                 match self.find_any(&key, self.hash_key(&key)).filter(is_unlinked) {
-                    Some(entry_index) => port.add_link(SlotLink { position, slot_index, entry_index }),
+                    Some(entry_index) => {
+                        port.add_link(SlotLink { position, slot_index, entry_index });
+                        // An import loses the time of the first reply, which the earlier hits are compared with.
+                        let first_reply_time = (slot.state.load(Relaxed) >> 32) as u32;
+                        if key.get_protocol() == protocol::UDP && first_reply_time != 0 {
+                            self.get_mut(entry_index).next_sequence = first_reply_time;
+                        }
+                    }
                     None => slot.stamp.store(0, SeqCst),
                 }
             }
@@ -319,6 +328,10 @@ impl ConnectionStore {
         let generation = self.cached_ports[link.position].cache.get_memory().control.generation.load(Relaxed);
         let granted = generation << stamp::GENERATION_SHIFT | permissions;
         if entry.key.get_protocol() != protocol::TCP {
+            if entry.flags & (ANSWERED | ESTABLISHED) == ANSWERED {
+                slot.state
+                    .update(Relaxed, Relaxed, |state| u64::from(entry.next_sequence) << 32 | state & DIRECTION_BITS);
+            }
             slot.stamp.store(granted, Release);
         } else if !entry.is_steady() {
             slot.stamp.store(granted | stamp::RECORDING, Release);

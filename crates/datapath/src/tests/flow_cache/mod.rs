@@ -1,0 +1,229 @@
+//! The flow cache, with the kernel's logic run in user space.
+
+mod equivalence;
+mod handovers;
+
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use epochwall_flow_cache_program::layout::{RECORD_COUNT, SLOT_COUNT, stamp};
+use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::{Action, NicIdentity, Rule};
+
+use super::fixture::{TestVm, allow_port, create_identity, create_rule};
+use super::frames::{FAMILIES, Packet};
+use crate::clock::TEST_TIME;
+use crate::filter::PortKind;
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
+use crate::flow_cache::maintenance::CacheActivity;
+use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, Gate, SimulatedPort};
+
+/// Who has forwarded a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Hit,
+    Miss,
+    Dropped,
+}
+use Outcome::*;
+
+/// A port with a cache, and a VM without one whose gate it follows.
+struct CachedVm {
+    plain: TestVm,
+    port: SimulatedPort,
+    table: Arc<ConnectionTable>,
+    config: ConnectionConfig,
+}
+
+fn create_message(packet: &Packet) -> Vec<u8> {
+    [&[0; 10][..], &packet.to_frame()].concat()
+}
+
+impl CachedVm {
+    fn new(rules: &[Rule]) -> Self {
+        Self::with_config(rules, DatapathConfig::default().connections)
+    }
+
+    fn with_config(rules: &[Rule], config: ConnectionConfig) -> Self {
+        let (mut plain, table) = (TestVm::with_config(rules, config), Arc::new(ConnectionTable::new(config)));
+        plain.port_kind = PortKind::Real;
+        TEST_TIME.set(Some(plain.pipeline.now));
+        let port = SimulatedPort::new(Gate { connections: table.clone(), ..plain.gate.clone() });
+        let mut vm = Self { plain, port, table, config };
+        vm.advance_time(0);
+        vm
+    }
+
+    fn get_gate(&self) -> Gate {
+        Gate { connections: self.table.clone(), ..self.plain.gate.clone() }
+    }
+
+    fn change_gate(&mut self, change: impl FnOnce(&mut TestVm)) {
+        change(&mut self.plain);
+        self.port.set_gate(Some(self.get_gate()));
+    }
+
+    fn advance_time(&mut self, milliseconds: u64) {
+        self.plain.pipeline.now += Duration::from_millis(milliseconds);
+        self.port.pipeline.now = self.plain.pipeline.now;
+        TEST_TIME.set(Some(self.plain.pipeline.now));
+    }
+
+    fn run_maintenance(&mut self) {
+        while self.port.pipeline.maintain_flow_cache(&self.port.id) == CacheActivity::Reviewing {}
+    }
+
+    fn send_message(&mut self, direction: epochwall_policy::Direction, message: &[u8]) -> Outcome {
+        if self.port.send_to_kernel(direction, message) {
+            Hit
+        } else if self.port.send_to_worker(direction, message) {
+            Miss
+        } else {
+            Dropped
+        }
+    }
+
+    fn send_packet(&mut self, packet: &Packet) -> Outcome {
+        self.send_message(packet.direction, &create_message(packet))
+    }
+
+    /// Returns a packet in each direction of a new outbound UDP flow, both of which hit.
+    #[track_caller]
+    fn open_flow(&mut self, ports: [u16; 2]) -> [Packet; 2] {
+        let request = Packet::create_udp(FAMILIES[0], Egress, ports, 8);
+        let packets = [request.clone(), request.to_reply()];
+        for expected in [Miss, Hit] {
+            assert_eq!(packets.each_ref().map(|packet| self.send_packet(packet)), [expected; 2]);
+        }
+        packets
+    }
+}
+
+#[test]
+fn only_the_syn_of_a_short_connection_reaches_the_worker() {
+    for (ends, origin) in FAMILIES.into_iter().zip([Egress, Ingress]) {
+        let mut vm = CachedVm::new(&[allow_port(origin, 80)]);
+        let segment = Packet::create_tcp(ends, origin, [9, 80], ACK);
+        let reply = segment.to_reply();
+        for _ in 0..3 {
+            assert_eq!(vm.send_packet(&segment.with_flags(SYN)), Miss);
+            assert!(!vm.port.send_to_kernel(origin, &create_message(&segment.with_flags(SYN | ACK))));
+            for (packet, flags) in
+                [(&reply, SYN), (&segment, 0), (&reply, 0), (&segment, FIN), (&reply, FIN), (&segment, 0)]
+            {
+                assert_eq!(vm.send_packet(&packet.with_flags(flags | ACK)), Hit);
+            }
+        }
+        let counters = vm.table.get_counters();
+        assert_eq!((counters.created_connections, counters.get_packet_count()), (3, 21));
+        assert_eq!(vm.send_packet(&reply.with_flags(SYN)), Dropped);
+    }
+}
+
+#[test]
+fn a_small_change_clears_only_its_flows_and_a_review_restores_those_of_a_large_one() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 1), allow_port(Egress, 2), allow_port(Egress, 3)]);
+    let flows = [1, 2, 3].map(|port| vm.open_flow([9, port]));
+    let send_replies = |vm: &mut CachedVm| flows.each_ref().map(|[_, reply]| vm.send_packet(reply));
+    let denial = Rule { priority: 1, ..create_rule(Egress, Action::Deny, 1) };
+    vm.change_gate(|plain| plain.apply_delta(0, &[], &[denial]));
+    assert_eq!(send_replies(&mut vm), [Dropped, Hit, Hit]);
+    vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, 3)]));
+    assert!(flows.iter().all(|[request, _]| !vm.port.send_to_kernel(Egress, &create_message(request))));
+    vm.run_maintenance();
+    assert_eq!(send_replies(&mut vm), [Dropped, Dropped, Hit]);
+}
+
+#[test]
+fn nothing_hits_without_the_gate_the_lease_or_the_address() {
+    let changes: [fn(&mut CachedVm); 4] = [
+        |vm| vm.port.set_gate(None),
+        |vm| vm.port.bindings.follow_lease(vm.port.pipeline.now),
+        |vm| vm.change_gate(|plain| plain.set_identity(NicIdentity { mac: None, ..create_identity() })),
+        |vm| vm.port.bindings.remove_cache(&vm.port.id),
+    ];
+    for change in changes {
+        let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+        let packets = vm.open_flow([9, 53]);
+        change(&mut vm);
+        for _ in 0..2 {
+            assert!(packets.iter().all(|packet| !vm.port.send_to_kernel(packet.direction, &create_message(packet))));
+            vm.run_maintenance();
+        }
+        assert_eq!(vm.table.get_counters().get_packet_count(), 4);
+    }
+}
+
+#[test]
+fn a_revocation_waits_for_a_run_that_has_read_its_slot() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+    let (message, now) = (create_message(&vm.open_flow([9, 53])[0]), vm.port.pipeline.now);
+    let (cache, (started, has_started), (revoked, is_revoked)) = (vm.port.cache.clone(), channel(), channel());
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let read_clock = || {
+                started.send(()).unwrap();
+                assert!(is_revoked.recv_timeout(Duration::from_millis(100)).is_err(), "the revocation did not wait");
+                now
+            };
+            assert!(cache.simulate_frame(Egress, &message, read_clock));
+        });
+        has_started.recv().unwrap();
+        vm.change_gate(|plain| plain.set_rules(&[]));
+        let _ = revoked.send(());
+    });
+}
+
+#[test]
+fn a_full_ring_sends_segments_to_the_worker_and_a_reset_ends_the_hits() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+    let segment = Packet::create_tcp(FAMILIES[0], Egress, [9, 80], ACK);
+    vm.send_packet(&segment.with_flags(SYN).with_bytes(4, &999u32.to_be_bytes()));
+    assert_eq!(vm.send_packet(&segment.to_reply().with_flags(SYN | ACK)), Hit);
+    let outcomes: Vec<_> = (0..3 * RECORD_COUNT).map(|_| vm.send_packet(&segment)).collect();
+    assert_eq!(Vec::from_iter((0..outcomes.len()).filter(|&index| outcomes[index] != Hit)), [RECORD_COUNT - 1]);
+    assert_eq!([RST | ACK, ACK].map(|flags| vm.send_packet(&segment.with_flags(flags))), [Hit, Miss]);
+}
+
+#[test]
+fn nearly_all_of_32768_flows_have_slots_and_a_flood_takes_none_of_an_active_flow() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+    let create_packet = |index: usize| {
+        Packet::create_udp(FAMILIES[0], Egress, [1000 + index % 50_000, 1000 + index / 50_000].map(az::cast), 8)
+    };
+    let count_hits = |vm: &mut CachedVm, range: std::ops::Range<usize>| {
+        range.filter(|&index| vm.send_packet(&create_packet(index)) == Hit).count()
+    };
+    count_hits(&mut vm, 0..SLOT_COUNT / 2);
+    let hit_count = count_hits(&mut vm, 0..SLOT_COUNT / 2);
+    assert!(hit_count > SLOT_COUNT / 2 * 99 / 100, "{hit_count}");
+    count_hits(&mut vm, SLOT_COUNT..3 * SLOT_COUNT);
+    assert_eq!(count_hits(&mut vm, 0..SLOT_COUNT / 2), hit_count);
+    vm.advance_time(2000);
+    vm.open_flow([9, 53]);
+}
+
+#[test]
+fn a_full_table_keeps_a_flow_that_has_become_a_stream_in_the_kernel() {
+    let config = ConnectionConfig { max_connections: 1, ..DatapathConfig::default().connections };
+    let mut vm = CachedVm::with_config(&[allow_port(Egress, 0)], config);
+    let [request, reply] = vm.open_flow([9, 53]);
+    vm.advance_time(2000);
+    assert_eq!(vm.send_packet(&request), Hit);
+    assert_eq!(vm.send_packet(&Packet::create_udp(FAMILIES[0], Egress, [10, 53], 8)), Dropped);
+    assert_ne!(vm.send_packet(&reply), Dropped);
+}
+
+#[test]
+fn slots_stay_revoked_when_the_generation_wraps() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+    let [_, old_reply] = vm.open_flow([9, 1]);
+    let generation = &vm.port.cache.get_memory().control.generation;
+    generation.store((u32::MAX >> stamp::GENERATION_SHIFT) - 4, std::sync::atomic::Ordering::Relaxed);
+    for port in 2..12 {
+        vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, port)]));
+        vm.open_flow([9, port]);
+        assert!(!vm.port.send_to_kernel(Ingress, &create_message(&old_reply)));
+    }
+}
