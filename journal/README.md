@@ -95,6 +95,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [What passes without a rule](control-exemptions.md)
 - [Several NICs per VM](several-nics.md)
 - [Making the agent the only path, and measuring it](real-ports.md)
+- [The kernel's flow cache](flow-cache.md)
 - [The state of ports](port-state.md)
 - [TCP inside a tunnel](tunnel-offloads.md)
 - [vhost-user ports](vhost-user.md)

@@ -10,7 +10,6 @@ import argparse
 import http.client
 import json
 import os
-import signal
 import socket
 import statistics
 import time
@@ -59,6 +58,14 @@ def call_agent(host: Host, method: str, path: str, body: object = None) -> float
     connection.close()
     check_condition(status == 200, f"{method} {path} returned {status}")
     return response_time
+
+
+def restart_agent(host: Host) -> None:
+    """The next agent starts 1 s after the kill, or once the first has exited."""
+    start = time.monotonic()
+    host.kill_agent()
+    time.sleep(max(0.0, start + 1 - time.monotonic()))
+    host.start_agent()
 
 
 class Benchmark:
@@ -182,14 +189,12 @@ class Benchmark:
         return {"median ms": statistics.median(pauses_s) * 1e3}
 
     def measure_crash(self, host: LoadedHost) -> Figures:
-        """The next agent starts 1 s after the kill, or once the first has exited."""
         agent = host.agent
         assert agent is not None
         with ExitStack() as cleanup, ThreadPoolExecutor() as executor:
             self.start_paced_flood(host, cleanup)
-            os.kill(agent.run_local_command("local", "status")["process_id"], signal.SIGKILL)
             start = last_delivery = time.monotonic()
-            executor.submit(lambda: (time.sleep(1), agent.start_agent()))  # type: ignore[func-returns-value]
+            executor.submit(restart_agent, agent)
             longest_gap_s, frame_count = 0.0, 0
             while (now := time.monotonic()) < start + 4 or now > last_delivery + 0.1:
                 check_condition(now < start + 30, "the flows have not returned")
@@ -242,7 +247,7 @@ def main() -> None:
                 for unit, value in measure(host).items():
                     results[unit][host.label].append(value)
             for unit, runs in results.items():
-                cells = [f"{label} {statistics.median(v):.4g} ({min(v):.3g}-{max(v):.3g})" for label, v in runs.items()]
+                cells = [f"{label} {statistics.median(v):.4g} ({min(v):.4g}-{max(v):.4g})" for label, v in runs.items()]
                 print(f"{name}, {unit}:", "; ".join(cells), flush=True)
 
 

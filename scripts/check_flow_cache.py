@@ -175,32 +175,6 @@ class FlowCacheCheck:
                 self.cluster.call_api("PATCH", "address-sets/blocked", {"add": [f"198.51.100.{index}"]})
             check_condition(self.count_frames()[1] == miss_count, "blocking another address cleared a flow")
 
-    def silence_agent(self, host: Host, signal_number: int) -> None:
-        host_index, process_id = self.cluster.hosts.index(host), self.get_process_id(host)
-        with self.network.send_continuously([STEADY_PORT, REVOKED_PORT], 0.002):
-            self.network.wait_for_both_directions(REVOKED_PORT, host_index)
-            self.wait_for_hits(host)
-            os.kill(process_id, signal_number)
-            silent_ns = time.monotonic_ns()
-            acknowledged_ns = self.require_revocation(
-                self.revoke_rule, "a revocation that waited for a silent host", 0.3
-            )
-            duration_s = (max(item.sent_ns for item in self.network.deliveries) - silent_ns) / 1e9
-            check_condition(0.5 < duration_s < 0.75 * LEASE_S, f"cached flows lasted for {duration_s} s")
-            if signal_number == signal.SIGKILL:
-                self.restart_agent()
-            else:
-                os.kill(process_id, signal.SIGCONT)
-            self.network.wait_for_both_directions(STEADY_PORT, host_index)
-            self.require_no_frames(acknowledged_ns, "the return of a silent host")
-            self.restore_rule()
-
-    def check_paused_agent(self) -> None:
-        self.silence_agent(self.host, signal.SIGSTOP)
-
-    def check_dead_agent(self) -> None:
-        self.silence_agent(self.host, signal.SIGKILL)
-
     def check_successors_of_a_dead_agent(self) -> None:
         """Each opens its session without waiting for the lease, and must first stop the cache."""
         port_file = self.host.data_directory / "ports.json"
@@ -324,6 +298,33 @@ class FlowCacheCheck:
         self.migrate_vm(self.host, self.other_host)
         self.silence_agent(self.other_host, signal.SIGSTOP)
         self.migrate_vm(self.other_host, self.host)
+
+    def silence_agent(self, host: Host, signal_number: int) -> None:
+        host_index, process_id = self.cluster.hosts.index(host), self.get_process_id(host)
+        with self.network.send_continuously([STEADY_PORT, REVOKED_PORT], 0.002):
+            self.network.wait_for_both_directions(REVOKED_PORT, host_index)
+            self.wait_for_hits(host)
+            os.kill(process_id, signal_number)
+            silent_ns = time.monotonic_ns()
+            acknowledged_ns = self.require_revocation(
+                self.revoke_rule, "a revocation that waited for a silent host", 0.3
+            )
+            duration_s = (max(item.sent_ns for item in self.network.deliveries) - silent_ns) / 1e9
+            check_condition(0.5 < duration_s < 0.75 * LEASE_S, f"cached flows lasted for {duration_s} s")
+            if signal_number == signal.SIGKILL:
+                self.restart_agent()
+            else:
+                os.kill(process_id, signal.SIGCONT)
+            self.network.wait_for_both_directions(STEADY_PORT, host_index)
+            self.require_no_frames(acknowledged_ns, "the return of a silent host")
+            self.restore_rule()
+
+    def check_paused_agent(self) -> None:
+        """This and the next check put the host on probation, which shortens its lease, so they come late."""
+        self.silence_agent(self.host, signal.SIGSTOP)
+
+    def check_dead_agent(self) -> None:
+        self.silence_agent(self.host, signal.SIGKILL)
 
     def check_release_0_3(self) -> None:
         released_binary = build_released_binary("0.3")

@@ -110,12 +110,13 @@ class LoadedHost:
             return self.namespace.run_ip(f"link set {tap} up master bridge")
         self.namespace.run_ip(
             f"link add {uplink} up type veth peer name {uplink}b",
-            *(f"link set {uplink}b up master bridge", f"link set {tap} up"),
+            f"link set {uplink}b up master bridge",
         )
         specification = {"tenant": self.label, "policies": [policy], "mac": get_mac(index)}
         self.cluster.call_api("PUT", f"vms/{vm_id}", {**specification, "addresses": [get_address(index)]})
         self.cluster.call_api("POST", f"vms/{vm_id}/place", {"host": self.agent.id})
         self.agent.run_local_command("port", "attach", vm_id, "--tap", tap, "--uplink", uplink)
+        self.namespace.run_ip(f"link set {tap} up")
 
     def count_delivered_frames(self) -> int:
         return int(os.pread(self.statistics, 4096, 0).partition(b"eth0:")[2].split()[1])

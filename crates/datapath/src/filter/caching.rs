@@ -118,14 +118,11 @@ impl VmState {
         verdicts: &[Verdict],
     ) {
         let Some(position) = self.connections.find_flow_cache(context.nic_tag) else { return };
-        // Only a real port's check requires a declared identity.
-        if find_identity(context.gate, context.nic, PortKind::Real).is_none() {
-            return;
-        }
-        self.update_changed_slots(context, position);
+        // A test port needs no declared identity, and a takeover does not stop it.
         if context.port_kind != PortKind::Real {
             return;
         }
+        self.update_changed_slots(context, position);
         for packet in packets.iter().filter(|packet| verdicts[usize::from(packet.frame_index)] == Verdict::Forward) {
             let entry_index = self.connections.find(&packet.flow.key, packet.hash, context.now);
             let Some(entry_index) = entry_index.filter(|&index| self.connections.find_link(index).is_none()) else {

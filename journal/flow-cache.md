@@ -1,0 +1,71 @@
+# The kernel's flow cache
+
+## Problem
+
+On a TAP, every frame crossed the agent: two copies, two system calls and a wake-up. One queue gave 0.4x a bare bridge's packets on two cores, four queues 0.1x,
+eight TCP streams 0.2x, and a request took twice as long. The agent's own code had about 1% of the samples ([real-ports.md](real-ports.md)), so only keeping frames in the kernel could help.
+
+A prototype had shown that a tcx program which repeats the agent's verdicts reaches 0.8x the bridge. It had no migration, no takeover, no growth in TCP state, and it lost UDP fragmentation offload.
+
+## How a miss reaches the agent
+
+A packet socket sees a frame before tcx does, so the program cannot simply let misses through.
+
+| Option | Result |
+|---|---|
+| A veth pair for each port's misses, and a second program that returns the agent's output (the prototype) | Two more interfaces for each port. The socket is no longer on the TAP, which loses UDP fragmentation offload. Not kept |
+| The socket's own eBPF filter decides, and leaves its result for tcx in a per-CPU word | No second pass. But tcx must decide alone once the agent is dead, and a stale word could pass a later frame at the same address. Not built |
+| **The program marks a miss and redirects it to the ingress of the same interface. The socket's classic filter accepts only that mark** | Chosen. No new interface, and the agent's receive and transmit paths are unchanged. A miss crosses the backlog once more |
+
+Turning the cache on or off under traffic is one `setsockopt` for each socket, between two filters that each accept a frame exactly once. That is how a takeover from 0.3 gains a cache.
+
+## Safety
+
+**A slot is a function of the entry, not a memory of a frame.** `compute_permissions` takes an entry that is current, allowed and has one origin, and runs the address check for each direction on the slot's MAC.
+So the SYN's slot already permits the answer, and the same function restores slots after a large change, a takeover and a crash. A SYN always misses, and frees its slot before it is judged, because it alone can reverse an origin or meet a pin.
+
+**Revocation** is the protocol of [datapath-snapshot.md](datapath-snapshot.md), with CPUs as readers. A publication drains the workers, so that none can fill a slot under old rules. The publishing thread then adopts the gate for each
+changed VM that has slots, stores the deadline, and waits for every odd CPU sequence. The existing marker clears the slots of the entries that it marks. Any other change increments the generation, which costs the acknowledgement
+nothing, and the port's worker judges the slots again in turns of 256. Judging them all before the report was rejected: it is milliseconds for each full port.
+
+**The lease.** eBPF has no raw clock, so the deadline is `CLOCK_BOOTTIME` plus three quarters of the remaining time, which covers the kernel's 22.5% of slewing. A live agent forwards the misses of the last quarter itself.
+
+**A dead agent's cache** still forwards, so its death no longer proves that its session has ended. The record of the caches is in the lock file, beside the secrets that make that proof: whoever can skip the wait has the record.
+Scanning the interfaces instead would cost every agent system calls, and cannot identify a program without `CAP_SYS_ADMIN`.
+
+That capability was a surprise: opening a map by its id needs it. The package does not get it. Its unit keeps the descriptors in systemd's store, and without either the agent detaches the program by its position, which needs no descriptor.
+
+Release 0.3 ignores unknown files and formats, and exits only if it cannot read `ports.json` for another reason than its absence. That name is therefore a link into a regular file while a cache may forward. One `rename` switches either way.
+
+**The enforcement history** assumed that nothing passes between two batches. With a cache, each adoption first extends the last batch to the present.
+
+## TCP state from the SYN
+
+State affects only the verdict on a SYN, and expiry. So the kernel forwards every segment with ACK. In an established connection it advances the two sequence numbers in the slot, with the agent's own function.
+Any other segment goes to a ring, as do the connection's later ones, and the agent replays them through `record_packet` before it judges, evicts or exports. Running the whole state machine in the kernel would have needed a lock in each slot.
+
+The kernel wakes nobody for a record. A port polls 5 ms after a miss, and doubles that up to 1 s.
+
+A test runs the program's logic in user space beside a port without a cache, and compares every verdict and entry. It and the handover tests found three differences:
+
+- A hit in the same millisecond as the agent's last packet left the slot clean, so a closing gate lost a UDP flow's `REPEATED` flag.
+- An import resets the time of a UDP flow's first reply. Hits from before a crash then no longer made the flow a stream. The slot now keeps that time.
+- A successor replayed the ring before it had judged the entries, and freed the slots of exactly the busiest connections.
+
+## The migration's pause
+
+Reading 32,768 slots takes milliseconds. The kernel sets a dirty bit only for a packet after the time that the entry's expiry covers, or for new sequence numbers. An exported entry has 1 s of slack, so the
+dirty slots are the entries that the agent would have exported anyway.
+
+## Toolchain
+
+Stable Rust emits LLVM IR for x86-64, and Debian's `llc-22` compiles it for eBPF. Atomic loads and stores have no eBPF instruction before Linux 6.15, so the script makes them volatile, and the agent loads the program only on x86-64.
+
+The program has one map with one value, which it addresses directly. The committed file is then plain instructions, and the loader patches one descriptor. `aya` was not used: it has no public access to the members of BTF structures,
+cannot detach by position, and the rest is seven system calls.
+
+The first object had a closure that rustc had not inlined, with a bounds check. The port fell back to user space, as designed, and the port checks passed without noticing. The build script now refuses any relocation but the map's, and `check_flow_cache.py` requires hits.
+
+Slots do not grow. Replacing a map needs a second program or a map of maps, with an RCU wait for each step; 4.2 MiB is half of what a port's socket queues may take. Two buckets of four slots for each key hold over 99% of 32,768 flows.
+
+Flow logs can count the kernel's frames in an array beside the slots, which `collect_slot` would read: every hit is already attributed to one entry there, and the layout is private to one build of the program.
