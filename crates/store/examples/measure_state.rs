@@ -16,6 +16,11 @@ use epochwall_protocol::messages::{SessionRequest, VmSpec};
 use epochwall_protocol::{Epoch, Term, compute_digest};
 use epochwall_state::command::{Author, BulkVm, Command, Idempotency, Request};
 use epochwall_state::{AuditNote, AuditScope, BatchItem, Decision, PlacementOutcome, State, Tables, VmEdit};
+use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
+
+/// That of a store node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The leader logs acknowledgements at this interval, or once there are this many.
 const ACKNOWLEDGEMENT_INTERVAL_MS: u64 = 500;
@@ -45,9 +50,12 @@ struct Options {
 
 struct Benchmark {
     state: State,
+    /// Set once the fleet is loaded.
+    effect_log: Option<EffectLog>,
     eviction_buffer: Vec<u8>,
     request_count: u64,
-    durations: BTreeMap<&'static str, Vec<Duration>>,
+    last_batch: String,
+    durations: BTreeMap<(&'static str, &'static str), Vec<Duration>>,
 }
 
 fn parse_id(text: &str) -> Id {
@@ -87,7 +95,21 @@ impl Benchmark {
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         let start = Instant::now();
         let (result, effects) = self.state.apply(Term(1), Some(Request::decode(&entry)?));
-        self.durations.entry(label).or_default().push(start.elapsed());
+        self.durations.entry((label, "")).or_default().push(start.elapsed());
+        if let Some(effect_log) = &mut self.effect_log {
+            let start = Instant::now();
+            effect_log.record_entry(&self.state, &effects, Vec::new);
+            self.durations.entry((label, ": effects")).or_default().push(start.elapsed());
+            if let Some(entry) = effect_log.find_entry(self.state.revision).filter(|_| effects.item_results.len() > 1) {
+                let counts =
+                    (effects.changed.len(), entry.effects.len(), entry.count_hosts(), entry.omitted_hosts.len());
+                self.last_batch = format!("groups, effects, hosts and omitted hosts of the last batch: {counts:?}");
+                self.last_batch += &format!(
+                    "{:?}",
+                    effects.changed.iter().map(|id| self.state.get_host_set(id).len()).collect::<Vec<_>>()
+                );
+            }
+        }
         Ok(effects.item_results.into_iter().chain([result]).try_for_each(|result| result.map(drop))?)
     }
 
@@ -248,17 +270,27 @@ fn main() -> anyhow::Result<()> {
         false => Scenario::Storm.generate_workload(&options.scenario)?,
     };
     let state = Tables::new(1, Duration::from_secs(5)).into();
-    let mut benchmark = Benchmark { state, eviction_buffer: Vec::new(), request_count: 0, durations: BTreeMap::new() };
+    let mut benchmark = Benchmark {
+        state,
+        eviction_buffer: Vec::new(),
+        request_count: 0,
+        effect_log: None,
+        last_batch: String::new(),
+        durations: BTreeMap::new(),
+    };
     time_step("load", || benchmark.load_fleet(&workload))?;
+    benchmark.effect_log = Some(EffectLog::new(&benchmark.state, EFFECT_LOG_LIMIT_BYTES));
     benchmark.eviction_buffer = vec![1; options.eviction_bytes];
     benchmark.apply_events(&workload, options.batch_interval_ms)?;
-    println!("{:<22} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
-    for (label, durations) in &mut benchmark.durations {
+    println!("{}", benchmark.last_batch);
+    println!("{:<32} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
+    for ((entry, step), durations) in &mut benchmark.durations {
+        let label = format!("{entry}{step}");
         durations.sort_unstable();
         let mean = durations.iter().sum::<Duration>() / durations.len().az::<u32>();
         let [p50, p99, max] = [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
         let cells = [mean, p50, p99, max].map(|duration| format!("{:>9.1}", duration.as_secs_f64() * 1e6));
-        println!("{label:<22} {:>9} {}", durations.len(), cells.join(" "));
+        println!("{label:<32} {:>9} {}", durations.len(), cells.join(" "));
     }
 
     let mut snapshot = Vec::new();
