@@ -198,11 +198,17 @@ impl Fanout {
         self.slots[slot as usize].iter().filter_map(|link| link.report.as_ref())
     }
 
-    pub fn add_delivery(&mut self, Delivery { effect, targets }: Delivery, now: Time) {
-        let is_wide = targets.len() >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
+    pub fn add_delivery(&mut self, delivery: Delivery, now: Time) {
+        let target_count = delivery.count_hosts();
+        delivery.into_whole_effects().for_each(|delivery| self.add_effect(delivery, target_count, now));
+    }
+
+    /// `target_count` hosts get an effect of the same entry.
+    fn add_effect(&mut self, Delivery { effect, targets, .. }: Delivery, target_count: usize, now: Time) {
+        let is_wide = target_count >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
         let size_bytes = effect.estimate_size_bytes();
         // A whole state is for one host, and no change's other hosts wait for it.
-        let host_count = if targets.len() >= PACED_HOST_COUNT { targets.len() } else { self.slots.len() };
+        let host_count = if target_count >= PACED_HOST_COUNT { target_count } else { self.slots.len() };
         let due_at = now + PRECEDENCE_PER_HOST * host_count.saturating_as::<u32>();
         self.pacer.expire_updates(now);
         for (slot, distance) in targets {

@@ -11,6 +11,7 @@ use epochwall_protocol::{Epoch, HostIndex, Revision};
 use epochwall_state::{Effects, State};
 
 use super::audiences::derive_effects;
+use super::batch_effects::{SupplementTable, derive_batch_effects};
 
 /// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
 pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
@@ -36,6 +37,7 @@ pub struct EntryEffects {
     pub effects: Vec<AddressedEffect>,
     /// The hosts whose effect exceeded the entry's size limit. Their chains end here.
     pub omitted_hosts: Vec<HostIndex>,
+    pub(crate) supplements: Option<SupplementTable>,
     /// The position of each host's effect, sorted by host. Empty if there is one effect.
     positions: Vec<(HostIndex, u32)>,
     size_bytes: usize,
@@ -68,7 +70,9 @@ impl EffectLog {
         let revision = state.revision;
         self.last_revisions.resize(state.hosts.len(), revision);
         let (mut effects, mut omitted_hosts) = (Vec::new(), Vec::new());
-        for (kind, hosts) in derive_effects(state, changed, self.limit_bytes / ENTRY_LIMIT_DIVISOR) {
+        let entry_limit_bytes = self.limit_bytes / ENTRY_LIMIT_DIVISOR;
+        let (batch_effects, supplements) = derive_batch_effects(state, changed, entry_limit_bytes).unzip();
+        for (kind, hosts) in batch_effects.unwrap_or_else(|| derive_effects(state, changed, entry_limit_bytes)) {
             let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
             let hosts: Vec<_> = hosts.into_iter().map(link).collect();
             let Some(mut kind) = kind else {
@@ -102,6 +106,7 @@ impl EffectLog {
         }
         positions.sort();
         let size_bytes = effects.iter().map(estimate_size_bytes).sum::<usize>() + size_of_val(&positions[..]);
+        let size_bytes = size_bytes + supplements.as_ref().map_or(0, SupplementTable::estimate_size_bytes);
         while self.size_bytes + size_bytes > self.limit_bytes
             && let Some((_, oldest)) = self.entries.0.pop_front()
         {
@@ -109,7 +114,14 @@ impl EffectLog {
             self.start_revision = oldest.revision;
         }
         self.size_bytes += size_bytes;
-        self.entries.push_entry(Arc::new(EntryEffects { revision, effects, omitted_hosts, positions, size_bytes }));
+        self.entries.push_entry(Arc::new(EntryEffects {
+            revision,
+            effects,
+            omitted_hosts,
+            supplements,
+            positions,
+            size_bytes,
+        }));
     }
 
     pub fn get_last_revision(&self, host: HostIndex) -> Revision {
@@ -197,7 +209,9 @@ impl EntryEffects {
         let AddressedEffect { effect, hosts } =
             &self.effects[index.map_or(0, |index| self.positions[index].1 as usize)];
         let (_, previous) = hosts[hosts.binary_search_by_key(&host, |&(other, _)| other).ok()?];
-        Some(ChainedEffect { previous, effect: effect.clone() })
+        let effect =
+            self.supplements.as_ref().map_or(Some(effect.clone()), |table| table.complete_effect(effect, host))?;
+        Some(ChainedEffect { previous, effect })
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod acknowledged_revisions;
 mod audiences;
+mod batch_effects;
 mod bodies;
 mod effect_log;
 mod host_routes;

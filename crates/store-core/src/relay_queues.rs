@@ -12,6 +12,8 @@ use epochwall_protocol::{LinkId, Time};
 const BATCH_DELIVERY_LIMIT: usize = 512;
 /// Only a batch of one effect is larger.
 const BATCH_LIMIT_BYTES: usize = 4 << 20;
+/// Each shard sends its share of an entry's effects in turn, so this many of them are searched for one to merge with.
+const MERGE_SEARCH_LIMIT: usize = 16;
 
 /// The queues of some of the relays. Each link must keep to one instance.
 #[derive(Clone, Debug)]
@@ -30,7 +32,7 @@ impl RelayQueues {
         Self { queues: BTreeMap::new(), due_links: VecDeque::new(), budget: RateLimiter::default(), instance_count }
     }
 
-    pub fn push_delivery(&mut self, link: LinkId, mut delivery: Delivery) {
+    pub fn push_delivery(&mut self, link: LinkId, delivery: Delivery) {
         let queue = self.queues.entry(link).or_insert_with(|| {
             self.due_links.push_back(link);
             Vec::new()
@@ -43,8 +45,9 @@ impl RelayQueues {
             }
             _ => queue.len(),
         };
-        match queue[..end].last_mut().filter(|other| Arc::ptr_eq(&other.effect, &delivery.effect)) {
-            Some(other) => other.targets.append(&mut delivery.targets),
+        let same_entry = queue[..end].iter_mut().rev().take_while(|other| other.effect.revision == revision);
+        match same_entry.take(MERGE_SEARCH_LIMIT).find(|other| Arc::ptr_eq(&other.effect, &delivery.effect)) {
+            Some(other) => other.merge_targets(delivery),
             None => queue.insert(end, delivery),
         }
     }

@@ -104,10 +104,6 @@ impl Benchmark {
                 let counts =
                     (effects.changed.len(), entry.effects.len(), entry.count_hosts(), entry.omitted_hosts.len());
                 self.last_batch = format!("groups, effects, hosts and omitted hosts of the last batch: {counts:?}");
-                self.last_batch += &format!(
-                    "{:?}",
-                    effects.changed.iter().map(|id| self.state.get_host_set(id).len()).collect::<Vec<_>>()
-                );
             }
         }
         Ok(effects.item_results.into_iter().chain([result]).try_for_each(|result| result.map(drop))?)

@@ -142,7 +142,11 @@ impl Worker {
             let has_backlog = inputs.len() >= INPUT_BATCH_SIZE;
             let shard_deadline = self.run_shard(&mut inputs, has_backlog);
             let now = read_authority_clock();
-            while let Some((link, batch)) = self.queues.take_batch(now) {
+            while let Some((link, mut batch)) = self.queues.take_batch(now) {
+                // A relay of release 0.3 would drop the supplements, and their hosts would wait for a retransmission.
+                if self.senders.get(&link).is_some_and(|sender| !sender.carries_extensions()) {
+                    batch = batch.into_iter().flat_map(Delivery::into_whole_effects).collect();
+                }
                 self.queue_message(link, PeerMessage::Relay(StoreToRelay::Deliver(batch)));
             }
             write_by_link(std::mem::take(&mut self.messages));

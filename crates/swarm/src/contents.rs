@@ -17,7 +17,9 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, AddressSet, Direction, Rule, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
-use epochwall_protocol::messages::{Body, BodyKey, ContentSource, Effect, EffectKind, RelayToAgent, RuleChanges};
+use epochwall_protocol::messages::{
+    Announcement, Body, BodyKey, ContentSource, Effect, EffectKind, RelayToAgent, RuleChanges,
+};
 use epochwall_transport::decode;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -92,16 +94,18 @@ impl SharedContents {
     /// Applies each edit of `effect` that is new to the process, and replaces every edit with an empty one.
     pub fn take_edits(&self, effect: &mut Effect) {
         let Some(changes) = get_rule_changes(effect) else { return };
-        for announcement in &mut changes.dependencies {
-            if let ContentSource::Prepared(prepared_at) = announcement.source {
-                self.commit_prepared_body(&announcement.body, prepared_at);
-            }
-            let ContentSource::Edit(edit) = &mut announcement.source else { continue };
-            self.apply_edit(&announcement.body.id, edit);
-            match &mut Arc::make_mut(edit).delta {
-                Delta::Rules(delta) => *delta = Default::default(),
-                Delta::Addresses(delta) => *delta = Default::default(),
-            }
+        changes.dependencies.iter_mut().for_each(|announcement| self.take_edit(announcement));
+    }
+
+    pub fn take_edit(&self, announcement: &mut Announcement) {
+        if let ContentSource::Prepared(prepared_at) = announcement.source {
+            self.commit_prepared_body(&announcement.body, prepared_at);
+        }
+        let ContentSource::Edit(edit) = &mut announcement.source else { return };
+        self.apply_edit(&announcement.body.id, edit);
+        match &mut Arc::make_mut(edit).delta {
+            Delta::Rules(delta) => *delta = Default::default(),
+            Delta::Addresses(delta) => *delta = Default::default(),
         }
     }
 

@@ -104,6 +104,10 @@ impl Worker {
                     StoreToRelay::Deliver(deliveries) => {
                         for delivery in deliveries {
                             self.swarm.contents.take_edits(Arc::make_mut(&mut delivery.effect));
+                            if let Some(supplements) = &mut *delivery.supplements {
+                                let announcements = Arc::make_mut(&mut supplements.announcements).iter_mut();
+                                announcements.for_each(|(_, announcement)| self.swarm.contents.take_edit(announcement));
+                            }
                             self.record_delivery(index, delivery, now);
                         }
                     }

@@ -46,7 +46,7 @@ pub(crate) fn read_unix_time_ms() -> u64 {
 impl Worker {
     pub(crate) fn record_delivery(&mut self, relay_index: usize, delivery: &Delivery, now: Time) {
         let (relay, revision) = (&mut self.relays[relay_index], delivery.effect.revision);
-        if delivery.targets.len() * WIDE_DELIVERY_DIVISOR >= relay.relay.count_hosts().0
+        if delivery.count_hosts() * WIDE_DELIVERY_DIVISOR >= relay.relay.count_hosts().0
             && revision > relay.last_sampled_revision
             && self.swarm.sampler.sample_revision(revision, now)
         {

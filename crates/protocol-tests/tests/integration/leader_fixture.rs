@@ -182,7 +182,7 @@ impl LeaderFixture {
             match action {
                 StoreAction::Propose(command) => drop(self.node.apply_entry(self.term, Some(command.into()), self.now)),
                 StoreAction::SendToRelay(link, StoreToRelay::Deliver(deliveries)) => {
-                    for Delivery { effect, targets } in &deliveries {
+                    for Delivery { effect, targets, .. } in &deliveries {
                         let describe = |&(slot, distance)| (link, slot, effect.revision - distance, effect.revision);
                         self.sent.extend(targets.iter().map(describe));
                     }

@@ -68,7 +68,7 @@ impl RelayFixture {
     fn deliver(&mut self, previous: Revision, revision: Revision, slots: impl IntoIterator<Item = Slot>) {
         let effect = Arc::new(Effect { history: 1, era: 0, revision, kind: EffectKind::Rules(RuleChanges::default()) });
         let targets = slots.into_iter().map(|slot| (slot, revision - previous)).collect();
-        self.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery { effect, targets }]));
+        self.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery::new(effect, targets)]));
     }
 
     /// Returns the link and the revisions of each update that is due.
@@ -389,7 +389,7 @@ fn queue_of_a_link_is_bounded_by_bytes() {
     let kind = EffectKind::Rules(RuleChanges { dependencies: vec![announcement; 30_000], ..RuleChanges::default() });
     for revision in 2..10 {
         let effect = Arc::new(Effect { history: 1, era: 0, revision: Revision(revision), kind: kind.clone() });
-        fixture.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery { effect, targets: vec![(0, 1)] }]));
+        fixture.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery::new(effect, vec![(0, 1)])]));
     }
     assert_eq!(fixture.take_updates(), [(0, vec![Revision(2), Revision(3)])]);
 }

@@ -247,7 +247,7 @@ fn store_service_matches_the_golden_file() {
         StoreToRelay::Ping { relay_count: 49 },
         StoreToRelay::Leading { history, term: Term(term) },
         StoreToRelay::Position(POSITION),
-        StoreToRelay::Deliver(vec![Delivery { effect: build_effect(), targets: vec![(50, 51)] }]),
+        StoreToRelay::Deliver(vec![Delivery::new(build_effect(), vec![(50, 51)])]),
         StoreToRelay::Directory(build_directory()),
         StoreToRelay::Body { key: create_key(POLICY, Revision(52)), is_found: true, message: Vec::from("body").into() },
         StoreToRelay::RevokedSerials(vec!["0a1b".into()]),

@@ -7,6 +7,7 @@ mod queries;
 mod sessions;
 mod sizes;
 mod store;
+mod supplements;
 mod vms;
 mod witness_sets;
 
@@ -17,5 +18,6 @@ pub use self::queries::*;
 pub use self::sessions::*;
 pub use self::sizes::*;
 pub use self::store::*;
+pub use self::supplements::*;
 pub use self::vms::*;
 pub use self::witness_sets::*;

@@ -2,7 +2,7 @@
 
 use epochwall_policy::{Id, NicIdentity, RevocationRecord, VmIdentity};
 
-use super::{BodyKey, ContentSource, Effect, EffectKind, RuleChanges};
+use super::{Announcement, BodyKey, ContentSource, Effect, EffectKind, RuleChanges};
 use crate::content::Difference;
 
 /// No link carries a larger effect. A message may also hold a few smaller ones.
@@ -31,9 +31,17 @@ impl EffectKind {
     }
 }
 
+impl Announcement {
+    pub fn estimate_size_bytes(&self) -> usize {
+        let record_bytes = self.revocations.as_ref().map_or(0, |versioned| versioned.record.get_size_bytes());
+        let edit_bytes = if let ContentSource::Edit(edit) = &self.source { edit.delta.get_size_bytes() } else { 0 };
+        estimate_key_bytes(&self.body) + record_bytes + edit_bytes
+    }
+}
+
 fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
     let RuleChanges { vms, removed_vms, fleet, references, dependencies, acknowledged_ages } = changes;
-    let mut size_bytes: usize = dependencies.iter().map(|announcement| estimate_key_bytes(&announcement.body)).sum();
+    let mut size_bytes: usize = dependencies.iter().map(Announcement::estimate_size_bytes).sum();
     size_bytes += acknowledged_ages.as_deref().map_or(0, size_of_val);
     let list_records =
         vms.iter().flat_map(|(_, view)| &*view.revocations).chain(fleet.iter().flat_map(|fleet| &*fleet.revocations));
@@ -47,12 +55,6 @@ fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
     size_bytes += estimate_ids_bytes(removed_vms.iter().chain(fleet.iter().flat_map(|fleet| &fleet.policies)));
     for (policy, references) in references {
         size_bytes += estimate_ids_bytes(references.iter().map(|reference| reference.get_id()).chain([policy]));
-    }
-    for announcement in dependencies {
-        size_bytes += announcement.revocations.as_ref().map_or(0, |versioned| versioned.record.get_size_bytes());
-        if let ContentSource::Edit(edit) = &announcement.source {
-            size_bytes += edit.delta.get_size_bytes();
-        }
     }
     size_bytes
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use epochwall_encoding::Encoded;
+use epochwall_encoding::{Encoded, Extension, tags};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::{AbandonedSession, BodyKey, Directory, Effect, Report, SessionKey};
+use super::{AbandonedSession, BodyKey, Directory, Effect, Report, SessionKey, Supplements};
 use crate::lineage::Position;
 use crate::messages::SessionRequest;
 use crate::{HistoryId, Location, Revision, Term};
@@ -50,6 +50,8 @@ pub struct Delivery {
     pub effect: Arc<Effect>,
     /// Each host, with the distance from the effect's revision back to that of its preceding effect.
     pub targets: Vec<(Slot, u64)>,
+    /// Further hosts, which get more than `effect`.
+    pub supplements: Extension<Supplements, { tags::DELIVERY_SUPPLEMENTS }>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,7 +86,7 @@ impl Leader {
         let host_state = HostState { session: None, rules: RuleChanges::default(), lineage: state.lineage.copy_eras() };
         let Position { history, era, revision, .. } = state.get_position();
         let effect = Arc::new(Effect { history, era, revision, kind: EffectKind::Host(Box::new(host_state)) });
-        let delivery = Delivery { effect, targets: vec![(route.slot, revision - Revision::ZERO)] };
+        let delivery = Delivery::new(effect, vec![(route.slot, revision - Revision::ZERO)]);
         let link = self.routes.get_link(route.relay);
         self.actions.push_back(StoreAction::SendToRelay(link, StoreToRelay::Deliver(vec![delivery])));
     }

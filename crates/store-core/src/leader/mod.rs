@@ -508,6 +508,6 @@ fn announce_revocations(state: &State, link: LinkId) -> Option<StoreAction> {
 /// It must precede the term's effects on `link`.
 fn announce_term(state: &State, link: LinkId) -> Option<StoreAction> {
     let term = Some(state.lineage.get_term()).filter(|&term| term != Term::ZERO)?;
-    let notice = Delivery { effect: Effect::from_term(state.history, term).into(), targets: Vec::new() };
+    let notice = Delivery::new(Effect::from_term(state.history, term).into(), Vec::new());
     Some(StoreAction::SendToRelay(link, StoreToRelay::Deliver(vec![notice])))
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use az::Az;
 use epochwall_pacing::RateLimiter;
-use epochwall_protocol::messages::{ChainedEffect, Delivery, Effect, Slot};
+use epochwall_protocol::messages::{ChainedEffect, Delivery, Effect, Slot, Supplements};
 use epochwall_protocol::timing::{
     RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST, RETRANSMISSION_DELAY_LIMIT,
 };
@@ -156,16 +156,30 @@ impl Deliveries {
         for &host in entry.omitted_hosts.iter().filter(|host| partition.contains(**host)) {
             self.chains[host].last_revision = revision;
         }
+        let rows =
+            entry.supplements.as_ref().map_or(Vec::new(), |table| table.list_rows(|host| partition.contains(host)));
+        // By relay, the rows of `Supplements::targets` for one effect.
+        let mut supplemented = BTreeMap::<RelayIndex, Vec<_>>::new();
         for addressed in &entry.effects {
             for &(host, previous) in addressed.hosts.iter().filter(|(host, _)| partition.contains(*host)) {
                 host_count += 1;
                 let chain = &mut self.chains[host];
                 chain.last_revision = revision;
-                if let Some(route) = self.routes.choose_route(host, chain.received < previous) {
-                    self.add_target(route, revision - previous);
+                let Some(route) = self.routes.choose_route(host, chain.received < previous) else { continue };
+                let own_rows = rows[rows.partition_point(|&(other, _)| other < host)..].iter();
+                let mut numbers = own_rows.map_while(|&(other, number)| (other == host).then_some(number)).peekable();
+                match numbers.peek() {
+                    None => self.add_target(route, revision - previous),
+                    Some(_) => (supplemented.entry(route.relay).or_default())
+                        .extend(numbers.map(|number| (route.slot, revision - previous, number))),
                 }
             }
             self.flush_targets(&addressed.effect);
+            while let Some(((relay, targets), table)) = supplemented.pop_first().zip(entry.supplements.as_ref()) {
+                let mut delivery = Delivery::new(addressed.effect.clone(), Vec::new());
+                *delivery.supplements = Some(Supplements { announcements: table.announcements.clone(), targets });
+                self.output.push_back((self.routes.get_link(relay), delivery));
+            }
         }
         if host_count > 0 {
             let due_at = now + self.delays.get_delay(entry.count_hosts());
@@ -357,7 +371,7 @@ impl Deliveries {
     fn flush_targets(&mut self, effect: &Arc<Effect>) {
         for relay in self.targeted_relays.drain(..) {
             let targets = self.targets[relay as usize].drain(..).collect();
-            self.output.push_back((self.routes.get_link(relay), Delivery { effect: effect.clone(), targets }));
+            self.output.push_back((self.routes.get_link(relay), Delivery::new(effect.clone(), targets)));
         }
     }
 }

@@ -53,7 +53,7 @@ fn an_unlisted_host_that_is_not_believed_is_told_that_it_has_no_session() {
         feature_level: Default::default(),
     };
     world.send_event(9, HostEvent::Report(report));
-    let is_empty_state = |Delivery { effect, targets }: &Delivery| {
+    let is_empty_state = |Delivery { effect, targets, .. }: &Delivery| {
         matches!(&effect.kind, EffectKind::Host(state) if state.session.is_none()) && targets[0].0 == 9
     };
     let mut actions = std::iter::from_fn(|| world.node.poll_action(world.now));

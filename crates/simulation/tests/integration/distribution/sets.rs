@@ -182,6 +182,37 @@ fn batch_reaches_a_host_as_one_edit() {
 }
 
 #[test]
+fn batch_gives_each_host_the_edits_of_its_own_groups_on_either_relay() {
+    for is_retransmitted in [false, true] {
+        run_with_references(|scenario| {
+            // Every host names the group `shared`, and only the source also names `db`.
+            let group = Reference::Group(parse_id("shared"));
+            scenario.accept(add_reference(put_policy("shared", Edit::Patch, 200), Action::Allow, group, None));
+            scenario.populate_hosts();
+            scenario.require_full_availability();
+            let count_events =
+                |scenario: &Scenario| ["retransmissions", "whole states"].map(|it| scenario.get_count(it));
+            let [retransmission_count, state_count] = count_events(scenario);
+            if is_retransmitted {
+                let relay = scenario.find_primary_relay(scenario.source).unwrap();
+                scenario.inject(Fault::Paused(relay));
+            }
+            let members =
+                [put_member("first", &["shared", "db"], "10.0.1.1/32"), put_member("second", &["db"], "10.0.1.2/32")];
+            for condition in commit_batch(scenario, members) {
+                scenario.wait_for(millis(100), condition);
+            }
+            assert_eq!(count_gate_addresses(scenario), Some(5));
+            let [new_retransmission_count, new_state_count] = count_events(scenario);
+            assert_eq!(
+                (new_retransmission_count > retransmission_count, new_state_count),
+                (is_retransmitted, state_count)
+            );
+        });
+    }
+}
+
+#[test]
 fn every_item_of_a_batch_waits_for_an_isolated_host_through_an_election() {
     run_with_references(|scenario| {
         let source = scenario.source;
