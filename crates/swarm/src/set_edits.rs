@@ -2,13 +2,16 @@
 //!
 //! The state machine visits each VM that uses a set for each edit. For a fleet-wide list on 100,000 hosts that alone takes
 //! over 20 cores. A host whose gates are all open and current confirms such an edit at once, so the centre sees the same if
-//! it gets the effect without the edit. It gets the merged edits with the next effect that changes more than content.
+//! it gets the effect without the edit. It gets the merged edits with the next effect that changes more than content,
+//! or before a preparation of the set, for which it asks for a delta from its version.
 
 use std::sync::Arc;
 
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::{Announcement, ChainedEffect, ContentSource, EffectKind, Report, RuleChanges};
+use epochwall_protocol::messages::{
+    Announcement, ChainedEffect, ContentSource, Effect, EffectKind, Report, RuleChanges,
+};
 
 #[derive(Default)]
 pub(crate) struct DeferredSetEdits {
@@ -39,9 +42,9 @@ impl DeferredSetEdits {
 
     /// Changes the `effects` of an update for a host that has `received` that revision. Returns the number of edits that
     /// it has deferred.
-    pub fn rewrite_effects(&mut self, effects: &mut [ChainedEffect], mut received: Revision) -> u64 {
-        let mut deferred_count = 0;
-        for ChainedEffect { previous, effect } in effects {
+    pub fn rewrite_effects(&mut self, effects: &mut Vec<ChainedEffect>, mut received: Revision) -> u64 {
+        let (mut deferred_count, mut inserted_effects) = (0, Vec::new());
+        for (index, ChainedEffect { previous, effect }) in effects.iter_mut().enumerate() {
             if *previous > received {
                 self.early_revision = self.early_revision.max(effect.revision);
                 continue;
@@ -50,7 +53,7 @@ impl DeferredSetEdits {
                 continue;
             }
             self.is_settled &= received >= self.early_revision;
-            received = effect.revision;
+            let previous_revision = std::mem::replace(&mut received, effect.revision);
             match &effect.kind {
                 EffectKind::Rules(changes) if self.is_settled && has_only_edits(changes) => {
                     let is_set = |announcement: &Announcement| matches!(announcement.body.id, DependencyId::Set(_));
@@ -66,6 +69,17 @@ impl DeferredSetEdits {
                     }
                 }
                 EffectKind::Rules(_) | EffectKind::Host(_) => {}
+                // A preparation has no room for edits, so they take the revision of its upload's last chunk.
+                EffectKind::Prepare(keys) if keys.iter().any(|key| self.has_deferred_edit(&key.id)) => {
+                    let revision = effect.revision.saturating_sub(1);
+                    if revision > previous_revision {
+                        let dependencies = std::mem::take(&mut self.announcements);
+                        let kind = EffectKind::Rules(RuleChanges { dependencies, ..RuleChanges::default() });
+                        let effect = Arc::new(Effect { history: effect.history, era: effect.era, revision, kind });
+                        inserted_effects.push((index, ChainedEffect { previous: *previous, effect }));
+                    }
+                    continue;
+                }
                 _ => continue,
             }
             self.is_settled = false;
@@ -74,7 +88,12 @@ impl DeferredSetEdits {
                 changes.dependencies.splice(..0, self.announcements.drain(..));
             }
         }
+        inserted_effects.into_iter().rev().for_each(|(index, chained)| effects.insert(index, chained));
         deferred_count
+    }
+
+    fn has_deferred_edit(&self, id: &DependencyId) -> bool {
+        self.announcements.iter().any(|announcement| announcement.body.id == *id)
     }
 
     /// Returns false if the edit does not follow the deferred ones. All edits are empty, so only their versions merge.
