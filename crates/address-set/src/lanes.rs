@@ -27,6 +27,7 @@ pub trait AddressLanes<A>: Copy + Send + Sync {
 pub struct Ipv4Lanes([u32; LANE_COUNT]);
 
 impl AddressLanes<u32> for Ipv4Lanes {
+    #[inline]
     fn new(addresses: [u32; LANE_COUNT]) -> Self {
         Self(addresses)
     }

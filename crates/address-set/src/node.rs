@@ -71,22 +71,55 @@ fn compute_limits<A: Address, const N: usize>(highest_addresses: impl ExactSizeI
 impl<A: Address> Leaf<A> {
     /// `ranges` are sorted, and fit one leaf.
     pub fn create(ranges: &[Range<A>]) -> Subtree<A> {
-        let rows = ranges.chunks(LANE_COUNT);
-        let get_highest_address = |row: &[Range<A>]| row.iter().map(|range| range.last).fold(row[0].last, A::max);
-        let (limits, highest_address) = compute_limits(rows.clone().map(get_highest_address));
-        let create_vector = |row: &[Range<A>], get_address: fn(Range<A>) -> A| {
-            A::Lanes::new(std::array::from_fn(|lane| get_address(row[lane.min(row.len() - 1)])))
-        };
-        let last_offset = if ranges.iter().all(|range| range.first == range.last) { 0 } else { rows.len() };
-        let firsts = rows.clone().map(|row| create_vector(row, |range| range.first));
-        let lasts = rows.take(last_offset).map(|row| create_vector(row, |range| range.last));
-        let vectors = std::iter::once(A::Lanes::new(limits)).chain(firsts).chain(lasts).collect();
+        let row_count = ranges.len().div_ceil(LANE_COUNT);
+        // The limits, and then the first addresses of each row. The last addresses follow if any differs.
+        let mut vectors = Vec::with_capacity(1 + 2 * row_count);
+        vectors.push(A::Lanes::new([A::MAX; LANE_COUNT]));
+        let (mut last_vectors, mut highest_addresses) =
+            (ArrayVec::<_, LANE_COUNT>::new(), ArrayVec::<_, LANE_COUNT>::new());
+        let mut has_only_hosts = true;
+        for row in ranges.chunks(LANE_COUNT) {
+            let padding = row[row.len() - 1];
+            let (mut firsts, mut lasts) = ([padding.first; LANE_COUNT], [padding.last; LANE_COUNT]);
+            let mut highest_address = padding.last;
+            for (lane, range) in row.iter().enumerate() {
+                (firsts[lane], lasts[lane]) = (range.first, range.last);
+                highest_address = highest_address.max(range.last);
+                has_only_hosts &= range.first == range.last;
+            }
+            vectors.push(A::Lanes::new(firsts));
+            last_vectors.push(A::Lanes::new(lasts));
+            highest_addresses.push(highest_address);
+        }
+        let (limits, highest_address) = compute_limits(highest_addresses.into_iter());
+        vectors[0] = A::Lanes::new(limits);
+        let last_offset = if has_only_hosts { 0 } else { row_count };
+        vectors.extend_from_slice(&last_vectors[..last_offset]);
+        let vectors = vectors.into();
         let leaf = Self { vectors, range_count: ranges.len().az::<u16>(), last_offset: last_offset.az::<u16>() };
         Subtree { node: Node::Leaf(leaf), bounds: Bounds { first_range: ranges[0], highest_address } }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<A>> {
+    #[inline]
+    pub fn count_ranges(&self) -> usize {
+        self.range_count.into()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Range<A>> {
         (0..self.range_count.into()).map(|index| self.get_range(index))
+    }
+
+    /// Appends the ranges of [`Self::iter`], a row at a time.
+    pub fn append_ranges(&self, output: &mut Vec<Range<A>>) {
+        let range_count = usize::from(self.range_count);
+        for row in 0..range_count.div_ceil(LANE_COUNT) {
+            let (Row([firsts, lasts]), mut ranges) =
+                (self.get_row(row), [Range { first: A::MAX, last: A::MAX }; LANE_COUNT]);
+            for (lane, range) in ranges.iter_mut().enumerate() {
+                *range = Range { first: firsts.get(lane), last: lasts.get(lane) };
+            }
+            output.extend_from_slice(&ranges[..LANE_COUNT.min(range_count - row * LANE_COUNT)]);
+        }
     }
 
     /// Returns `None` unless every range is one address.
@@ -113,8 +146,8 @@ impl<A: Address> Leaf<A> {
 
     #[inline]
     pub fn get_range(&self, index: usize) -> Range<A> {
-        let [first, last] = self.get_row(index / LANE_COUNT).0.map(|vector| vector.get(index % LANE_COUNT));
-        Range { first, last }
+        let Row([firsts, lasts]) = self.get_row(index / LANE_COUNT);
+        Range { first: firsts.get(index % LANE_COUNT), last: lasts.get(index % LANE_COUNT) }
     }
 
     fn contains_range(&self, range: Range<A>) -> bool {

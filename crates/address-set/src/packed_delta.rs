@@ -67,7 +67,9 @@ impl<A: Address> FamilyDelta<A> {
                 added.push(Range::new(network.unbounded_shl(host_bit_count), *prefix_length)?);
             }
         }
-        added.sort();
+        if self.additions.len() > 1 {
+            added.sort();
+        }
         added.is_sorted_by(|left, right| left < right).then(|| base.apply_changes(&removed, &added))?
     }
 }

@@ -87,6 +87,7 @@ pub(crate) struct Range<A> {
 
 impl<A: Address> Range<A> {
     /// Clears the host bits of `address`. Returns `None` if `address` or `prefix_length` is too large for the family.
+    #[inline]
     pub fn new(address: u128, prefix_length: u8) -> Option<Self> {
         let host_mask = !u128::MAX.unbounded_shl(A::BITS.checked_sub(prefix_length)?.into());
         Some(Self { first: (address & !host_mask).try_into().ok()?, last: (address | host_mask).try_into().ok()? })
@@ -119,12 +120,14 @@ impl<A: Address> Range<A> {
 }
 
 impl<A: Ord> Ord for Range<A> {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.first.cmp(&other.first).then(other.last.cmp(&self.last))
     }
 }
 
 impl<A: Ord> PartialOrd for Range<A> {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }

@@ -49,6 +49,12 @@ impl<A: Address> Tree<A> {
         self.iter_leaves().flat_map(|leaf| leaf.iter())
     }
 
+    fn list_ranges(&self) -> Vec<Range<A>> {
+        let mut ranges = Vec::with_capacity(self.range_count);
+        self.iter_leaves().for_each(|leaf| leaf.append_ranges(&mut ranges));
+        ranges
+    }
+
     /// Returns `None` unless every range is one address.
     pub(crate) fn list_hosts(&self) -> Option<Vec<A>> {
         let mut hosts = Vec::with_capacity(self.range_count);
@@ -73,29 +79,31 @@ impl<A: Address> Tree<A> {
     /// Returns the ranges that `next` lacks, and those that only `next` has.
     pub(crate) fn compute_difference(&self, next: &Self) -> (Vec<Member<A>>, Vec<Range<A>>) {
         let (mut removed, mut added) = (Vec::new(), Vec::new());
-        let mut members = self.iter().enumerate().peekable();
-        next.iter().for_each(|range| {
-            while let Some(member) = members.next_if(|&(_, member)| member < range) {
-                removed.push(member);
+        let (members, mut position) = (self.list_ranges(), 0);
+        for range in next.list_ranges() {
+            while position < members.len() && members[position] < range {
+                removed.push((position, members[position]));
+                position += 1;
             }
-            if members.next_if(|&(_, member)| member == range).is_none() {
-                added.push(range);
+            match members.get(position) == Some(&range) {
+                true => position += 1,
+                false => added.push(range),
             }
-        });
-        removed.extend(members);
+        }
+        removed.extend(members.into_iter().enumerate().skip(position));
         (removed, added)
     }
 
     /// Returns the range after each of `gaps`, which count the skipped ranges, or `None` if they pass the end.
     pub(crate) fn select_ranges(&self, gaps: &[usize]) -> Option<Vec<Range<A>>> {
-        let (mut leaves, mut selected) = (self.iter_leaves().peekable(), Vec::with_capacity(gaps.len()));
-        let mut index = 0usize;
+        let (mut leaves, mut selected) = (self.iter_leaves(), Vec::with_capacity(gaps.len()));
+        let (mut leaf, mut index) = (leaves.next(), 0usize);
         for &gap in gaps {
             index = index.checked_add(gap)?;
-            while let Some(leaf) = leaves.next_if(|leaf| index >= leaf.iter().len()) {
-                index -= leaf.iter().len();
+            while index >= leaf?.count_ranges() {
+                (index, leaf) = (index - leaf?.count_ranges(), leaves.next());
             }
-            selected.push(leaves.peek()?.get_range(index));
+            selected.push(leaf?.get_range(index));
             index += 1;
         }
         Some(selected)
@@ -151,29 +159,43 @@ fn change_node<A: Address>(
 
 /// Returns the ranges of `leaf` without `removed` and with `added`, or `None` if it has one of `added`.
 fn merge_ranges<A: Address>(leaf: &Leaf<A>, mut removed: &[Range<A>], mut added: &[Range<A>]) -> Option<Vec<Range<A>>> {
-    let mut merged = Vec::with_capacity(leaf.iter().len() + added.len());
-    // The ranges that start below this address precede the next edit, so most need one comparison.
-    let mut edited_address = None;
-    for range in leaf.iter() {
-        if edited_address.is_some_and(|address| range.first < address) {
-            merged.push(range);
-            continue;
+    let mut members = Vec::with_capacity(LEAF_CAPACITY);
+    leaf.append_ranges(&mut members);
+    let (mut merged, mut members) = (Vec::with_capacity(members.len() + added.len()), &members[..]);
+    loop {
+        let (edit, is_removal) = match (removed, added) {
+            ([], []) => break,
+            ([removal, ..], [addition, ..]) if removal < addition => (*removal, true),
+            ([removal, ..], []) => (*removal, true),
+            (_, [addition, ..]) => (*addition, false),
+        };
+        let kept_count = count_preceding(members, edit);
+        merged.extend_from_slice(&members[..kept_count]);
+        members = &members[kept_count..];
+        if is_removal {
+            (members, removed) = (&members[1..], &removed[1..]);
+        } else if members.first() == Some(&edit) {
+            return None;
+        } else {
+            merged.push(edit);
+            added = &added[1..];
         }
-        while let [first, rest @ ..] = added
-            && *first <= range
-        {
-            merged.push(Some(*first).filter(|&first| first != range)?);
-            added = rest;
-        }
-        match removed.strip_prefix(&[range]) {
-            Some(rest) => removed = rest,
-            None => merged.push(range),
-        }
-        let get_address = |ranges: &[Range<A>]| ranges.first().map_or(A::MAX, |range| range.first);
-        edited_address = Some(get_address(removed).min(get_address(added)));
     }
-    merged.extend_from_slice(added);
+    merged.extend_from_slice(members);
     Some(merged)
+}
+
+/// Counts the `ranges` before `limit`. The search is linear, because the edits of a large delta are a few ranges apart.
+#[inline]
+fn count_preceding<A: Address>(ranges: &[Range<A>], limit: Range<A>) -> usize {
+    let mut count = 0;
+    while count < ranges.len() && ranges[count].first < limit.first {
+        count += 1;
+    }
+    while count < ranges.len() && ranges[count] < limit {
+        count += 1;
+    }
+    count
 }
 
 /// Consecutive nodes of one height. None is underfull, unless it is the only one.
@@ -209,7 +231,7 @@ impl<A: Address> Siblings<A> {
 
 fn is_underfull<A: Address>(node: &Node<A>) -> bool {
     match node {
-        Node::Leaf(leaf) => leaf.iter().len() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
+        Node::Leaf(leaf) => leaf.count_ranges() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
         Node::Branch(branch) => branch.count_children() < BRANCH_CAPACITY / MIN_FILL_DIVISOR,
     }
 }

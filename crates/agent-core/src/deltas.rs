@@ -8,6 +8,8 @@ use super::{Agent, AgentAction, RuleIndex};
 
 /// A dependency with fewer rules or prefixes is fetched whole, so that all hosts share one body in a relay's cache.
 pub const MIN_DELTA_BASE_ITEMS: usize = 512;
+/// About 200,000 IPv4 prefixes, or 70,000 rules.
+const SHORT_JOB_LIMIT_BYTES: usize = 2 << 20;
 
 /// A version that the host has, and from which it asks for a delta.
 #[derive(Clone, Debug)]
@@ -16,7 +18,7 @@ pub(super) struct DeltaBase {
     pub content: Content,
 }
 
-/// A delta to apply on another thread.
+/// A delta with the content that it applies to.
 #[derive(Clone, Debug)]
 pub struct DeltaJob {
     base: Content,
@@ -24,9 +26,9 @@ pub struct DeltaJob {
 }
 
 impl DeltaJob {
-    /// Returns the number of rules or prefixes of the base, which the job reads once.
-    pub fn count_items(&self) -> usize {
-        self.base.count_items()
+    /// Returns whether the job takes at most a few milliseconds. It reads the base once.
+    pub fn is_short(&self) -> bool {
+        self.base.get_size_bytes() <= SHORT_JOB_LIMIT_BYTES
     }
 
     /// A delta that does not fit its base becomes a refusal, after which the whole body is fetched.

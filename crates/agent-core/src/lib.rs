@@ -139,7 +139,7 @@ pub enum AgentAction<I> {
     },
     /// Run the job on another thread, and pass the result to [`Agent::handle_edits_applied`].
     ApplyEdits(EditJob),
-    /// Run the job off the packet path, and pass the result to [`Agent::handle_delta_applied`].
+    /// Run the job, on another thread unless it is short, and pass the result to [`Agent::handle_delta_applied`].
     ApplyDelta(DeltaJob),
     /// Give the VM an empty connection table.
     CreateTable(Id),
@@ -327,8 +327,9 @@ impl<I: RuleIndex> Agent<I> {
                 self.adopt_body(body);
             }
             RelayToAgent::Delta(delta) => {
-                self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
+                // The relay paces its hosts by their receipts, which thus include the time of a job that runs at once.
                 self.start_delta_job(delta);
+                self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
             }
             RelayToAgent::Pong => {
                 self.uplinks.record_pong(link, now);

@@ -67,6 +67,9 @@ impl AgentNode {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
+            AgentAction::ApplyDelta(job) if job.is_short() => {
+                core.agent.handle_delta_applied(job.run(), read_lease_clock())
+            }
             AgentAction::ApplyDelta(job) => drop(tokio::spawn(self.clone().apply_delta(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
             AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),

@@ -11,8 +11,6 @@ use crate::AgentNode;
 
 /// A larger policy is indexed on a thread of its own, so that the links never wait more than a fraction of a millisecond.
 const INLINE_BUILD_RULE_LIMIT: usize = 256;
-/// The same holds for a delta whose base has more rules or prefixes.
-const INLINE_DELTA_ITEM_LIMIT: usize = 24_576;
 /// A larger build for an open gate or an uncommitted write leaves most of a shared core to other work.
 const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
 const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
@@ -63,12 +61,8 @@ impl AgentNode {
     }
 
     pub(crate) async fn apply_delta(self: Arc<Self>, job: DeltaJob) {
-        let mut body = None;
-        if job.count_items() > INLINE_DELTA_ITEM_LIMIT {
-            let job = job.clone();
-            body = run_on_thread(LARGE_BUILD_NICE_INCREMENT, || job.run()).await;
-        }
-        let body = body.unwrap_or_else(|| job.run());
+        let thread_job = job.clone();
+        let body = run_on_thread(LARGE_BUILD_NICE_INCREMENT, || thread_job.run()).await.unwrap_or_else(|| job.run());
         self.update(|agent, now| agent.handle_delta_applied(body, now));
     }
 
