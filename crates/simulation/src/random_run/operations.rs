@@ -64,11 +64,12 @@ impl Run {
         }
         let edits = [(Edit::Patch, 8), (Edit::PatchAndRebuild, 6), (Edit::Build, 12), (Edit::Fetch, 1)];
         let edit = edits.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0;
-        // Hosts ask for a delta only from a large version.
-        let current = self.cluster.get_state().policies.get(policy);
-        let is_large = current.is_some_and(|current| current.content.len() >= LARGE_RULE_COUNT);
-        let (edit, random) =
-            (if is_large && edit == Edit::Build { Edit::Fetch } else { edit }, &mut self.cluster.random);
+        // Hosts ask for a delta only from a large version, so a policy that has one gets more large edits.
+        let policies = &self.cluster.get_state().policies;
+        let is_large = |id: &&str| policies.get(*id).is_some_and(|policy| policy.content.len() >= LARGE_RULE_COUNT);
+        let large_policy = POLICIES.into_iter().find(is_large).filter(|_| edit != Edit::Patch);
+        let (policy, edit) = large_policy.map_or((policy, edit), |policy| (policy, Edit::Fetch));
+        let random = &mut self.cluster.random;
         let policy_count = random.random_range(0..3);
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
