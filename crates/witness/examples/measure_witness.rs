@@ -24,6 +24,9 @@ struct Arguments {
     /// Requests that each thread keeps in flight. With 1 thread and 1 request, the witness wakes for each.
     #[arg(long, default_value_t = 32)]
     window: usize,
+    /// Requests per second of all threads, evenly spaced as a fleet sends them. Give it with a large window.
+    #[arg(long)]
+    rate: Option<u32>,
 }
 
 /// Returns the CPU time of this process's thread named `witness`.
@@ -51,11 +54,16 @@ fn build_requests(table: &LeaseTable, hosts: impl Iterator<Item = u32>, round_co
     requests
 }
 
-fn send_requests(address: SocketAddr, requests: &[Datagram], window: usize) {
+fn send_requests(address: SocketAddr, requests: &[Datagram], window: usize, interval: Duration) {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.connect(address).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    let mut send_at = Instant::now();
     for index in 0..requests.len() + window {
+        while Instant::now() < send_at {
+            std::hint::spin_loop();
+        }
+        send_at += interval;
         if index >= window {
             socket.recv(&mut [0; DATAGRAM_BYTES]).expect("a reply was lost");
         }
@@ -67,7 +75,7 @@ fn send_requests(address: SocketAddr, requests: &[Datagram], window: usize) {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let Arguments { hosts, rounds, threads, window } = Arguments::parse();
+    let Arguments { hosts, rounds, threads, window, rate } = Arguments::parse();
     let directory = tempfile::tempdir().unwrap();
     let authority = Authority::create(directory.path()).unwrap();
     let create_endpoint = |role, id: &str| {
@@ -103,11 +111,12 @@ async fn main() {
 
     let requests: Vec<_> =
         (0..threads).map(|thread| build_requests(&table, (thread..hosts).step_by(threads as usize), rounds)).collect();
+    let interval = rate.map_or(Duration::ZERO, |rate| Duration::from_secs(threads.into()) / rate);
     let start_cpu_time = read_witness_cpu_time();
     let start = Instant::now();
     std::thread::scope(|scope| {
         for requests in &requests {
-            scope.spawn(move || send_requests(address, requests, window));
+            scope.spawn(move || send_requests(address, requests, window, interval));
         }
     });
     let seconds = start.elapsed().as_secs_f64();

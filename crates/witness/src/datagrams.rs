@@ -1,4 +1,6 @@
 //! Answers renewals, with one system call to receive a batch and one to send its replies.
+//!
+//! Waking for a request costs more than answering it, so frequent requests gather for [`BATCH_INTERVAL`].
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -18,6 +20,10 @@ use crate::Shared;
 const BATCH_SIZE: usize = 64;
 /// Holds about 10,000 requests, or as many replies that wait for an unreachable neighbor's address.
 const BUFFER_BYTES: usize = 4 << 20;
+/// The longest delay that batching adds to a renewal, whose shortest timeout is 20 ms.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// At a rate of fewer requests in [`BATCH_INTERVAL`], each is answered as it arrives.
+const MIN_REQUESTS_PER_INTERVAL: u32 = 4;
 /// How often an idle thread checks whether it is to stop.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -85,6 +91,7 @@ pub(crate) fn serve_datagrams(socket: &UdpSocket, shared: &Shared) {
     // The extra byte keeps a longer datagram from being cut to a valid length.
     let mut buffers = [[0; DATAGRAM_BYTES + 1]; BATCH_SIZE];
     let mut replies = Vec::with_capacity(BATCH_SIZE);
+    let mut previous_batch_at = Duration::ZERO;
     while !shared.is_stopping() {
         let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         // A timeout, a signal and a lack of memory all pass.
@@ -96,7 +103,9 @@ pub(crate) fn serve_datagrams(socket: &UdpSocket, shared: &Shared) {
         replies.clear();
         let mut witness = shared.witness.lock();
         let now = read_authority_clock();
+        let mut request_count = 0;
         for request in requests {
+            request_count += 1;
             if let Some(reply) = witness.handle_datagram(request.iovs().next().unwrap_or_default(), now) {
                 replies.push(Reply {
                     datagram: reply,
@@ -110,7 +119,15 @@ pub(crate) fn serve_datagrams(socket: &UdpSocket, shared: &Shared) {
         for replies in replies.chunk_by(|left, right| left.source == right.source) {
             send_replies(socket, &mut send_headers, replies);
         }
+        if should_gather_requests(request_count, now - std::mem::replace(&mut previous_batch_at, now)) {
+            std::thread::sleep(BATCH_INTERVAL);
+        }
     }
+}
+
+/// `request_count` requests have arrived within `elapsed`. A full batch may have left more in the socket.
+fn should_gather_requests(request_count: u32, elapsed: Duration) -> bool {
+    (request_count as usize) < BATCH_SIZE && elapsed * MIN_REQUESTS_PER_INTERVAL <= BATCH_INTERVAL * request_count
 }
 
 /// Sends `replies`, which share their source. Drops one that the kernel refuses, so that an unreachable agent delays no other.
@@ -136,5 +153,19 @@ fn send_replies(socket: &UdpSocket, headers: &mut MultiHeaders<SockaddrStorage>,
         let result =
             sendmmsg(socket.as_raw_fd(), headers, slices, addresses, control.as_slice(), MsgFlags::MSG_DONTWAIT);
         start += result.map_or(0, Iterator::count).max(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_frequent_requests_gather_and_a_backlog_never_waits() {
+        assert!(!should_gather_requests(1, BATCH_INTERVAL));
+        assert!(should_gather_requests(1, BATCH_INTERVAL / 10));
+        assert!(should_gather_requests(40, BATCH_INTERVAL));
+        assert!(!should_gather_requests(2, BATCH_INTERVAL));
+        assert!(!should_gather_requests(BATCH_SIZE.try_into().unwrap(), Duration::ZERO));
     }
 }
