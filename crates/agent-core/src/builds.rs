@@ -58,9 +58,21 @@ impl Task {
 }
 
 /// The numbers of tasks that one queue may run at once.
-struct SlotLimits {
-    total: usize,
-    per_owner: usize,
+#[derive(Clone, Copy)]
+pub(super) struct SlotLimits {
+    pub total: usize,
+    pub per_owner: usize,
+}
+
+impl SlotLimits {
+    /// Small fetches are pipelined, because they cost a round trip each.
+    pub fn of_fetches((_, size_class): QueueKey) -> Self {
+        if size_class == 0 { Self { total: 16, per_owner: 8 } } else { Self { total: 2, per_owner: 1 } }
+    }
+
+    pub fn of_builds((priority, _): QueueKey) -> Self {
+        Self { total: if priority == BuildPriority::Rebuild { 1 } else { 2 }, per_owner: 1 }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,15 +85,17 @@ struct FairQueue {
 }
 
 impl FairQueue {
-    fn get_start_time(&self, task: &Task) -> u64 {
-        self.finish_times.get(task.get_owner()).copied().unwrap_or(self.virtual_time)
+    fn get_start_time(&self, owner: &str) -> u64 {
+        self.finish_times.get(owner).copied().unwrap_or(self.virtual_time)
     }
 
-    fn charge_task(&mut self, task: &Task) {
-        let (start_time, cost) = (self.get_start_time(task), task.item_count as u64 + 1);
+    /// Returns the owner's finish time.
+    fn charge_task(&mut self, task: &Task) -> u64 {
+        let (start_time, cost) = (self.get_start_time(task.get_owner()), task.item_count as u64 + 1);
         self.virtual_time = self.virtual_time.max(start_time.saturating_sub(cost));
         self.finish_times.retain(|_, finish_time| *finish_time > self.virtual_time);
         self.finish_times.insert(task.get_owner().to_owned(), start_time + cost);
+        start_time + cost
     }
 }
 
@@ -92,56 +106,60 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns the `waiting` fetches that start now. Small ones are pipelined, because they cost a round trip each.
+    /// Returns the `waiting` fetches that start now.
     pub fn select_fetches(&mut self, waiting: Vec<Task>, running: &[&Task]) -> Vec<Task> {
-        self.select_tasks(waiting, running, |(_, size_class)| match size_class {
-            0 => SlotLimits { total: 16, per_owner: 8 },
-            _ => SlotLimits { total: 2, per_owner: 1 },
-        })
+        self.select_tasks(waiting, running, SlotLimits::of_fetches)
     }
 
     /// Returns the `waiting` builds that start now.
     pub fn select_builds(&mut self, waiting: Vec<Task>, running: &[&Task]) -> Vec<Task> {
-        self.select_tasks(waiting, running, |(priority, _)| match priority {
-            BuildPriority::Rebuild => SlotLimits { total: 1, per_owner: 1 },
-            _ => SlotLimits { total: 2, per_owner: 1 },
-        })
+        self.select_tasks(waiting, running, SlotLimits::of_builds)
     }
 
     /// Returns the tasks in order of priority, then size class.
     fn select_tasks(
         &mut self,
-        waiting: Vec<Task>,
+        mut waiting: Vec<Task>,
         running: &[&Task],
         get_limits: fn(QueueKey) -> SlotLimits,
     ) -> Vec<Task> {
-        let mut waiting_by_queue = BTreeMap::<QueueKey, Vec<Task>>::new();
-        waiting.into_iter().for_each(|task| waiting_by_queue.entry(task.get_queue_key()).or_default().push(task));
-        self.queues.retain(|key, _| {
-            waiting_by_queue.contains_key(key) || running.iter().any(|task| task.get_queue_key() == *key)
-        });
+        self.queues.retain(|key, _| running.iter().copied().chain(&waiting).any(|task| task.get_queue_key() == *key));
+        waiting.sort_by_key(Task::get_queue_key);
         let mut selected = Vec::new();
-        for (key, mut waiting) in waiting_by_queue {
+        for tasks in waiting.chunk_by(|left, right| left.get_queue_key() == right.get_queue_key()) {
+            let key = tasks[0].get_queue_key();
             let (queue, limits) = (self.queues.entry(key).or_default(), get_limits(key));
-            loop {
-                let active = running.iter().copied().chain(&selected).filter(|task| task.get_queue_key() == key);
-                let active_owners: Vec<_> = active.map(Task::get_owner).collect();
-                if active_owners.len() >= limits.total {
-                    break;
-                }
-                let has_slot = |task: &Task| {
-                    active_owners.iter().filter(|owner| **owner == task.get_owner()).count() < limits.per_owner
-                };
-                let eligible = waiting.iter().enumerate().filter(|(_, task)| has_slot(task));
-                let next = eligible.min_by_key(|(_, task)| (queue.get_start_time(task), task.turn, task.item_count));
+            let active_owners = running.iter().filter(|task| task.get_queue_key() == key).map(|task| task.get_owner());
+            let active_owners = Vec::from_iter(active_owners);
+            let mut candidates = Vec::from_iter(tasks.iter().map(|task| {
+                let owner = task.get_owner();
+                let active_count = active_owners.iter().filter(|other| **other == owner).count();
+                Candidate { task, owner, active_count, start_time: queue.get_start_time(owner) }
+            }));
+            for _ in active_owners.len()..limits.total {
+                let eligible = candidates.iter().enumerate().filter(|(_, next)| next.active_count < limits.per_owner);
+                let next = eligible.min_by_key(|(_, next)| {
+                    (next.start_time.max(queue.virtual_time), next.task.turn, next.task.item_count)
+                });
                 let Some((index, _)) = next else { break };
-                let task = waiting.remove(index);
-                queue.charge_task(&task);
-                selected.push(task);
+                let Candidate { task, owner, .. } = candidates.remove(index);
+                let finish_time = queue.charge_task(task);
+                for other in candidates.iter_mut().filter(|other| other.owner == owner) {
+                    (other.active_count, other.start_time) = (other.active_count + 1, finish_time);
+                }
+                selected.push(task.clone());
             }
         }
         selected
     }
+}
+
+/// A waiting task, with the number of its owner's tasks in the slots and the owner's start time.
+struct Candidate<'a> {
+    task: &'a Task,
+    owner: &'a str,
+    active_count: usize,
+    start_time: u64,
 }
 
 impl<I: RuleIndex> Agent<I> {

@@ -50,12 +50,12 @@ pub(super) struct RunningEditJob {
 impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the jobs that the caller must start now.
     pub fn start_edit_jobs(&mut self) -> Vec<EditJob> {
-        let candidates = self.list_candidates(TaskKind::EditJob, |_| BuildPriority::OpenGate);
         let running: Vec<_> = self.edit_jobs.values().map(|job| &job.task).collect();
-        let waiting = (candidates.iter())
-            .filter(|id| running.iter().all(|task| task.id != **id))
-            .map(|id| self.entries[id].create_task(id, BuildPriority::OpenGate));
-        let selected = self.edit_scheduler.select_builds(waiting.collect(), &running);
+        let is_running = |task: &Task, _: &_| running.iter().any(|other| other.id == task.id);
+        let (kind, get_priority) = (TaskKind::EditJob, |_: &_| BuildPriority::OpenGate);
+        let queue = &mut self.task_queues[kind as usize];
+        let waiting = queue.list_candidates(kind, &self.entries, &running, get_priority, is_running);
+        let selected = self.edit_scheduler.select_builds(waiting, &running);
         self.requeue_started_tasks(TaskKind::EditJob, &selected);
         let start_job = |task: Task| {
             self.next_build += 1;

@@ -7,7 +7,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 
 use super::{CachedDependency, DependencyCache};
-use crate::builds::{QueueKey, Task};
+use crate::builds::{QueueKey, SlotLimits, Task};
 use crate::{BuildPriority, RuleIndex};
 
 /// The scheduler chooses among this many entries of one priority and size class. Their owners have equal shares, and each
@@ -16,10 +16,10 @@ pub(super) const CANDIDATE_LIMIT: usize = 64;
 /// Of more owners, only those whose last task started longest ago offer entries. It exceeds the slots of every queue, so one
 /// of those owners is free to start a task.
 const OWNER_LIMIT: usize = 20;
-/// Each listing of candidates checks the priority of this many unchanged entries again.
+/// Each listing of candidates checks the priority of this many unchanged entries again, unless all have the highest.
 const RECHECK_LIMIT: usize = 32;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TaskKind {
     Fetch,
     Build,
@@ -117,14 +117,83 @@ impl TaskQueue {
         owners.extend(entries.map(|entries| (self.next_sequence_number, entries)));
     }
 
-    /// Returns the changed entries, and the next [`RECHECK_LIMIT`] of all entries in a cycle.
+    /// Returns the changed entries, and the next [`RECHECK_LIMIT`] of all entries in a cycle if any can become more urgent.
     fn take_ids_to_classify(&mut self) -> BTreeSet<DependencyId> {
-        let start = self.cursor.take().map_or(Unbounded, Excluded);
-        let ids =
-            Vec::from_iter(self.positions.range((start, Unbounded)).take(RECHECK_LIMIT).map(|(id, _)| id.clone()));
-        self.cursor = ids.get(RECHECK_LIMIT - 1).cloned();
-        self.changed_ids.extend(ids);
+        if self.queues.keys().any(|&(priority, _)| priority != BuildPriority::ClosedGate) {
+            let start = self.cursor.take().map_or(Unbounded, Excluded);
+            let entries = Vec::from_iter(self.positions.range((start, Unbounded)).take(RECHECK_LIMIT));
+            self.cursor = entries.get(RECHECK_LIMIT - 1).map(|&(id, _)| id.clone());
+            self.changed_ids.extend(entries.into_iter().map(|(id, _)| id.clone()));
+        }
         std::mem::take(&mut self.changed_ids)
+    }
+
+    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] tasks of each priority and size class that may start beside `running`.
+    /// `is_blocked` tells the tasks that wait for a running one of their entry.
+    pub(super) fn list_candidates<I: RuleIndex>(
+        &mut self,
+        kind: TaskKind,
+        entries: &BTreeMap<DependencyId, CachedDependency<I>>,
+        running: &[&Task],
+        get_priority: impl Fn(&DependencyId) -> BuildPriority,
+        is_blocked: impl Fn(&Task, &CachedDependency<I>) -> bool,
+    ) -> Vec<Task> {
+        let find_waiting_entry = |id: &DependencyId| entries.get(id).filter(|entry| entry.needs_task(kind));
+        for id in self.take_ids_to_classify() {
+            match find_waiting_entry(&id) {
+                Some(entry) => self.set_queue_key(&id, Some(entry.create_task(&id, get_priority(&id)).get_queue_key())),
+                None => self.remove_entry(&id),
+            };
+        }
+        let (mut candidates, mut finished_ids) = (Vec::new(), Vec::new());
+        for (&key, owners) in &self.queues {
+            let limits = if kind == TaskKind::Fetch { SlotLimits::of_fetches(key) } else { SlotLimits::of_builds(key) };
+            let list_active = || running.iter().filter(|task| task.get_queue_key() == key);
+            // The entries of any other queue may have become more urgent, and then have other slots.
+            let mut unfilled_count = match key.0 {
+                BuildPriority::ClosedGate => limits.total.saturating_sub(list_active().count()),
+                _ => usize::MAX,
+            };
+            let (share, mut owner_count) = (CANDIDATE_LIMIT / owners.len().min(OWNER_LIMIT), 0);
+            for ids in owners.values() {
+                if unfilled_count == 0 || owner_count == OWNER_LIMIT {
+                    break;
+                }
+                let (start, mut first_fetch_count) = (candidates.len(), 0);
+                for id in ids.values() {
+                    if kind == TaskKind::Fetch && running.iter().any(|task| task.key.is_none() && task.id == *id) {
+                        continue;
+                    }
+                    let Some(entry) = find_waiting_entry(id) else {
+                        finished_ids.push(id.clone());
+                        continue;
+                    };
+                    let task = entry.create_task(id, get_priority(id));
+                    if is_blocked(&task, entry) {
+                        continue;
+                    }
+                    match task.get_queue_key() == key {
+                        true => first_fetch_count += usize::from(entry.content.is_none()),
+                        false => _ = self.changed_ids.insert(id.clone()),
+                    }
+                    candidates.push(task);
+                    if candidates.len() == start + share || first_fetch_count == unfilled_count {
+                        break;
+                    }
+                }
+                let Some(owner) = candidates.get(start).map(Task::get_owner) else { continue };
+                owner_count += 1;
+                // First fetches all have one cost, so the order of the owners is already the fair one.
+                if first_fetch_count > 0
+                    && list_active().filter(|task| task.get_owner() == owner).count() < limits.per_owner
+                {
+                    unfilled_count -= 1;
+                }
+            }
+        }
+        finished_ids.iter().for_each(|id| _ = self.remove_entry(id));
+        candidates.sort_unstable_by(|left, right| left.id.cmp(&right.id));
+        candidates
     }
 }
 
@@ -169,43 +238,5 @@ impl<I: RuleIndex> DependencyCache<I> {
                 queue.requeue_owner(task);
             }
         }
-    }
-
-    /// Returns, sorted, up to [`CANDIDATE_LIMIT`] entries of each priority and size class that need a task of `kind`.
-    pub(super) fn list_candidates(
-        &mut self,
-        kind: TaskKind,
-        get_priority: impl Fn(&DependencyId) -> BuildPriority,
-    ) -> Vec<DependencyId> {
-        let task_queue = &mut self.task_queues[kind as usize];
-        let find_waiting_entry = |id: &DependencyId| self.entries.get(id).filter(|entry| entry.needs_task(kind));
-        for id in task_queue.take_ids_to_classify() {
-            match find_waiting_entry(&id) {
-                Some(entry) => {
-                    task_queue.set_queue_key(&id, Some(entry.create_task(&id, get_priority(&id)).get_queue_key()))
-                }
-                None => task_queue.remove_entry(&id),
-            };
-        }
-        let (mut candidates, mut finished_ids) = (Vec::new(), Vec::new());
-        for owners in task_queue.queues.values() {
-            let (share, mut owner_count) = (CANDIDATE_LIMIT / owners.len().min(OWNER_LIMIT), 0);
-            for entries in owners.values() {
-                let start = candidates.len();
-                for id in entries.values() {
-                    if find_waiting_entry(id).is_some() { &mut candidates } else { &mut finished_ids }.push(id.clone());
-                    if candidates.len() == start + share {
-                        break;
-                    }
-                }
-                owner_count += usize::from(candidates.len() > start);
-                if owner_count == OWNER_LIMIT {
-                    break;
-                }
-            }
-        }
-        finished_ids.iter().for_each(|id| _ = task_queue.remove_entry(id));
-        candidates.sort_unstable();
-        candidates
     }
 }

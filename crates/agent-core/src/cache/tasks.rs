@@ -47,6 +47,15 @@ impl Build {
         }
     }
 
+    /// Whether `task` waits for this build of its policy. A gate waits neither for a rebuild nor for a larger class.
+    fn precedes_task(&self, task: &Task) -> bool {
+        let running = &self.task;
+        matches!(self.target, BuildTarget::Version(_))
+            && running.id == task.id
+            && (task.priority == BuildPriority::Rebuild
+                || (running.priority != BuildPriority::Rebuild && running.get_size_class() <= task.get_size_class()))
+    }
+
     fn add_missed_edits<'a>(&mut self, edits: impl IntoIterator<Item = &'a Arc<Edit<Delta>>>) {
         if let Some(missed_edits) = &mut self.missed_edits {
             missed_edits.extend(edits.into_iter().cloned());
@@ -71,16 +80,15 @@ fn get_gate_priority(id: &DependencyId, is_urgent: &impl Fn(&DependencyId) -> bo
 impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the fetches that the caller must send now. `is_urgent` tells the dependencies of closed gates and migrations.
     pub fn start_fetches(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<Task> {
-        let candidates = self.list_candidates(TaskKind::Fetch, |id| get_gate_priority(id, is_urgent));
-        let is_missing = |(id, entry): &(&DependencyId, &CachedDependency<I>)| {
-            let reachable = entry.get_reachable_version();
-            let mut fetches = self.fetches.iter().filter(|(task, _)| task.id == **id);
-            !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
+        let is_fetching = |task: &Task, entry: &CachedDependency<I>| {
+            let mut fetches = self.fetches.iter().filter(|(running, _)| running.id == task.id);
+            fetches.any(|(running, version)| running.key.is_none() || *version > Some(entry.get_reachable_version()))
         };
-        let missing = candidates.iter().map(|id| (id, &self.entries[id])).filter(is_missing);
-        let missing = missing.map(|(id, entry)| entry.create_task(id, get_gate_priority(id, is_urgent)));
-        let waiting = missing.chain(self.list_prepared_fetches()).collect();
         let running: Vec<_> = self.fetches.iter().map(|(task, _)| task).collect();
+        let get_priority = |id: &DependencyId| get_gate_priority(id, is_urgent);
+        let queue = &mut self.task_queues[TaskKind::Fetch as usize];
+        let mut waiting = queue.list_candidates(TaskKind::Fetch, &self.entries, &running, get_priority, is_fetching);
+        waiting.extend(self.list_prepared_fetches());
         let selected = self.fetch_scheduler.select_fetches(waiting, &running);
         self.requeue_started_tasks(TaskKind::Fetch, &selected);
         self.fetches.extend(selected.iter().map(|task| (task.clone(), None)));
@@ -89,27 +97,22 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Returns the builds that the caller must start now.
     pub fn start_builds(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<AgentAction<I>> {
-        let builds = self.list_candidates(TaskKind::Build, |id| get_gate_priority(id, is_urgent));
-        let rebuilds = self.list_candidates(TaskKind::Rebuild, |_| BuildPriority::Rebuild);
-        let builds = builds.iter().map(|id| (id, get_gate_priority(id, is_urgent)));
-        let rebuilds = rebuilds.iter().map(|id| (id, BuildPriority::Rebuild));
-        let needed = builds.chain(rebuilds).map(|(id, priority)| self.entries[id].create_task(id, priority));
-        let waiting =
-            needed.filter(|task| !self.has_preceding_build(task)).chain(self.list_prepared_builds()).collect();
         let running: Vec<_> = self.builds.values().map(|build| &build.task).collect();
+        let is_blocked = |task: &Task, _: &_| self.builds.values().any(|build| build.precedes_task(task));
+        let mut waiting = Vec::new();
+        for kind in [TaskKind::Build, TaskKind::Rebuild] {
+            let get_priority = |id: &DependencyId| match kind {
+                TaskKind::Rebuild => BuildPriority::Rebuild,
+                _ => get_gate_priority(id, is_urgent),
+            };
+            let queue = &mut self.task_queues[kind as usize];
+            waiting.extend(queue.list_candidates(kind, &self.entries, &running, get_priority, is_blocked));
+        }
+        waiting.extend(self.list_prepared_builds());
         let selected = self.build_scheduler.select_builds(waiting, &running);
         self.requeue_started_tasks(TaskKind::Build, &selected);
         self.requeue_started_tasks(TaskKind::Rebuild, &selected);
         selected.into_iter().map(|task| self.start_build(task)).collect()
-    }
-
-    /// Whether `task` waits for a running build of its policy. A gate waits neither for a rebuild nor for a larger class.
-    fn has_preceding_build(&self, task: &Task) -> bool {
-        let versioned = self.builds.values().filter(|build| matches!(build.target, BuildTarget::Version(_)));
-        versioned.map(|build| &build.task).filter(|running| running.id == task.id).any(|running| {
-            task.priority == BuildPriority::Rebuild
-                || (running.priority != BuildPriority::Rebuild && running.get_size_class() <= task.get_size_class())
-        })
     }
 
     fn start_build(&mut self, task: Task) -> AgentAction<I> {
