@@ -24,7 +24,7 @@ struct Arguments {
     /// Requests that each thread keeps in flight. With 1 thread and 1 request, the witness wakes for each.
     #[arg(long, default_value_t = 32)]
     window: usize,
-    /// Requests per second of all threads, evenly spaced as a fleet sends them. Give it with a large window.
+    /// Requests per second of all threads, evenly spaced as a fleet sends them. 45,000 need a window of about 150.
     #[arg(long)]
     rate: Option<u32>,
 }

@@ -520,3 +520,25 @@ fn queued_build_that_becomes_urgent_overtakes_the_backlog() {
     let priorities = Vec::from_iter((0..8).flat_map(|_| fixture.start_builds()).map(|build| build.priority));
     assert_eq!(priorities, [BuildPriority::ClosedGate]);
 }
+
+#[test]
+fn first_fetches_of_many_owners_take_turns_and_examine_few_entries() {
+    let mut fixture = Fixture::new();
+    let policies = Vec::from_iter((0..80).map(|index| format!("tenant{}.p{}", index % 20, index / 20)));
+    policies.iter().for_each(|policy| _ = fixture.announce_policy(policy));
+    let check_count = std::cell::Cell::new(0);
+    let is_urgent = |_: &DependencyId| {
+        check_count.set(check_count.get() + 1);
+        true
+    };
+    let (mut running, mut owners) = (VecDeque::from(fixture.cache.start_fetches(&is_urgent)), Vec::new());
+    while let Some(task) = running.pop_front() {
+        assert_eq!(running.len() + 1, (policies.len() - owners.len()).min(16), "a slot is idle");
+        owners.push(task.get_owner().to_owned());
+        let version = fixture.cache.get_current(&task.id).0;
+        fixture.cache.handle_fetched(HISTORY, &task.id, version, Content::Rules(RuleSet::default()));
+        running.extend(fixture.cache.start_fetches(&is_urgent));
+    }
+    assert_eq!(Vec::from_iter(owners.chunks(20).map(|round| BTreeSet::from_iter(round).len())), [20; 4]);
+    assert!(check_count.get() <= 4 * policies.len(), "{} checks of a priority", check_count.get());
+}
