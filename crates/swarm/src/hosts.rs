@@ -2,12 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_clock::read_lease_clock;
-use epochwall_lease::DATAGRAM_BYTES;
 use epochwall_policy::{Id, RuleDelta};
 use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
 use epochwall_protocol::{LinkId, Revision, Time};
@@ -22,10 +20,6 @@ use crate::worker::{Event, Worker};
 const START_INTERVAL: Duration = Duration::from_micros(100);
 /// Keeps a host whose deadline stays in the past from occupying its thread.
 const MIN_TIMER_DELAY: Duration = Duration::from_micros(100);
-/// A host that awaits the rules of several VMs checks its relays every 40 ms, and visits each VM when it does. For thousands of
-/// hosts that would leave their thread no time for the rules themselves.
-const MIN_LOADING_TIMER_DELAY: Duration = Duration::from_millis(400);
-const MIN_LOADING_VM_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct EmptyIndex;
@@ -44,9 +38,6 @@ pub(crate) struct SimulatedHost {
     pub agent: Agent<EmptyIndex>,
     /// Each open link, with the index of its relay.
     uplinks: Vec<(LinkId, usize)>,
-    pub timer_deadline: Option<Time>,
-    /// As of its last report, at least [`MIN_LOADING_VM_COUNT`] VMs lack their rules.
-    is_loading: bool,
     pub transfers: Transfers,
     set_edits: DeferredSetEdits,
     pub open_gates: BTreeSet<Id>,
@@ -86,8 +77,6 @@ impl Worker {
             self.hosts.push(SimulatedHost {
                 agent: Agent::new(config, Vec::new(), now),
                 uplinks: Vec::new(),
-                timer_deadline: None,
-                is_loading: false,
                 transfers: Transfers::default(),
                 set_edits: DeferredSetEdits::default(),
                 open_gates: BTreeSet::new(),
@@ -111,11 +100,9 @@ impl Worker {
                 break;
             }
         }
-        let host = &mut self.hosts[index];
-        let min_delay = if host.is_loading { MIN_LOADING_TIMER_DELAY } else { MIN_TIMER_DELAY };
-        let deadline = host.agent.get_next_deadline().max(now + min_delay);
-        if host.timer_deadline.is_none_or(|armed| deadline < armed) {
-            host.timer_deadline = Some(deadline);
+        let deadline = self.hosts[index].agent.get_next_deadline().max(now + MIN_TIMER_DELAY);
+        if self.timer_deadlines[index].is_none_or(|armed| deadline < armed) {
+            self.timer_deadlines[index] = Some(deadline);
             self.timers.push(Reverse((deadline, index)));
         }
     }
@@ -128,8 +115,6 @@ impl Worker {
             AgentAction::Send(link, message) => {
                 let Some(relay_index) = host.find_relay(link) else { return };
                 if let AgentToRelay::Report { report: Some(report), .. } = &message {
-                    host.is_loading =
-                        report.statuses.iter().filter(|status| !status.is_ready).count() >= MIN_LOADING_VM_COUNT;
                     host.set_edits.record_report(report);
                     self.record_enforcement(index, report.get_enforced_revision());
                 }
@@ -137,11 +122,8 @@ impl Worker {
             }
             AgentAction::SendToWitness { address, datagram } => {
                 self.hosts_by_number.extend(parse_host_number(&datagram).map(|number| (number, index)));
-                // A failure counts as a lost datagram.
-                if let Ok(address) = address.parse::<SocketAddr>() {
-                    self.statistics.counters.lease_requests += 1;
-                    let _ = self.lease_socket.send_to(&datagram, address);
-                }
+                self.statistics.counters.lease_requests += 1;
+                self.lease_socket.queue_datagram(address, &datagram);
             }
             AgentAction::ExtendLease(_) => _ = host.first_lease_unix_time_ms.get_or_insert_with(read_unix_time_ms),
             AgentAction::BuildIndex { build, .. } => host.agent.handle_index_built(build, EmptyIndex, now),
@@ -197,9 +179,8 @@ impl Worker {
     }
 
     pub(crate) fn read_datagrams(&mut self) {
-        let mut buffer = [0; DATAGRAM_BYTES + 1];
-        while let Ok(length) = self.lease_socket.recv(&mut buffer) {
-            let (datagram, now) = (&buffer[..length], read_lease_clock());
+        let (datagrams, now) = (self.lease_socket.receive_datagrams(), read_lease_clock());
+        for datagram in &datagrams {
             let Some(&index) = parse_host_number(datagram).and_then(|number| self.hosts_by_number.get(&number)) else {
                 continue;
             };

@@ -8,6 +8,7 @@
 mod contents;
 mod handoffs;
 mod hosts;
+mod lease_socket;
 mod relays;
 mod set_edits;
 mod timelines;

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use std::convert::Infallible;
-use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::Swarm;
 use crate::handoffs::PeerMessage;
 use crate::hosts::SimulatedHost;
+use crate::lease_socket::LeaseSocket;
 use crate::relays::{SimulatedRelay, StoreLinkEvent};
 
 /// The hosts' timers and datagrams are handled at this interval, so that one wake-up serves many.
@@ -27,7 +27,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) const TURN_DURATION: Duration = Duration::from_micros(250);
 const LAG_RESOLUTION_US: u64 = 100;
 const EVENT_BATCH_SIZE: usize = 1024;
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) enum Event {
     Command(Command, oneshot::Sender<(ThreadStatistics, Timelines)>),
@@ -46,10 +45,11 @@ pub(crate) struct Worker {
     pub hosts: Vec<SimulatedHost>,
     /// When the first host was to start.
     pub start_time: Option<Time>,
-    /// Deadlines with their host indexes. An entry is void unless it has the host's `timer_deadline`.
+    /// Deadlines with their host indexes. An entry is void unless `timer_deadlines` has it.
     pub timers: BinaryHeap<Reverse<(Time, usize)>>,
-    /// One socket serves all hosts.
-    pub lease_socket: UdpSocket,
+    /// By host index.
+    pub timer_deadlines: Vec<Option<Time>>,
+    pub lease_socket: LeaseSocket,
     /// The index in `hosts` for each number that the store has given to a host.
     pub hosts_by_number: HashMap<u32, usize>,
     pub wide_changes: BTreeMap<Revision, WideChangeTimeline>,
@@ -58,9 +58,6 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn new(swarm: Arc<Swarm>, thread_index: usize) -> Result<Self> {
-        let lease_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-        lease_socket.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&lease_socket, SOCKET_BUFFER_BYTES)?;
         let plan = &swarm.plan.threads[thread_index];
         let relays = (0..plan.relays.len()).map(|index| SimulatedRelay::start(&swarm, thread_index, index));
         Ok(Self {
@@ -70,7 +67,8 @@ impl Worker {
             hosts: Vec::with_capacity(plan.hosts.len()),
             start_time: None,
             timers: BinaryHeap::new(),
-            lease_socket,
+            timer_deadlines: vec![None; plan.hosts.len()],
+            lease_socket: LeaseSocket::new()?,
             hosts_by_number: HashMap::new(),
             wide_changes: BTreeMap::new(),
             statistics: ThreadStatistics::default(),
@@ -118,15 +116,26 @@ impl Worker {
     fn run_tick(&mut self, now: Time) -> bool {
         self.read_datagrams();
         self.start_due_hosts(now);
+        let is_complete = self.run_timers(now);
+        self.lease_socket.send_queued_datagrams();
+        is_complete
+    }
+
+    /// Returns false if due timers are left.
+    fn run_timers(&mut self, now: Time) -> bool {
         while let Some(&Reverse((deadline, host_index))) = self.timers.peek().filter(|entry| entry.0.0 <= now) {
+            // A stale entry must not cost a clock read or a visit of its host.
+            if self.timer_deadlines[host_index] != Some(deadline) {
+                self.timers.pop();
+                continue;
+            }
             let host_time = read_lease_clock();
             if host_time >= now + 4 * TURN_DURATION {
                 return false;
             }
             self.timers.pop();
-            if self.hosts[host_index].timer_deadline.take_if(|armed| *armed == deadline).is_some() {
-                self.update_host(host_index, host_time, |agent| agent.handle_timeout(host_time));
-            }
+            self.timer_deadlines[host_index] = None;
+            self.update_host(host_index, host_time, |agent| agent.handle_timeout(host_time));
         }
         true
     }
