@@ -8,7 +8,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{Body, BodyKey, RelayToAgent, StoreToRelay, encode_refusal};
 use epochwall_protocol::revocations::VersionedRecord;
-use epochwall_state::{Collection, Policy, State, Versioned};
+use epochwall_state::{Collection, Policy, Tables, Versioned};
 
 use super::Replica;
 use super::views::build_body_key;
@@ -42,14 +42,40 @@ enum History {
     Addresses(Arc<Versioned<AddressSet>>),
 }
 
+/// The current version of each dependency, apart from the replica. It answers fetches while a large entry holds the lock.
+pub struct BodyCatalog(Tables);
+
+impl BodyCatalog {
+    /// Takes constant time.
+    pub fn new(tables: &Tables) -> Self {
+        let mut tables = tables.clone();
+        // Otherwise the entry would copy each node of this table that it changes.
+        tables.vms = Default::default();
+        Self(tables)
+    }
+
+    /// Returns `None` unless `key` was announced for the current version. The replica answers any other key.
+    pub fn create_job(&self, key: &BodyKey) -> Option<BodyJob> {
+        let history = History::find(&self.0, &key.id).filter(|history| history.get_current().0 == key.revision)?;
+        let is_announced =
+            self.0.leases.has_secret() && have_same_token(key, &build_body_key(&self.0, &key.id, key.revision));
+        let form = BodyForm::Whole { may_substitute: false };
+        is_announced.then(|| BodyJob { key: key.clone(), history: Some(history), upload: None, form })
+    }
+}
+
+/// The tokens are compared as numbers, so that the time taken reveals nothing of them.
+fn have_same_token(left: &BodyKey, right: &BodyKey) -> bool {
+    u128::from_le_bytes(left.token) == u128::from_le_bytes(right.token)
+}
+
 impl BodyJob {
     /// Returns `None` if the replica has yet to apply the entry that `key` names.
     pub(super) fn new(replica: &Replica, key: &BodyKey) -> Option<Self> {
         let state = &replica.state;
         let history = History::find(state, &key.id);
         let whole_key = build_body_key(state, &key.id, key.revision);
-        // The token is compared as one number, so that the time taken reveals nothing of it.
-        let is_requested = |other: &BodyKey| u128::from_le_bytes(key.token) == u128::from_le_bytes(other.token);
+        let is_requested = |other: &BodyKey| have_same_token(key, other);
         let is_base = |&base: &Revision| {
             base < key.revision && is_requested(&whole_key.derive_delta_key(&build_body_key(state, &key.id, base)))
         };
@@ -107,7 +133,7 @@ fn is_delta_cheaper(delta: &Encoded, whole_size_bytes: usize) -> bool {
 }
 
 impl History {
-    fn find(state: &State, id: &DependencyId) -> Option<Self> {
+    fn find(state: &Tables, id: &DependencyId) -> Option<Self> {
         match id {
             DependencyId::Policy(id) => state.policies.get(id).cloned().map(Self::Policy),
             id => state.find_addresses(id).map(Self::Addresses),

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use epochwall_policy::Id;
 
-pub use self::bodies::BodyJob;
+pub use self::bodies::{BodyCatalog, BodyJob};
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub(crate) use self::host_states::HostStateBuilder;
 pub use self::reach::Reach;

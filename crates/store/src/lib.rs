@@ -4,6 +4,7 @@
 
 mod admission;
 mod api_certificates;
+mod bodies;
 mod chunk_pacer;
 mod coordinator;
 mod feature_level;

@@ -78,9 +78,18 @@ impl Machine {
             tracing::error!(relay = %peer.id, "refused a relay that lacks features in use; upgrade it");
             return tokio::time::sleep(REFUSAL_DELAY).await;
         }
-        self.send_input(Input::RelayOpened { link, id: peer.id, is_embedded: peer.role == Role::Store, sender });
+        let is_embedded = peer.role == Role::Store;
+        self.send_input(Input::RelayOpened { link, id: peer.id, is_embedded, sender: sender.clone() });
         let (coordinator_share, shard_share, mut answered_at) = (QueueShare::new(), QueueShare::new(), Time::ZERO);
         while let Some((message, size_bytes)) = receive_message(&mut receiver).await {
+            // A relay that removes extension fields may be about to be closed.
+            if let RelayToStore::Fetch(key) = &message
+                && sender.carries_extensions()
+                && let Some(job) = self.bodies.find_job(key)
+            {
+                self.bodies.add_job(sender.clone(), job);
+                continue;
+            }
             let now = read_authority_clock();
             match message {
                 // Confirmations also show the coordinator that the relay works, while its pongs are late.

@@ -14,18 +14,18 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::FEATURE_LEVEL;
 use epochwall_protocol::lineage::get_era;
 use epochwall_protocol::{LinkId, Term, Time};
-use epochwall_state::command::{Outcome, Refusal, Request};
+use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{ItemResults, State, Tables};
 use epochwall_store_core::leader::{LeaderConfig, WatchId};
 use epochwall_store_core::shard::ToShard;
-use epochwall_store_core::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_store_core::{BodyCatalog, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_transport::{Endpoint, Sender, Timer};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::api_certificates::{ApiAccess, is_worse_successor};
+use crate::bodies::BodyServer;
 use crate::coordinator::Input;
 use crate::history::read_unix_time_us;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
@@ -34,8 +34,8 @@ use crate::threads::start_thread;
 use crate::watches::{ChangeWatches, Watcher};
 use crate::workers::{PeerMessage, WorkerInput, Workers};
 
-/// The number of threads that encode and encrypt rule bodies.
-const BODY_THREAD_LIMIT: usize = 4;
+/// A bulk load of this many VMs holds the lock for milliseconds, while the hosts of earlier ones fetch their rules.
+const MIN_LARGE_LOAD_VM_COUNT: usize = 200;
 /// After handling entries or inputs for this long, a thread carries out their actions and lets the others have the lock.
 const LOCK_SLICE: Duration = Duration::from_micros(500);
 
@@ -59,7 +59,7 @@ pub struct Machine {
     pub(crate) endpoint: Endpoint,
     /// The coordinator waits for it.
     pub(crate) timer: Timer,
-    body_permits: Arc<Semaphore>,
+    pub(crate) bodies: Arc<BodyServer>,
     pub(crate) runtime: Handle,
 }
 
@@ -105,7 +105,7 @@ impl Machine {
             api_reached_at: Mutex::new(read_authority_clock()),
             endpoint,
             timer,
-            body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
+            bodies: BodyServer::new(Handle::current()),
             runtime: Handle::current(),
         });
         machine.assign_link_runtimes();
@@ -190,7 +190,7 @@ impl Machine {
             StoreAction::SendToShard(shard, message) => output.shard_messages[shard].push(message),
             StoreAction::ServeBody(link, job) => {
                 if let Some(sender) = core.relay_senders.get(&link) {
-                    self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));
+                    self.bodies.add_job(sender.clone(), job);
                 }
             }
             StoreAction::LogRefusedSession(refusal) => tracing::error!("refused a session: {refusal}"),
@@ -217,14 +217,6 @@ impl Machine {
             }
         }
     }
-}
-
-async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
-    let permit = permits.acquire_owned().await;
-    tokio::task::spawn_blocking(move || {
-        sender.send_bulk(&job.build_message());
-        drop(permit);
-    });
 }
 
 async fn transfer_leadership(
@@ -307,12 +299,17 @@ impl StateMachine for Machine {
             }
         };
         let (mut outputs, mut garbage) = (Vec::new(), Vec::new());
-        self.update_in_slices(requests.into_iter(), |core, (term, request), now| {
-            let (result, item_results, values) = core.node.apply_entry(Term(term), request, now);
-            self.logged_access.lock().applied_count += 1;
-            self.watch_last_entry(core);
-            outputs.push((result, item_results));
-            garbage.push(values);
+        let is_large_load = |(_, request): &(u64, Option<Request>)| matches!(request, Some(Request { command: Command::EditBulk(bulk), .. }) if bulk.vms.len() >= MIN_LARGE_LOAD_VM_COUNT);
+        let create_catalog = || self.core.read().node.get_state().map(|state| BodyCatalog::new(state));
+        let catalog = requests.iter().any(is_large_load).then(create_catalog).flatten();
+        self.bodies.serve_catalog_during(catalog, || {
+            self.update_in_slices(requests.into_iter(), |core, (term, request), now| {
+                let (result, item_results, values) = core.node.apply_entry(Term(term), request, now);
+                self.logged_access.lock().applied_count += 1;
+                self.watch_last_entry(core);
+                outputs.push((result, item_results));
+                garbage.push(values);
+            });
         });
         if garbage.iter().any(|values| !values.is_empty()) {
             self.runtime.spawn_blocking(move || drop(garbage));
