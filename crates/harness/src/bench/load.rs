@@ -27,10 +27,11 @@ use crate::workload::{EventKind, FLEET_POLICY, NamedSet, Vm, Workload, format_id
 /// About 2 MiB of JSON each.
 const RULES_PER_REQUEST: usize = 12_000;
 const VMS_PER_REQUEST: usize = 5000;
-const BULK_CONCURRENCY: usize = 8;
+/// Encoding, sending, parsing and committing take about equally long, and a store node parses up to eight requests at once.
+const POLICY_CONCURRENCY: usize = 24;
+const VM_CONCURRENCY: usize = 8;
 /// On simulated hosts, those of the requests in flight included.
-const MAX_CLOSED_GATE_COUNT: usize = 2 * BULK_CONCURRENCY * VMS_PER_REQUEST;
-const VMS_PER_HOST_AND_PASS: usize = 4;
+const MAX_CLOSED_GATE_COUNT: usize = 2 * VM_CONCURRENCY * VMS_PER_REQUEST;
 const REQUESTS_PER_PROGRESS_LINE: usize = 50;
 const CALL_CONCURRENCY: usize = 32;
 const PROBE_CONCURRENCY: usize = 512;
@@ -56,6 +57,13 @@ pub struct LoadTimes {
     pub vm_load_seconds: f64,
     /// Until every VM's gate was open: on a real host, as a probe found it.
     pub load_seconds: f64,
+}
+
+/// An item of a bulk request, which is built only when that is sent.
+#[derive(Clone, Copy)]
+struct Put {
+    vm_index: usize,
+    has_host: bool,
 }
 
 pub async fn load_fleet(
@@ -176,19 +184,17 @@ async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> R
     Ok(rule_count)
 }
 
-async fn load_vms(client: &Client, workload: &Workload, swarm: Option<&SwarmProcess>) -> Result<()> {
+async fn load_vms(client: &Client, workload: &Arc<Workload>, swarm: Option<&SwarmProcess>) -> Result<()> {
     let mut existing: HashMap<_, _> =
         client.list_all_vms(&VmFilter::default()).await?.into_iter().map(|vm| (vm.id.clone(), vm)).collect();
     let (mut puts, mut moves) = (Vec::new(), Vec::new());
-    for vm in &workload.vms {
-        let create_put =
-            |host| BulkVm::new(vm.id.clone(), host, create_vm_spec(&vm.tenant, &vm.policies, &vm.addresses));
+    for (vm_index, vm) in workload.vms.iter().enumerate() {
         let Some(current) = existing.remove(&vm.id) else {
-            puts.push(create_put(Some(vm.host.clone())));
+            puts.push(Put { vm_index, has_host: true });
             continue;
         };
         if (&current.tenant, &current.policies, &current.addresses) != (&vm.tenant, &vm.policies, &vm.addresses) {
-            puts.push(create_put(None));
+            puts.push(Put { vm_index, has_host: false });
         }
         if current.host.as_ref() != Some(&vm.host) || current.migration.is_some() {
             moves
@@ -197,17 +203,16 @@ async fn load_vms(client: &Client, workload: &Workload, swarm: Option<&SwarmProc
     }
     // Groups are complete before any host uses them. Otherwise each request would send edits to every host loaded so far.
     let references = workload.policies.iter().flat_map(|policy| policy.rules.get_references().iter());
-    let groups: HashSet<_> = references.map(|(_, reference)| reference).collect();
-    let is_member = |vm: &&Vm| vm.policies.iter().any(|policy| groups.contains(&Reference::Group(policy.clone())));
-    let members: HashSet<_> = workload.vms.iter().filter(is_member).map(|vm| &vm.id).collect();
-    let new_members = puts.iter().filter(|vm| vm.host.is_some() && vm.addresses.is_some() && members.contains(&vm.id));
-    send_vms(client, &Vec::from_iter(new_members.map(|vm| BulkVm { host: None, ..vm.clone() }))).await?;
+    let groups = references.filter(|(_, reference)| matches!(reference, Reference::Group(_)));
+    let groups: HashSet<_> = groups.map(|(_, reference)| reference.get_id()).collect();
+    let is_member = |vm: &Vm| !vm.addresses.is_empty() && vm.policies.iter().any(|policy| groups.contains(policy));
+    let new_members = puts.par_iter().filter(|put| put.has_host && is_member(&workload.vms[put.vm_index]));
+    let new_members: Vec<_> = new_members.map(|&put| Put { has_host: false, ..put }).collect();
+    send_vms(client, workload, &new_members, None).await?;
+    eprintln!("Created {} members of groups", new_members.len());
     // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
-    puts.sort_by_cached_key(|vm| vm.host.as_ref().map(rank_host));
-    match swarm {
-        Some(swarm) => send_vms_to_swarm(client, puts, swarm).await?,
-        None => send_vms(client, &puts).await?,
-    }
+    puts.par_sort_by_cached_key(|put| put.has_host.then(|| rank_host(&workload.vms[put.vm_index].host)));
+    send_vms(client, workload, &puts, swarm).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
         let client = client.clone();
         async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
@@ -222,45 +227,44 @@ async fn load_vms(client: &Client, workload: &Workload, swarm: Option<&SwarmProc
     run_concurrently(leftovers.collect(), CALL_CONCURRENCY, delete_vm).await.map(drop)
 }
 
-async fn send_vms(client: &Client, vms: &[BulkVm]) -> Result<()> {
-    let requests = vms.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
-    send_bulk_loads(client, requests.collect()).await
+/// Real hosts load their rules in parallel, and simulated ones in turn. So this waits while too many gates of `swarm` are closed.
+async fn send_vms(client: &Client, workload: &Arc<Workload>, puts: &[Put], swarm: Option<&SwarmProcess>) -> Result<()> {
+    let threads = swarm.iter().flat_map(|swarm| &swarm.plan.threads);
+    let simulated_hosts: HashSet<_> = threads.flat_map(|thread| &thread.hosts).map(|host| &host.id).collect();
+    let has_simulated_gate = |put: &&Put| put.has_host && simulated_hosts.contains(&workload.vms[put.vm_index].host);
+    let mut gate_count = 0_usize;
+    let requests = puts.chunks(VMS_PER_REQUEST).enumerate().map(|(index, puts)| {
+        gate_count += puts.iter().filter(has_simulated_gate).count();
+        (index, puts, gate_count.saturating_sub(MAX_CLOSED_GATE_COUNT))
+    });
+    let start_request = async |(index, puts, open_gate_count): (usize, &[Put], usize)| {
+        if let Some(swarm) = swarm {
+            swarm.wait_for_count("open gates", open_gate_count, |thread| thread.open_gate_count, LOAD_TIMEOUT).await?;
+            if index.is_multiple_of(REQUESTS_PER_PROGRESS_LINE) {
+                eprintln!("Placed {} VMs", index * VMS_PER_REQUEST);
+            }
+        }
+        let (client, workload, puts) = (client.clone(), workload.clone(), puts.to_vec());
+        let task = tokio::spawn(async move {
+            let create_item = |Put { vm_index, has_host }| {
+                let Vm { id, tenant, host, policies, addresses } = &workload.vms[vm_index];
+                BulkVm::new(id.clone(), has_host.then(|| host.clone()), create_vm_spec(tenant, policies, addresses))
+            };
+            send_bulk_load(client, BulkLoad { vms: puts.into_iter().map(create_item).collect(), ..BulkLoad::default() })
+                .await
+        });
+        anyhow::Ok(async move { task.await? })
+    };
+    stream::iter(requests).then(start_request).try_buffer_unordered(VM_CONCURRENCY).try_collect().await
 }
 
-/// Real hosts load their rules in parallel, and simulated ones in turn. So this waits while too many gates are closed.
-/// A host's work grows with the square of the VMs that it loads at once, so it gets [`VMS_PER_HOST_AND_PASS`] at a time.
-async fn send_vms_to_swarm(client: &Client, mut vms: Vec<BulkVm>, swarm: &SwarmProcess) -> Result<()> {
-    let mut vm_counts = HashMap::<_, usize>::new();
-    let passes = vms.iter().map(|vm| {
-        let vm_count = vm_counts.entry(vm.host.clone()).or_default();
-        std::mem::replace(vm_count, *vm_count + 1) / VMS_PER_HOST_AND_PASS
-    });
-    let mut numbered_vms = Vec::from_iter(Vec::from_iter(passes).into_iter().zip(vms));
-    numbered_vms.sort_by_key(|(pass, _)| *pass);
-    vms = numbered_vms.into_iter().map(|(_, vm)| vm).collect();
-    let hosts: HashSet<_> = swarm.plan.threads.iter().flat_map(|thread| &thread.hosts).map(|host| &host.id).collect();
-    let mut gate_count = 0_usize;
-    let requests = vms.chunks(VMS_PER_REQUEST).enumerate().map(|(index, vms)| {
-        gate_count += vms.iter().filter(|vm| vm.host.as_ref().is_some_and(|host| hosts.contains(host))).count();
-        (index, vms, gate_count.saturating_sub(MAX_CLOSED_GATE_COUNT))
-    });
-    let start_request = async |(index, vms, open_gate_count): (usize, &[BulkVm], usize)| {
-        swarm.wait_for_count("open gates", open_gate_count, |thread| thread.open_gate_count, LOAD_TIMEOUT).await?;
-        if index.is_multiple_of(REQUESTS_PER_PROGRESS_LINE) {
-            eprintln!("Placed {} VMs", index * VMS_PER_REQUEST);
-        }
-        let (client, vms) = (client.clone(), vms.to_vec());
-        anyhow::Ok(async move { tokio::spawn(async move { send_vms(&client, &vms).await }).await? })
-    };
-    stream::iter(requests).then(start_request).try_buffer_unordered(BULK_CONCURRENCY).try_collect().await
+async fn send_bulk_load(client: Client, request: BulkLoad) -> Result<()> {
+    retry_overload(|| async { client.load_bulk(&request, &WriteOptions::default()).await }).await.map(drop)
 }
 
 async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {
-    let send_request = |request: BulkLoad| {
-        let client = client.clone();
-        async move { retry_overload(|| async { client.load_bulk(&request, &WriteOptions::default()).await }).await }
-    };
-    run_concurrently(requests, BULK_CONCURRENCY, send_request).await.map(drop)
+    let send_request = |request| send_bulk_load(client.clone(), request);
+    run_concurrently(requests, POLICY_CONCURRENCY, send_request).await.map(drop)
 }
 
 async fn retry_overload<T, Call: Future<Output = Result<T, ClientError>>>(send: impl Fn() -> Call) -> Result<T> {
