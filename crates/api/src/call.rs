@@ -133,7 +133,9 @@ fn parse_json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(ApiError::invalid("the request body must be a JSON object"));
     }
-    serde_json::from_slice(body).map_err(|error| {
+    // Validating the whole text at once is faster than validating each string in it.
+    let result = str::from_utf8(body).map_or_else(|_| serde_json::from_slice(body), serde_json::from_str);
+    result.map_err(|error| {
         // Tracking the path allocates for every field, so only a failed parse pays for it.
         match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(body)) {
             Err(located) if located.path().iter().len() > 0 => ApiError::invalid(located),

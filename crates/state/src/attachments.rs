@@ -126,6 +126,24 @@ impl Indexes {
         }
     }
 
+    /// `old` and `new` have the same specification.
+    pub fn replace_attached_grants(&mut self, old: &Vm, new: &Vm) {
+        let replace_grants = |counts: &mut GrantCounts| {
+            counts.add_grants(new);
+            counts.remove_grants(old);
+        };
+        for policy in new.spec.list_policies() {
+            replace_grants(
+                &mut self.attachments.get_mut(policy).expect("add_attachments indexed every policy").grant_counts,
+            );
+        }
+        let counts = self.tenant_hosts.entry(new.spec.tenant.clone()).or_default();
+        replace_grants(counts);
+        if counts.hosts.is_empty() {
+            self.tenant_hosts.remove(&new.spec.tenant);
+        }
+    }
+
     pub fn remove_attachments(&mut self, vm: &Vm) {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwall_policy::{Id, NicIdentity};
+use epochwall_policy::NicIdentity;
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::VmSpec;
@@ -31,20 +31,20 @@ pub(super) fn list_distinct_hosts(vm: &Vm) -> impl Iterator<Item = HostIndex> {
 }
 
 impl State {
-    /// Refuses `writes` if they enlarge a host beyond [`MAX_HOST_VM_BYTES`]. Each is a distinct VM with its new
-    /// specification, and the host that gets a grant of it.
+    /// Refuses `writes` if they enlarge a host beyond [`MAX_HOST_VM_BYTES`]. Each is the record of a distinct VM, if it has one,
+    /// with its new specification, and the host that gets a grant of it.
     pub(super) fn check_host_sizes<'a>(
         &self,
-        writes: impl IntoIterator<Item = (&'a Id, &'a VmSpec, Option<HostIndex>)>,
+        writes: impl IntoIterator<Item = (Option<&'a Vm>, &'a VmSpec, Option<HostIndex>)>,
     ) -> Result<(), Refusal> {
         if self.feature_level < LEVEL_3 {
             return Ok(());
         }
         // By host: the size of the written VMs before and after.
         let mut sizes = BTreeMap::<HostIndex, (usize, usize)>::new();
-        for (id, spec, new_host) in writes {
+        for (old, spec, new_host) in writes {
             let mut hosts = BTreeSet::from_iter(new_host);
-            if let Some(old) = self.vms.get(id) {
+            if let Some(old) = old {
                 for host in list_distinct_hosts(old) {
                     sizes.entry(host).or_default().0 += compute_vm_bytes(&old.spec);
                     hosts.insert(host);

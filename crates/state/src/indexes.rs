@@ -11,6 +11,7 @@ use imbl::OrdSet;
 
 use super::attachments::{Attachments, GrantCounts, build_attachments, build_tenant_hosts};
 use super::host_sizes::{compute_vm_bytes, list_distinct_hosts};
+use super::parallel::run_both;
 use super::requests::RequestIndex;
 use super::{Collection, Detachment, HostSet, State, Tables, Usage, Vm};
 
@@ -39,7 +40,7 @@ pub(super) struct Indexes {
     pub tenant_vms: HashMap<Id, OrdSet<Id>>,
     pub migrating_vms: OrdSet<Id>,
     /// Each of [`Vm::list_placement_revisions`] with its VM. `None` is only the lower bound of a search.
-    placed_vms_by_revision: BTreeSet<(Revision, Option<Id>)>,
+    pub placed_vms_by_revision: BTreeSet<(Revision, Option<Id>)>,
     pub attachments: HashMap<Id, Attachments>,
     pub tenant_hosts: HashMap<Id, GrantCounts>,
     /// Each tenant's VMs that have an address and no grant.
@@ -59,17 +60,6 @@ pub(super) struct Indexes {
 
 fn is_unplaced_member(vm: &Vm) -> bool {
     vm.grants.is_empty() && vm.spec.list_addresses().next().is_some()
-}
-
-/// Returns the results of both functions, which run on two threads if `is_parallel`.
-fn run_both<A: Send, B>(is_parallel: bool, first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B) -> (A, B) {
-    if !is_parallel {
-        return (first(), second());
-    }
-    std::thread::scope(|scope| {
-        let (thread, second_result) = (scope.spawn(first), second());
-        (thread.join().expect("building an index does not panic"), second_result)
-    })
 }
 
 impl Indexes {
@@ -187,10 +177,9 @@ impl Indexes {
         }
     }
 
-    pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
+    pub fn remove_grants(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] -= 1);
         list_distinct_hosts(vm).for_each(|host| self.host_vm_bytes[host as usize] -= compute_vm_bytes(&vm.spec));
-        self.remove_attachments(vm);
         if is_unplaced_member(vm) {
             let vms = self.unplaced_vms.get_mut(&vm.spec.tenant).expect("add_grants indexed the VM");
             if vms.remove(id) && vms.is_empty() {

@@ -140,7 +140,7 @@ impl State {
         match vm.and_then(|vm| vm.get_undecided_migration()).filter(|_| self.feature_level >= LEVEL_3) {
             Some(migration) => Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch }),
             None => {
-                self.check_host_sizes(vm.map(|vm| (&id, &vm.spec, self.find_host(host.as_str()))))?;
+                self.check_host_sizes(vm.map(|vm| (Some(&**vm), &vm.spec, self.find_host(host.as_str()))))?;
                 self.place_vm(id, host, expected_epoch)
             }
         }
@@ -201,7 +201,7 @@ impl State {
             return Err(Refusal::AlreadyPlaced { vm: id, host: target.clone() });
         }
         self.check_cordon(None, host)?;
-        self.check_host_sizes([(&id, &vm.spec, Some(host))])?;
+        self.check_host_sizes([(self.vms.get(&id).map(AsRef::as_ref), &vm.spec, Some(host))])?;
         let epoch = self.revision;
         vm.latest_epoch = Epoch::from_revision(epoch);
         vm.grants.push(Grant { host, epoch: Epoch::from_revision(epoch), state: Staged, since: epoch });
@@ -300,16 +300,9 @@ impl State {
         self.grant_vm(id, vm, host)
     }
 
-    /// A staged `host` keeps its epoch. Any other gets a new one, even the source, which may have handed its epoch off.
     fn grant_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
-        let revision = self.revision;
-        let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
-        let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
-        vm.latest_epoch = staged_epoch.unwrap_or(Epoch::from_revision(revision));
-        vm.grants.retain(|grant| !is_staged_here(grant));
-        vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
-        vm.grants.push(Grant { host, epoch: vm.latest_epoch, state: Pending, since: revision });
-        let outcome = Outcome { revision, epoch: Some(vm.latest_epoch) };
+        add_grant(&mut vm, host, self.revision);
+        let outcome = Outcome { revision: self.revision, epoch: Some(vm.latest_epoch) };
         self.store_vm(id, vm);
         outcome
     }
@@ -383,4 +376,15 @@ impl State {
     pub(super) fn require_host(&self, id: &Id) -> Result<HostIndex, Refusal> {
         self.find_host(id.as_str()).ok_or_else(|| Refusal::UnknownHost(id.clone()))
     }
+}
+
+/// A staged `host` keeps its epoch. Any other gets a new one, even the source, which may have handed its epoch off.
+pub(super) fn add_grant(vm: &mut Vm, host: HostIndex, revision: Revision) {
+    let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
+    let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
+    vm.latest_epoch = staged_epoch.unwrap_or(Epoch::from_revision(revision));
+    vm.grants.retain(|grant| !is_staged_here(grant));
+    vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
+    vm.grants.reserve_exact(1);
+    vm.grants.push(Grant { host, epoch: vm.latest_epoch, state: Pending, since: revision });
 }

@@ -8,7 +8,7 @@ use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::VmSpec;
 
 use super::groups::GroupSize;
-use super::{Collection, Quota, State};
+use super::{Collection, Quota, State, Vm};
 use crate::command::{Author, Refusal};
 use crate::released;
 
@@ -21,7 +21,8 @@ pub(super) struct Proposal<'a> {
     pub sets: BTreeSet<&'a Id>,
     /// Each policy with its new rules, or with those that a patch adds.
     pub policies: BTreeMap<&'a Id, &'a RuleSet>,
-    pub vms: Vec<(&'a Id, &'a VmSpec)>,
+    /// Each VM's record, if it has one, with its new specification.
+    pub vms: Vec<(Option<&'a Vm>, &'a VmSpec)>,
 }
 
 impl<'a> Proposal<'a> {
@@ -74,7 +75,7 @@ impl State {
             None => self.indexes.passing_policies.contains(*id),
         };
         let is_kept = |policy: &&Id| {
-            let replaced_vms = proposal.vms.iter().filter_map(|(id, _)| self.vms.get(*id));
+            let replaced_vms = proposal.vms.iter().filter_map(|(old, _)| *old);
             self.count_tenant_tier_vms(policy) > replaced_vms.filter(|vm| vm.spec.policies.contains(policy)).count()
         };
         let attached = proposal.vms.iter().flat_map(|(_, spec)| &spec.policies).find(has_pass);
@@ -96,8 +97,8 @@ impl State {
         let is_referenced = |policy: &&Id| {
             new_groups.contains(policy) || self.list_referrers(&Reference::Group((*policy).clone())).next().is_some()
         };
-        for &(id, new) in &proposal.vms {
-            let old = self.vms.get(id).map(|vm| (&vm.spec, GroupSize::remove_vm as fn(&mut _, &_)));
+        for &(old, new) in proposal.vms.iter().filter(|(old, new)| old.is_none_or(|old| old.spec != **new)) {
+            let old = old.map(|vm| (&vm.spec, GroupSize::remove_vm as fn(&mut _, &_)));
             for (spec, update_size) in old.into_iter().chain([(new, GroupSize::add_vm as fn(&mut _, &_))]) {
                 for policy in spec.list_policies().filter(is_referenced) {
                     let get_size = || self.get_group_size(policy, &spec.tenant);

@@ -8,6 +8,7 @@ use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::parallel::try_map_vms;
 use super::references::VersionCache;
 use crate::command::{Author, BulkVm, Outcome, Refusal};
 
@@ -133,7 +134,7 @@ impl State {
             check_version("VM", item, self.find_vm_version_mismatch(vm, *expected, &mut cache).unwrap_or(*expected))?;
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
-        let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;
+        let vms = try_map_vms::<_, _, Refusal>(bulk.vms, resolve_vm)?;
         self.load_bulk(bulk.address_sets, bulk.policies, vms, author)
     }
 

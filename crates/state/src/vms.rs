@@ -3,36 +3,31 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use epochwall_address_set::AddressSet;
-use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
+use epochwall_policy::{Id, MAX_POLICIES_PER_VM};
 use epochwall_protocol::content::get_policy_owner;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{Epoch, Revision};
 
-use super::address_sets::check_address_count;
 use super::validation::Proposal;
+use super::vm_writes::VmWrite;
 use super::{Detachment, State, Vm};
-use crate::command::{Author, BulkVm, Outcome, Refusal};
-use crate::released;
+use crate::command::{Outcome, Refusal};
 
 impl State {
     pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
-        self.check_spec(&id, &spec, |policy| self.policies.contains_key(policy))?;
-        self.check_proposal(&Proposal { vms: vec![(&id, &spec)], ..Proposal::default() }, None)?;
-        self.check_host_sizes([(&id, &spec, None)])?;
-        self.store_spec(id, spec)
-    }
-
-    /// The caller has checked `spec`.
-    fn store_spec(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
+        let record = self.vms.get(&id).cloned();
+        let old = record.as_deref();
+        self.check_spec(&id, old, &spec, |_| false)?;
+        self.check_proposal(&Proposal { vms: vec![(old, &spec)], ..Proposal::default() }, None)?;
+        self.check_host_sizes([(old, &spec, None)])?;
         let revision = self.revision;
-        let vm = match self.vms.get(&id) {
+        let vm = match old {
             Some(old) if old.spec == spec => return Ok(Outcome { revision: old.spec_version, epoch: None }),
-            Some(old) => Vm { spec, spec_version: revision, ..Vm::clone(old) },
-            None => create_vm(spec, revision),
+            _ => replace_spec(old, spec, revision),
         };
-        self.store_vm(id, vm);
+        let write = self.prepare_vm_write(id, record, vm);
+        self.commit_vm_writes(&[write]);
         self.accept()
     }
 
@@ -59,76 +54,15 @@ impl State {
         self.accept()
     }
 
-    pub(super) fn load_bulk(
-        &mut self,
-        sets: Vec<(Id, AddressSet)>,
-        policies: Vec<(Id, RuleSet)>,
-        vms: Vec<BulkVm>,
-        author: Option<&Author>,
-    ) -> Result<Outcome, Refusal> {
-        let policy_ids = collect_distinct_ids(policies.iter().map(|(id, _)| id))?;
-        collect_distinct_ids(vms.iter().map(|vm| &vm.id))?;
-        sets.iter().try_for_each(|(id, addresses)| check_address_count(id, addresses.len()))?;
-        let checks_placements = self.feature_level > released::FEATURE_LEVEL;
-        // The items that turn out to be no-ops depend on earlier changes.
-        let mut prerequisites = Vec::new();
-        for vm in &vms {
-            self.check_spec(&vm.id, &vm.spec, |id| policy_ids.contains(id) || self.policies.contains_key(id))?;
-            let Some(host) = &vm.host else { continue };
-            let host = self.require_host(host)?;
-            if let Some(old) = self.vms.get(&vm.id)
-                && let Some(grant) = old.get_placement().or(old.grants.first())
-                && grant.host != host
-            {
-                return Err(Refusal::AlreadyPlaced { vm: vm.id.clone(), host: self.get_host(grant.host).id.clone() });
-            }
-            self.check_cordon(self.vms.get(&vm.id).map(Arc::as_ref), host)?;
-            if let Some(old) = self.vms.get(&vm.id).filter(|_| checks_placements) {
-                match (old.get_placement(), old.get_open_migration()) {
-                    (Some(grant), _) => prerequisites.extend([grant.epoch.to_revision(), grant.since]),
-                    (None, Some(migration)) => {
-                        return Err(Refusal::MigrationInProgress { vm: vm.id.clone(), epoch: migration.epoch });
-                    }
-                    (None, None) => {}
-                }
-            }
-        }
-        let author = author.map(|author| Author { is_tenant: false, ..author.clone() });
-        let proposal = Proposal {
-            sets: collect_distinct_ids(sets.iter().map(|(id, _)| id))?,
-            policies: policies.iter().map(|(id, rules)| (id, rules)).collect(),
-            vms: vms.iter().map(|vm| (&vm.id, &vm.spec)).collect(),
-        };
-        self.check_proposal(&proposal, None)?;
-        // A load places only the VMs that have never been placed.
-        let find_new_host = |vm: &BulkVm| {
-            let is_new = self.vms.get(&vm.id).is_none_or(|old| old.latest_epoch == Epoch::ZERO);
-            self.find_host(vm.host.as_ref().filter(|_| is_new)?.as_str())
-        };
-        self.check_host_sizes(vms.iter().map(|vm| (&vm.id, &vm.spec, find_new_host(vm))))?;
-        for (id, addresses) in sets {
-            prerequisites.push(self.put_address_set(id, addresses, author.as_ref())?.revision);
-        }
-        for (id, rules) in policies {
-            prerequisites.push(self.store_rules(id, rules, author.as_ref())?.revision);
-        }
-        for BulkVm { id, spec, host } in vms {
-            // Storing a new VM once, with its grant, shortens the time for which a large load holds up renewals.
-            if let Some(host) = host.as_ref().filter(|_| !self.vms.contains_key(&id)) {
-                self.move_vm(id, create_vm(spec, self.revision), self.require_host(host)?);
-                continue;
-            }
-            prerequisites.push(self.store_spec(id.clone(), spec)?.revision);
-            if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == Epoch::ZERO) {
-                self.place_vm(id, &host, Epoch::ZERO)?;
-            }
-        }
-        self.effects.prerequisites.extend(prerequisites);
-        self.accept()
-    }
-
-    fn check_spec(&self, id: &Id, spec: &VmSpec, is_known: impl Fn(&Id) -> bool) -> Result<(), Refusal> {
-        if self.vms.get(id).is_some_and(|vm| vm.is_deleted) {
+    /// `old` is the VM's record. `is_new_policy` tells the policies that the current entry has yet to store.
+    pub(super) fn check_spec(
+        &self,
+        id: &Id,
+        old: Option<&Vm>,
+        spec: &VmSpec,
+        is_new_policy: impl Fn(&Id) -> bool,
+    ) -> Result<(), Refusal> {
+        if old.is_some_and(|vm| vm.is_deleted) {
             return Err(Refusal::VmBeingDeleted(id.clone()));
         }
         // The limit applies to the operator's list and to the tenant's separately, so that neither can crowd out the other.
@@ -137,7 +71,11 @@ impl State {
             return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM });
         }
         for (position, policy) in spec.list_policies().enumerate() {
-            if !is_known(policy) {
+            // An attached policy exists, and that index is faster than the table.
+            if !self.indexes.attachments.contains_key(policy)
+                && !self.policies.contains_key(policy)
+                && !is_new_policy(policy)
+            {
                 return Err(Refusal::UnknownPolicy { vm: id.clone(), policy: policy.clone() });
             }
             if spec.list_policies().take(position).any(|earlier| earlier == policy) {
@@ -157,12 +95,18 @@ impl State {
         self.get_vm(id.as_str()).map(|vm| Vm::clone(vm)).ok_or_else(|| Refusal::VmNotFound(id.clone()))
     }
 
-    /// The only writer of the VM table: settles the grants, and updates the indexes and effects.
-    pub(super) fn store_vm(&mut self, id: Id, mut vm: Vm) {
+    pub(super) fn store_vm(&mut self, id: Id, vm: Vm) {
+        let old = self.vms.get(&id).cloned();
+        let write = self.prepare_vm_write(id, old, vm);
+        self.commit_vm_writes(&[write]);
+    }
+
+    /// Settles the grants of `vm`, and adds the effects of replacing the record `old` with it. It reads nothing that
+    /// [`Self::commit_vm_writes`] changes, so several writes can be committed together.
+    pub(super) fn prepare_vm_write(&mut self, id: Id, old: Option<Arc<Vm>>, mut vm: Vm) -> VmWrite {
         self.settle_grants(&mut vm);
         vm.modified = self.revision;
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
-        let old = self.tables.vms.get(&id).cloned();
         if old.as_ref().is_none_or(|old| old.spec_version != vm.spec_version) {
             *vm.revocations = self.derive_vm_record(old.as_deref(), &vm);
             self.follow_previous_spec(&id);
@@ -171,11 +115,7 @@ impl State {
                 self.collect_detachments(old, &vm.spec);
             }
         }
-        self.indexes.update_vm_lists(&id, old.as_deref(), &vm);
-        // Adding before removing keeps an unchanged host in its policies' sorted lists, which can hold the whole fleet.
-        self.indexes.add_attachments(&vm);
-        if let Some(old) = old {
-            self.indexes.remove_vm(&id, &old);
+        if let Some(old) = &old {
             if old.spec_version != vm.spec_version && self.feature_level >= LEVEL_3 {
                 self.tables.first_spec_versions.entry(id.clone()).or_insert(old.spec_version);
             }
@@ -187,20 +127,18 @@ impl State {
             }
             hosts.extend(old.grants.iter().map(|grant| grant.host));
             if old.modified < self.revision && !old.grants.is_empty() {
-                self.effects.previous_vms.insert(id.clone(), old);
+                self.effects.previous_vms.insert(id.clone(), old.clone());
             }
         }
         self.effects.vm_write_count += 1;
         self.effects.tenant_vms.push((vm.spec.tenant.clone(), id.clone()));
         self.effects.vms.extend(hosts.into_iter().map(|host| (host, id.clone())));
-        if vm.is_deleted && vm.grants.is_empty() {
-            self.tables.vms.remove(&id);
-            self.tables.tenant_changes.remove(&id);
-            self.tables.first_spec_versions.remove(&id);
-        } else {
-            self.indexes.add_grants(&id, &vm);
-            self.tables.vms.insert(id, Arc::new(vm));
+        let write = VmWrite { id, old, new: Arc::new(vm) };
+        if write.is_removal() {
+            self.tables.tenant_changes.remove(&write.id);
+            self.tables.first_spec_versions.remove(&write.id);
         }
+        write
     }
 
     /// A write also confirms the fields that it leaves as they are, so it waits for the previous write of the VM.
@@ -234,7 +172,11 @@ impl State {
     }
 }
 
-fn create_vm(spec: VmSpec, revision: Revision) -> Vm {
+/// Returns the record `old` with `spec`, or that of a new VM.
+pub(super) fn replace_spec(old: Option<&Vm>, spec: VmSpec, revision: Revision) -> Vm {
+    if let Some(old) = old {
+        return Vm { spec, spec_version: revision, ..old.clone() };
+    }
     let grants = Vec::new();
     Vm {
         spec,
@@ -246,14 +188,4 @@ fn create_vm(spec: VmSpec, revision: Revision) -> Vm {
         migration: None,
         revocations: Default::default(),
     }
-}
-
-fn collect_distinct_ids<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<BTreeSet<&'a Id>, Refusal> {
-    let mut distinct_ids = BTreeSet::new();
-    for id in ids {
-        if !distinct_ids.insert(id) {
-            return Err(Refusal::RepeatedId(id.clone()));
-        }
-    }
-    Ok(distinct_ids)
 }

@@ -8,7 +8,7 @@ use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{EffectKind, RuleChanges};
 use epochwall_protocol::{HostIndex, SessionId};
-use epochwall_state::{Effects, State};
+use epochwall_state::{Effects, State, process_in_chunks};
 
 use super::views::{announce_dependency, announce_prepared_body, build_body_key, build_rule_changes, list_references};
 
@@ -16,6 +16,18 @@ use super::views::{announce_dependency, announce_prepared_body, build_body_key, 
 struct Audience {
     changes: RuleChanges,
     hosts: Vec<HostIndex>,
+}
+
+/// The bytes that further effects may take, which the last one may exceed. `None` once one has.
+struct SizeBudget(Option<usize>);
+
+impl SizeBudget {
+    fn build_effect(&mut self, build_changes: impl FnOnce() -> RuleChanges) -> Option<EffectKind> {
+        let remaining_bytes = self.0?;
+        let kind = EffectKind::Rules(build_changes());
+        self.0 = remaining_bytes.checked_sub(kind.estimate_size_bytes());
+        Some(kind)
+    }
 }
 
 /// Returns each effect of the current entry with its sorted hosts. Once the effects have `limit_bytes`, the remaining hosts
@@ -53,12 +65,7 @@ pub fn derive_effects(
     for (host, vm) in changed.vms.iter().filter(|(host, _)| is_addressed(host)) {
         host_vms.entry(*host).or_default().push(vm);
     }
-    let mut size_bytes = 0;
-    let mut build_effect = |build_changes: &dyn Fn() -> RuleChanges| {
-        let kind = (size_bytes <= limit_bytes).then(|| EffectKind::Rules(build_changes()))?;
-        size_bytes += kind.estimate_size_bytes();
-        Some(kind)
-    };
+    let mut budget = SizeBudget(Some(limit_bytes));
     for vms in host_vms.values_mut() {
         vms.sort_unstable();
         vms.dedup();
@@ -71,15 +78,21 @@ pub fn derive_effects(
         let changes = LazyCell::new(|| merge_changes(positions.iter().map(|&position| &audiences[position].changes)));
         let (vm_hosts, hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| host_vms.contains_key(host));
         if !hosts.is_empty() {
-            shared_effects.push((build_effect(&|| RuleChanges::clone(&changes)), hosts));
+            shared_effects.push((budget.build_effect(|| RuleChanges::clone(&changes)), hosts));
         }
         for (host, vms) in vm_hosts.iter().filter_map(|host| host_vms.remove_entry(host)) {
-            effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::clone(&changes))), vec![host]));
+            effects.push((budget.build_effect(|| add_vms(host, &vms, RuleChanges::clone(&changes))), vec![host]));
         }
     }
-    for (host, vms) in host_vms {
-        effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::default())), vec![host]));
-    }
+    let host_count = host_vms.len().max(1);
+    let build_chunk = |chunk: Vec<(HostIndex, Vec<&Id>)>| {
+        let mut budget = SizeBudget(budget.0.map(|bytes| bytes / host_count * chunk.len()));
+        let build_host_effect = |(host, vms): (_, Vec<_>)| {
+            (budget.build_effect(|| add_vms(host, &vms, RuleChanges::default())), vec![host])
+        };
+        Vec::from_iter(chunk.into_iter().map(build_host_effect))
+    };
+    effects.extend(process_in_chunks(Vec::from_iter(host_vms), changed.vms.len(), build_chunk).into_iter().flatten());
     effects.extend(shared_effects);
     effects
 }

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use az::Az;
 use clap::Parser;
-use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
-use epochwall_policy::{AddressDelta, Digest, Id, NicIdentity, RulePatch, RuleSet};
+use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Vm, Workload};
+use epochwall_lease::LeaseCommand;
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{AddressDelta, Digest, Id, Reference, RulePatch, RuleSet};
 use epochwall_protocol::content::Difference;
-use epochwall_protocol::messages::{SessionRequest, VmSpec};
+use epochwall_protocol::messages::SessionRequest;
 use epochwall_protocol::{Epoch, Term, compute_digest};
-use epochwall_state::command::{Author, BulkVm, Command, Idempotency, Request};
-use epochwall_state::{AuditNote, AuditScope, BatchItem, Decision, PlacementOutcome, State, Tables, VmEdit};
+use epochwall_state::command::{Author, Command, Idempotency, Request};
+use epochwall_state::{AuditNote, AuditScope, BatchItem, BulkEdit, Decision, PlacementOutcome, State, Tables, VmEdit};
 use epochwall_store_core::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 
 /// That of a store node.
@@ -50,7 +52,7 @@ struct Options {
 
 struct Benchmark {
     state: State,
-    /// Set once the fleet is loaded.
+    /// Set once the policies are loaded.
     effect_log: Option<EffectLog>,
     eviction_buffer: Vec<u8>,
     request_count: u64,
@@ -60,6 +62,11 @@ struct Benchmark {
 
 fn parse_id(text: &str) -> Id {
     text.parse().expect("the id is valid")
+}
+
+fn create_edit(tenant: &Id, policies: &[Id], addresses: &[IpNet]) -> VmEdit {
+    let (tenant, policies, addresses) = (Some(tenant.clone()), Some(policies.to_vec()), Some(addresses.to_vec()));
+    VmEdit { can_create: true, tenant, policies, addresses, ..VmEdit::default() }
 }
 
 impl Benchmark {
@@ -121,6 +128,7 @@ impl Benchmark {
             };
             self.apply_command("open a session", Command::OpenSession { host: host.id.clone(), request })?;
         }
+        self.apply_command("install the secret", Command::Lease(LeaseCommand::InstallSecret([1; 32])))?;
         for NamedSet { id, addresses } in workload.address_sets.iter().cloned() {
             self.apply_command("load a set", Command::PutAddressSet { id, addresses })?;
         }
@@ -137,18 +145,24 @@ impl Benchmark {
                 Command::SetFleetPolicies { policies: workload.fleet_policies.clone() },
             )?;
         }
-        for vms in workload.vms.chunks(5000) {
-            let vms = vms.iter().map(|vm| {
-                let (tenant, policies) = (vm.tenant.clone(), vm.policies.clone());
-                let identity = NicIdentity { addresses: vm.addresses.clone(), ..NicIdentity::default() }.into();
-                let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity };
-                BulkVm { id: vm.id.clone(), spec, host: Some(vm.host.clone()) }
-            });
-            self.apply_command("load 5,000 VMs", Command::BulkLoad { policies: Vec::new(), vms: vms.collect() })?;
-            self.apply_command(
-                "acknowledge a load",
-                Command::Acknowledge { through: self.state.revision, except: Vec::new() },
-            )?;
+        // As the fleet benchmark does: the members of groups first, and then all VMs with their hosts.
+        let is_member = |vm: &&Vm| {
+            let is_named = |id: &Id| self.state.list_referrers(&Reference::Group(id.clone())).next().is_some();
+            vm.policies.iter().any(is_named)
+        };
+        let (members, mut vms) = (Vec::from_iter(workload.vms.iter().filter(is_member)), Vec::from_iter(&workload.vms));
+        vms.sort_by_cached_key(|vm| compute_digest(vm.host.as_str().as_bytes()));
+        self.effect_log = Some(EffectLog::new(&self.state, EFFECT_LOG_LIMIT_BYTES));
+        for (label, vms, has_hosts) in [("load 5,000 members", members, false), ("place 5,000 VMs", vms, true)] {
+            for vms in vms.chunks(5000) {
+                let create_item = |Vm { id, tenant, host, policies, addresses }: &Vm| {
+                    (id.clone(), create_edit(tenant, policies, addresses), has_hosts.then(|| host.clone()))
+                };
+                let vms = vms.iter().copied().map(create_item).collect();
+                self.apply_command(label, Command::EditBulk(BulkEdit { vms, ..BulkEdit::default() }))?;
+                let acknowledgement = Command::Acknowledge { through: self.state.revision, except: Vec::new() };
+                self.apply_command("acknowledge a load", acknowledgement)?;
+            }
         }
         Ok(())
     }
@@ -176,9 +190,7 @@ impl Benchmark {
                     (policy.clone(), RulePatch { add: RuleSet::default(), remove: rule_ids.clone() })
                 }
                 EventKind::CreateVm { vm, tenant, host, policies, addresses } => {
-                    let (tenant, policies, addresses) =
-                        (Some(tenant.clone()), Some(policies.clone()), Some(addresses.clone()));
-                    let edit = Box::new(VmEdit { can_create: true, tenant, policies, addresses, ..VmEdit::default() });
+                    let edit = Box::new(create_edit(tenant, policies, addresses));
                     let creation = Command::EditVm { id: vm.clone(), edit, tenant: None };
                     let placement =
                         Command::PlaceVm { id: vm.clone(), host: host.clone(), expected_epoch: Epoch::ZERO };
@@ -275,7 +287,6 @@ fn main() -> anyhow::Result<()> {
         durations: BTreeMap::new(),
     };
     time_step("load", || benchmark.load_fleet(&workload))?;
-    benchmark.effect_log = Some(EffectLog::new(&benchmark.state, EFFECT_LOG_LIMIT_BYTES));
     benchmark.eviction_buffer = vec![1; options.eviction_bytes];
     benchmark.apply_events(&workload, options.batch_interval_ms)?;
     println!("{}", benchmark.last_batch);

@@ -144,6 +144,26 @@ fn restored_replica_matches_and_a_refusal_changes_nothing() {
 }
 
 #[test]
+fn large_bulk_loads_leave_the_indexes_that_a_snapshot_gives() {
+    let mut fixture = Fixture::new();
+    // The second load places VMs with the same specification and with another, changes placed ones, and creates more.
+    for round in [0, 1] {
+        let build_vm = |index: usize| {
+            let policies = [&["acme.web"][..], &["acme.db", "acme.web"], &[]][(index + round * (index % 2)) % 3];
+            let host = (round == 1 || index.is_multiple_of(5)).then(|| parse_id(HOSTS[index % 7 % 3]));
+            BulkVm { id: parse_id(&format!("new-{index}")), spec: build_member_spec(policies, [index]), host }
+        };
+        fixture.accept(Command::BulkLoad { policies: Vec::new(), vms: (0..1000 << round).map(build_vm).collect() });
+        assert_eq!(describe_indexes(&fixture.state), describe_indexes(&Tables::clone(&fixture.state).into()));
+        assert_valid_grants(&fixture.state);
+    }
+    assert_eq!((0..3).map(|host| fixture.state.count_placed_vms(host)).sum::<usize>(), 2001);
+    let ids = Vec::from_iter(fixture.state.vms.keys().cloned());
+    ids.into_iter().for_each(|id| _ = fixture.accept(Command::DeleteVm { id }));
+    assert_eq!(fixture.state.count_policy_vms("acme.web"), 0);
+}
+
+#[test]
 fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
     let mut separate = Fixture::new();
     separate.accept(put_vm("idle", &[]));

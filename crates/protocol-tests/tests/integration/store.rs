@@ -7,8 +7,8 @@ use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{GrantState, *};
 use epochwall_protocol::timing::APPLY_WAIT_TIMEOUT;
 use epochwall_state::PolicyWrite;
-use epochwall_state::command::Command;
-use epochwall_store_core::StoreAction;
+use epochwall_state::command::{BulkVm, Command};
+use epochwall_store_core::{BodyCatalog, StoreAction};
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -81,6 +81,45 @@ fn body_is_served_at_its_announced_version_and_only_with_its_own_token() {
         BodyKey { id: DependencyId::Policy(parse_id("acme.web")), ..key },
     ] {
         assert_eq!(fetch_body(&mut fixture, &other_key), None);
+    }
+}
+
+#[test]
+fn catalog_answers_like_the_replica_and_only_for_the_announced_current_version() {
+    let mut fixture = LeaderFixture::new();
+    let [old_key, key] = [3, 4].map(|priority| {
+        fixture.commit(put_policy("acme.db", [priority]));
+        get_last_changes(&fixture).dependencies.remove(0).body
+    });
+    let catalog = BodyCatalog::new(fixture.get_state());
+    fixture.send(PRIMARY, RelayToStore::Fetch(key.clone()));
+    let [expected, actual] =
+        [fixture.body_jobs.pop(), catalog.create_job(&key)].map(|job| job.unwrap().build_message());
+    assert!(matches!(actual, StoreToRelay::Body { is_found: true, .. }));
+    assert_eq!(format!("{actual:?}"), format!("{expected:?}"));
+    fixture.commit(put_policy("acme.db", [5]));
+    let later_key = get_last_changes(&fixture).dependencies.remove(0).body;
+    for other_key in [BodyKey { token: old_key.token, ..key }, old_key, later_key] {
+        assert!(catalog.create_job(&other_key).is_none(), "{other_key:?}");
+    }
+}
+
+#[test]
+fn large_bulk_load_gives_each_host_the_effect_with_its_own_vms() {
+    let mut fixture = LeaderFixture::new();
+    let build_vm = |index: usize| BulkVm {
+        id: parse_id(&format!("new-{index:04}")),
+        spec: build_spec(&["acme.db"]),
+        host: Some(parse_id(HOSTS[index % 3])),
+    };
+    let previous = fixture.get_state().revision;
+    fixture.commit(Command::BulkLoad { policies: Vec::new(), vms: (0..900).map(build_vm).collect() });
+    for host in 0..3 {
+        let chain = fixture.get_leader().1.effects.list_effects_after(host, previous).unwrap();
+        let EffectKind::Rules(changes) = &chain[0].effect.kind else { panic!("expected rules") };
+        let expected_ids = Vec::from_iter((host as usize..900).step_by(3).map(|index| build_vm(index).id));
+        assert_eq!(Vec::from_iter(changes.vms.iter().map(|(id, _)| id.clone())), expected_ids);
+        assert_eq!(changes.dependencies.len(), 1);
     }
 }
 
