@@ -22,6 +22,8 @@ const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Indexes {
     pub host_by_id: BTreeMap<Id, HostIndex>,
+    /// The same entries. A new leader looks up each host twice, and a search of the tree takes several times as long.
+    host_by_id_hash: HashMap<Id, HostIndex>,
     pub removed_hosts: HashMap<Id, HostIndex>,
     /// The live session of each host.
     sessions: Vec<Option<SessionId>>,
@@ -121,12 +123,14 @@ impl Indexes {
             self.epoch_bounds.push(Epoch::ZERO);
             self.sessions.len().az::<HostIndex>() - 1
         });
-        self.host_by_id.insert(id, host);
+        self.host_by_id.insert(id.clone(), host);
+        self.host_by_id_hash.insert(id, host);
         self.set_session(host, session);
         host
     }
 
     pub fn remove_host(&mut self, id: &Id) {
+        self.host_by_id_hash.remove(id);
         self.removed_hosts.extend(self.host_by_id.remove_entry(id));
     }
 
@@ -230,7 +234,7 @@ impl Indexes {
 
 impl State {
     pub fn find_host(&self, id: &str) -> Option<HostIndex> {
-        self.indexes.host_by_id.get(id).copied()
+        self.indexes.host_by_id_hash.get(id).copied()
     }
 
     /// Returns the hosts in id order, apart from removed ones.

@@ -74,9 +74,12 @@ pub fn derive_effects(
         build_rule_changes(state, host, vms.iter().copied(), &changed.previous_vms, changes)
     };
     let (mut effects, mut shared_effects) = (Vec::new(), Vec::new());
-    for (positions, hosts) in partition_hosts(&audiences) {
+    let vm_hosts = Vec::from_iter(host_vms.keys().copied());
+    let lists = Vec::from_iter(audiences.iter().map(|audience| &audience.hosts[..]).chain([&vm_hosts[..]]));
+    for (mut positions, hosts) in partition_hosts(&lists).into_iter().filter(|(it, _)| *it != [audiences.len()]) {
+        let has_vms = positions.pop_if(|position| *position == audiences.len()).is_some();
+        let (vm_hosts, hosts) = if has_vms { (hosts, Vec::new()) } else { (Vec::new(), hosts) };
         let changes = LazyCell::new(|| merge_changes(positions.iter().map(|&position| &audiences[position].changes)));
-        let (vm_hosts, hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| host_vms.contains_key(host));
         if !hosts.is_empty() {
             shared_effects.push((budget.build_effect(|| RuleChanges::clone(&changes)), hosts));
         }
@@ -145,21 +148,36 @@ fn announce_references(state: &State, policy: &Id, added: &[Reference], changes:
     state.list_policy_tenants(policy).into_iter().map(build_audience).collect()
 }
 
-/// Groups the hosts by the positions of the audiences that they are in.
-fn partition_hosts(audiences: &[Audience]) -> BTreeMap<Vec<usize>, Vec<HostIndex>> {
-    let mut memberships = Vec::new();
-    for (position, audience) in audiences.iter().enumerate() {
-        memberships.extend(audience.hosts.iter().map(|&host| (host, position)));
+/// Groups the hosts by the positions of the sorted `lists` that they are in. The hosts that are only in the longest list are
+/// copied in runs, so a batch of VMs in a wide group costs little for the group's other hosts.
+fn partition_hosts(lists: &[&[HostIndex]]) -> BTreeMap<Vec<usize>, Vec<HostIndex>> {
+    let (mut classes, mut memberships) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let Some((longest, mut remaining)) = lists.iter().copied().enumerate().max_by_key(|(_, hosts)| hosts.len()) else {
+        return classes;
+    };
+    for (position, hosts) in lists.iter().enumerate().filter(|(position, _)| *position != longest) {
+        memberships.extend(hosts.iter().map(|&host| (host, position)));
     }
     memberships.sort();
-    let (mut classes, mut positions) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let (mut exclusive_hosts, mut positions) = (Vec::with_capacity(remaining.len()), Vec::new());
     for run in memberships.chunk_by(|left, right| left.0 == right.0) {
+        let host = run[0].0;
         positions.clear();
         positions.extend(run.iter().map(|&(_, position)| position));
-        match classes.get_mut(&positions) {
-            Some(hosts) => hosts.push(run[0].0),
-            None => drop(classes.insert(positions.clone(), vec![run[0].0])),
+        exclusive_hosts
+            .extend(remaining.split_off(..remaining.partition_point(|&other| other < host)).unwrap_or_default());
+        if let Some(rest) = remaining.strip_prefix(&[host]) {
+            remaining = rest;
+            positions.insert(positions.partition_point(|&position| position < longest), longest);
         }
+        match classes.get_mut(&positions) {
+            Some(hosts) => hosts.push(host),
+            None => drop(classes.insert(positions.clone(), vec![host])),
+        }
+    }
+    exclusive_hosts.extend(remaining);
+    if !exclusive_hosts.is_empty() {
+        classes.insert(vec![longest], exclusive_hosts);
     }
     classes
 }
@@ -174,4 +192,25 @@ fn merge_changes<'a>(parts: impl Iterator<Item = &'a RuleChanges>) -> RuleChange
     merged.dependencies.sort_by(|left, right| left.body.id.cmp(&right.body.id));
     merged.dependencies.dedup_by(|left, right| left.body.id == right.body.id);
     merged
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_host_is_in_the_class_of_exactly_its_lists() {
+        // Each of three lists has the hosts 0 to 3 whose bits are set in its digit.
+        for digits in 0..1_u32 << 12 {
+            let is_listed = |position: usize, host: HostIndex| digits >> (4 * position) >> host & 1 == 1;
+            let lists = [0, 1, 2].map(|position| Vec::from_iter((0..4).filter(|&host| is_listed(position, host))));
+            let mut expected = BTreeMap::<_, Vec<_>>::new();
+            for host in 0..4 {
+                let positions = Vec::from_iter((0..3).filter(|&position| is_listed(position, host)));
+                expected.entry(positions).or_default().push(host);
+            }
+            expected.remove(&Vec::new());
+            assert_eq!(partition_hosts(&lists.each_ref().map(Vec::as_slice)), expected, "{lists:?}");
+        }
+    }
 }

@@ -38,8 +38,9 @@ pub struct EntryEffects {
     /// The hosts whose effect exceeded the entry's size limit. Their chains end here.
     pub omitted_hosts: Vec<HostIndex>,
     pub(crate) supplements: Option<SupplementTable>,
-    /// The position of each host's effect, sorted by host. Empty if there is one effect.
+    /// The position of each host's effect, sorted by host, apart from the hosts of the widest effect.
     positions: Vec<(HostIndex, u32)>,
+    widest_position: u32,
     size_bytes: usize,
 }
 
@@ -97,11 +98,11 @@ impl EffectLog {
         if changed.has_new_secret || changed.has_new_era {
             self.last_revisions.fill(revision);
         }
-        if effects.is_empty() {
+        let Some((widest_position, _)) = (0..).zip(&effects).max_by_key(|(_, addressed)| addressed.hosts.len()) else {
             return;
-        }
+        };
         let mut positions = Vec::new();
-        for (position, addressed) in (0..).zip(&effects).filter(|_| effects.len() > 1) {
+        for (position, addressed) in (0..).zip(&effects).filter(|&(position, _)| position != widest_position) {
             positions.extend(addressed.hosts.iter().map(|&(host, _)| (host, position)));
         }
         positions.sort();
@@ -120,6 +121,7 @@ impl EffectLog {
             omitted_hosts,
             supplements,
             positions,
+            widest_position,
             size_bytes,
         }));
     }
@@ -207,7 +209,7 @@ impl EntryEffects {
     fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
         let index = self.positions.binary_search_by_key(&host, |&(other, _)| other);
         let AddressedEffect { effect, hosts } =
-            &self.effects[index.map_or(0, |index| self.positions[index].1 as usize)];
+            &self.effects[index.map_or(self.widest_position, |index| self.positions[index].1) as usize];
         let (_, previous) = hosts[hosts.binary_search_by_key(&host, |&(other, _)| other).ok()?];
         let effect =
             self.supplements.as_ref().map_or(Some(effect.clone()), |table| table.complete_effect(effect, host))?;

@@ -9,7 +9,7 @@ use epochwall_state::State;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reports {
-    reports: Vec<Option<Box<Report>>>,
+    reports: Vec<Option<Report>>,
     /// The live sessions that have yet to fetch or index a body.
     fetching_hosts: BTreeSet<HostIndex>,
 }
@@ -23,7 +23,7 @@ impl Reports {
     pub fn record_report(&mut self, host: HostIndex, report: Report) -> bool {
         let get_order = |report: &Report| (report.session.id, report.sequence, report.received);
         let current = &mut self.reports[host as usize];
-        let is_newer = current.as_deref().is_none_or(|old| get_order(old) < get_order(&report));
+        let is_newer = current.as_ref().is_none_or(|old| get_order(old) < get_order(&report));
         if is_newer {
             match report.preparing.is_empty()
                 && report.lagging.is_empty()
@@ -32,7 +32,7 @@ impl Reports {
                 true => self.fetching_hosts.remove(&host),
                 false => self.fetching_hosts.insert(host),
             };
-            *current = Some(Box::new(report));
+            *current = Some(report);
         }
         is_newer
     }
@@ -60,7 +60,7 @@ impl Reports {
     }
 
     pub fn find_report(&self, host: HostIndex) -> Option<&Report> {
-        self.reports[host as usize].as_deref()
+        self.reports[host as usize].as_ref()
     }
 
     /// Returns the host's revoked grants that it has released, and is no longer handing off.
