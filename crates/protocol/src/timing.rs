@@ -43,7 +43,7 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// The same while the relay has yet to send a wide change to some of its hosts.
 pub const WIDE_REPORT_HOLD_LIMIT: Duration = Duration::from_millis(25);
-/// Allows the leader to send 20,000 messages per second. More load makes them larger.
+/// Allows each of the leader's workers to send 20,000 messages per second. More load makes them larger.
 pub const LEADER_MESSAGE_COST: Duration = Duration::from_micros(50);
 pub const LEADER_MESSAGE_BURST: Duration = Duration::from_millis(20);
 /// Allows all relays together 10,000 messages per second to the leader, besides one for each delivery of effects.

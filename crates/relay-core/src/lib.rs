@@ -10,11 +10,12 @@ mod bodies;
 mod directory;
 mod fanout;
 mod pacing;
+mod replay;
 mod stores;
 mod terms;
 mod transfers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
 use self::directory::DirectorySpreader;
 use self::fanout::Fanout;
+use self::replay::Replay;
 use self::stores::StoreLinks;
 use self::terms::TermNotices;
 
@@ -78,6 +80,7 @@ pub struct Relay {
     fanout: Fanout,
     terms: TermNotices,
     batcher: ReportBatcher,
+    replay: Replay,
     bodies: BodyCache,
     directory: DirectorySpreader,
     actions: VecDeque<RelayAction>,
@@ -95,6 +98,7 @@ impl Relay {
             fanout: Fanout::default(),
             terms: TermNotices::default(),
             batcher: ReportBatcher::default(),
+            replay: Replay::default(),
             directory: DirectorySpreader::default(),
             actions: VecDeque::new(),
         }
@@ -152,6 +156,7 @@ impl Relay {
             self.fanout.get_next_deadline(),
             self.bodies.get_next_deadline(),
             self.directory.get_next_deadline(),
+            self.replay.get_next_deadline(),
         ]
         .into_iter()
         .flatten()
@@ -162,6 +167,7 @@ impl Relay {
         self.fanout.handle_timeout(now);
         self.bodies.handle_timeout(&self.stores, now);
         self.spread_directory(now);
+        self.replay.take_due_slots(now).into_iter().for_each(|slot| self.announce_host(slot, now));
     }
 
     /// `id` is that in the store node's certificate.
@@ -238,6 +244,9 @@ impl Relay {
 
     pub fn handle_agent_message(&mut self, link: LinkId, message: AgentToRelay, now: Time) {
         let Some(&slot) = self.slots_by_link.get(&link) else { return };
+        if self.replay.take_slot(slot) {
+            self.announce_host(slot, now);
+        }
         match message {
             AgentToRelay::Subscribe { is_primary } => {
                 let is_full = self.fanout.count_subscribers(is_primary) >= self.config.capacity as usize;
@@ -335,12 +344,20 @@ impl Relay {
         let position = self.stores.get_position().map(RelayToStore::Position);
         self.actions.extend(position.map(|position| RelayAction::SendToStore(link, position)));
         self.batcher = ReportBatcher::default();
-        for slot in 0..self.hosts.len().az::<Slot>() {
-            let Some(is_primary) = self.fanout.get_role(slot) else { continue };
-            self.attach_host(slot, is_primary, now);
-            for report in self.fanout.list_reports(slot) {
-                self.batcher.add_event(slot, HostEvent::Report(report.clone()), Duration::ZERO, now);
-            }
+        let slots = 0..self.hosts.len().az::<Slot>();
+        let (mut slots, deferred): (BTreeSet<_>, _) =
+            slots.partition(|&slot| self.fanout.get_role(slot) != Some(false));
+        self.replay = Replay::new(deferred, self.directory.current.relays.len(), now);
+        slots.extend(self.replay.take_due_slots(now));
+        slots.into_iter().for_each(|slot| self.announce_host(slot, now));
+    }
+
+    /// Tells the leader of the host, unless that has unsubscribed.
+    fn announce_host(&mut self, slot: Slot, now: Time) {
+        let Some(is_primary) = self.fanout.get_role(slot) else { return };
+        self.attach_host(slot, is_primary, now);
+        for report in self.fanout.list_reports(slot) {
+            self.batcher.add_event(slot, HostEvent::Report(report.clone()), Duration::ZERO, now);
         }
     }
 

@@ -15,23 +15,17 @@ const BATCH_LIMIT_BYTES: usize = 4 << 20;
 /// Each shard sends its share of an entry's effects in turn, so this many of them are searched for one to merge with.
 const MERGE_SEARCH_LIMIT: usize = 16;
 
-/// The queues of some of the relays. Each link must keep to one instance.
-#[derive(Clone, Debug)]
+/// The queues of some of the relays. Each link must keep to one instance, and each instance has a budget of its own.
+#[derive(Clone, Debug, Default)]
 pub struct RelayQueues {
     /// No queue is empty.
     queues: BTreeMap<LinkId, Vec<Delivery>>,
     /// The keys of `queues`, by the age of their oldest effect.
     due_links: VecDeque<LinkId>,
     budget: RateLimiter,
-    instance_count: u32,
 }
 
 impl RelayQueues {
-    /// `instance_count` instances share the leader's budget of messages equally.
-    pub fn new(instance_count: u32) -> Self {
-        Self { queues: BTreeMap::new(), due_links: VecDeque::new(), budget: RateLimiter::default(), instance_count }
-    }
-
     pub fn push_delivery(&mut self, link: LinkId, delivery: Delivery) {
         let queue = self.queues.entry(link).or_insert_with(|| {
             self.due_links.push_back(link);
@@ -60,7 +54,7 @@ impl RelayQueues {
     /// Returns the next relay's batch. Under load, batches wait and grow instead of becoming more frequent.
     pub fn take_batch(&mut self, now: Time) -> Option<(LinkId, Vec<Delivery>)> {
         let link = self.due_links.pop_front_if(|_| self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
-        self.budget.charge(LEADER_MESSAGE_COST * self.instance_count, now);
+        self.budget.charge(LEADER_MESSAGE_COST, now);
         let mut batch = self.queues.remove(&link).expect("each due link has a queue");
         let mut size_bytes = 0;
         let fits_batch = |delivery: &&Delivery| {

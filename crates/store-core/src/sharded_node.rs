@@ -76,7 +76,7 @@ impl ShardedNode {
             is_paused: false,
         };
         let shards = ShardThreads(vec![thread; config.shard_count.get()]);
-        Self { node: StoreNode::new(config, effect_log_limit_bytes), shards, queues: RelayQueues::new(1) }
+        Self { node: StoreNode::new(config, effect_log_limit_bytes), shards, queues: RelayQueues::default() }
     }
 
     pub fn set_shard_delay(&mut self, shard: ShardIndex, delay: Duration) {

@@ -220,7 +220,7 @@ fn main() {
     let mut benchmark = Benchmark {
         node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
         shards: vec![Shard::default(); shard_count.get()],
-        queues: RelayQueues::new(1),
+        queues: RelayQueues::default(),
         relay_count: (host_count / HOSTS_PER_RELAY).max(2).into(),
         now: Time::ZERO,
         stopwatch: Stopwatch::default(),

@@ -51,7 +51,7 @@ pub use self::requests::StoreError;
 pub use self::write_holds::WriteHold;
 
 /// See journal/leader-pipeline.md.
-const CORES_PER_SHARD: usize = 8;
+const CORES_PER_SHARD: usize = 4;
 const SHARD_LIMIT: usize = 4;
 
 fn choose_shard_count() -> ShardCount {

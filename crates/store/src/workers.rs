@@ -70,7 +70,7 @@ impl Workers {
                 workers: workers.clone(),
                 coordinator: coordinator.clone(),
                 senders: HashMap::new(),
-                queues: RelayQueues::new(count.get().az::<u32>()),
+                queues: RelayQueues::default(),
                 messages: Vec::new(),
             };
             workers.0[index].runtime.spawn(worker.run(timer, receiver));

@@ -287,6 +287,31 @@ fn new_leader_gets_every_host_with_its_last_report_and_a_deposed_one_nothing() {
 }
 
 #[test]
+fn new_leader_gets_the_primary_hosts_at_once_and_each_other_in_a_later_step_or_before_its_next_message() {
+    let mut fixture = RelayFixture::new(CAPACITY.into());
+    (0..90).for_each(|link| fixture.receive_from_agent(link, AgentToRelay::Subscribe { is_primary: false }));
+    let entry =
+        DirectoryEntry { address: String::new(), failure_domain: String::new(), zone: None, is_preferred: true };
+    let directory = Directory { stamp: (1, TERM, 1), relays: vec![entry; 40], revoked_serials: Vec::new() };
+    fixture.receive_from_store(LEADER, StoreToRelay::Directory(Arc::new(directory)));
+    fixture.run_for(100);
+    fixture.batches.clear();
+    let take_announced_slots = |fixture: &mut RelayFixture| {
+        let get_slot = |pair: &[(Slot, HostEvent)]| match pair {
+            [(slot, HostEvent::Attached { .. }), (other, HostEvent::Report(_))] if slot == other => *slot,
+            _ => panic!("{pair:?}"),
+        };
+        Vec::from_iter(fixture.take_events().chunks(2).map(get_slot))
+    };
+    fixture.receive_from_store(FOLLOWER, StoreToRelay::Leading { history: 1, term: TERM + 1 });
+    assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter((0..64).chain(90..100)));
+    fixture.send_report(70, |_| ());
+    assert_eq!(take_announced_slots(&mut fixture), [70]);
+    fixture.run_for(400);
+    assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter((64..70).chain(71..90)));
+}
+
+#[test]
 fn full_relay_refuses_a_new_host_but_not_another_link_of_its_own() {
     let mut fixture = RelayFixture::new(CAPACITY.into());
     fixture.subscribe(200, 200);
