@@ -8,7 +8,8 @@ use epochwall_policy::protocol;
 use super::entry::Entry;
 use super::evicted::FlowRange;
 use super::slot::{Slot, SlotKind};
-use super::store::ConnectionStore;
+use super::store::{ConnectionStore, HEADER_INDEX};
+use crate::memory::prefetch;
 
 const BLOCK_COUNT: usize = 16_384;
 pub(super) const MAX_BLOCK_SLOTS: usize = 4 * BLOCK_COUNT;
@@ -32,6 +33,7 @@ impl FilterBlock {
     }
 
     /// Returns `None` unless `entry` is the slot of a block.
+    #[inline]
     pub fn from_slot(entry: &Entry) -> Option<Self> {
         let slot = Slot::from_entry(entry, SlotKind::FilterBlock)?;
         let [bits @ .., position] = slot.words;
@@ -44,6 +46,7 @@ impl FilterBlock {
     }
 
     /// Returns a block with only the bits of `flow`, a range of one flow. The hash is part of the file and chunk formats.
+    #[inline(always)]
     pub fn from_flow(flow: &FlowRange) -> Self {
         let mix_word = |hash: u64, word: u64| {
             let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
@@ -79,9 +82,32 @@ impl ConnectionStore {
         (slot != NO_SLOT).then(|| FilterBlock::from_slot(self.get(slot)))?.filter(|block| now < block.expiry)
     }
 
+    /// Returns the position of the block of `flow`, a range of one flow.
+    #[inline(always)]
+    pub(super) fn prefetch_block_slots(&self, flow: &FlowRange) -> u64 {
+        let position = FilterBlock::from_flow(flow).position;
+        self.get_block_slots(position).into_iter().for_each(prefetch);
+        position
+    }
+
+    #[inline(never)]
+    pub fn prefetch_blocks(&self, positions: &[u64]) {
+        for &[first, second] in positions.iter().filter_map(|&position| self.get_block_slots(position)) {
+            // The header stays cached.
+            self.prefetch_entry(if first == NO_SLOT { HEADER_INDEX } else { first });
+            self.prefetch_entry(if second == NO_SLOT { HEADER_INDEX } else { second });
+        }
+    }
+
+    #[inline(always)]
+    fn get_block_slots(&self, position: u64) -> Option<&[u32; 2]> {
+        let block = FilterBlock::new([0; 4], position, 0);
+        self.evicted_flows.filter_slots[usize::from(block.is_udp())].get(block.get_index())
+    }
+
     /// Whether an unexpired block has all bits of `query`.
     pub(super) fn has_filter_bits(&self, query: &FilterBlock, now: u64) -> bool {
-        let slots = self.evicted_flows.filter_slots[usize::from(query.is_udp())].get(query.get_index());
+        let slots = self.get_block_slots(query.position);
         let mut blocks = slots.into_iter().flatten().filter_map(|&slot| self.find_block(slot, now));
         blocks.any(|block| block.merge_block(query).bits == block.bits)
     }

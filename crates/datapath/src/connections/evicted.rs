@@ -4,17 +4,19 @@
 //! Memory is bounded and a flood is not. So a flow is added to a Bloom filter, and to the range of clients of its
 //! service, which still limits the false positives once the filter is saturated. Neither omits an unexpired flow.
 //!
-//! Each range has a copy in a [`Slot`].
+//! Each range is in a [`Slot`].
 
 use std::collections::HashMap;
 
+use arrayvec::ArrayVec;
 use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::{FilterBlock, FilterSlots};
-use super::entry::Entry;
+use super::entry::{Entry, Timeouts};
 use super::slot::{GapExpiries, Slot, SlotKind};
 use super::store::ConnectionStore;
+use crate::filter::BATCH_SIZE;
 use crate::flow::{FlowKey, reverse_direction};
 
 /// In a [`RangeMap`] of this length, a new service shares a range with the others of its block of 256 ports.
@@ -45,6 +47,7 @@ pub(super) struct FlowRange {
 }
 
 impl FlowRange {
+    #[inline(always)]
     fn from_key(key: &FlowKey, origin: Direction, expiry: u64) -> Self {
         let [source_port, destination_port] = key.get_ports(origin);
         let service = u32::from(destination_port)
@@ -56,6 +59,7 @@ impl FlowRange {
     }
 
     /// Returns `None` unless `entry` is the slot of a range.
+    #[inline]
     pub fn from_slot(entry: &Entry) -> Option<Self> {
         let slot = Slot::from_entry(entry, SlotKind::FlowRange)?;
         let [first_low, first_high, last_low, last_high, transport] = slot.words;
@@ -95,8 +99,11 @@ impl FlowRange {
     }
 }
 
-/// The range of each service, with the index of its slot.
-type RangeMap = HashMap<u32, (FlowRange, u32), foldhash::fast::RandomState>;
+/// The index of the slot that has each service's range.
+type RangeMap = HashMap<u32, u32, foldhash::fast::RandomState>;
+
+/// The positions of the filter's blocks that a batch is likely to use.
+pub(crate) type BlockPositions = ArrayVec<u64, { 2 * BATCH_SIZE }>;
 
 #[derive(Default)]
 pub(super) struct EvictedFlows {
@@ -107,30 +114,33 @@ pub(super) struct EvictedFlows {
     /// By origin.
     latest_expiries: [u64; 2],
     next_purge: u64,
+    /// In milliseconds. UDP's is second, and the first is the longest of the other protocols.
+    lifetimes: [u64; 2],
 }
 
 impl EvictedFlows {
-    /// Whether an unexpired range covers `flow`, a range of one flow.
-    fn has_range(&self, flow: &FlowRange, now: u64) -> bool {
-        self.maps[flow.get_origin() as usize].iter().any(|map| {
-            let mut ranges =
-                [flow.service, flow.get_block_service()].into_iter().filter_map(|service| map.get(&service));
-            ranges.any(|(range, _)| {
-                (range.first..=range.last).contains(&flow.first)
-                    && (range.ports[0]..=range.ports[1]).contains(&flow.first.1)
-                    && now < range.expiry
-            })
-        })
+    pub fn new(timeouts: &Timeouts) -> Self {
+        let [other, icmp, udp] = [0, protocol::ICMP, protocol::UDP].map(|protocol| {
+            timeouts.get_longest_lifetime(&FlowKey::new(Direction::Egress, false, protocol, [0; 2], [0; 2]))
+        });
+        Self { lifetimes: [other.max(icmp), udp], ..Self::default() }
     }
 
-    fn purge_expired_ranges(&mut self, free_slots: &mut Vec<u32>, now: u64) {
-        if now >= self.next_purge {
-            self.next_purge = now + PURGE_INTERVAL;
-            for map in self.maps.as_flattened_mut() {
-                free_slots.extend(map.extract_if(|_, (range, _)| range.expiry <= now).map(|(_, (_, slot))| slot));
+    /// Returns the service under which `range` is kept in `period`, and its slot if it has one.
+    #[inline]
+    fn find_range_slot(&self, range: &FlowRange, period: usize) -> (u32, Option<u32>) {
+        let map = &self.maps[range.get_origin() as usize][period];
+        match map.get(&range.service) {
+            None if map.len() >= MAX_SERVICE_RANGES => {
+                (range.get_block_service(), map.get(&range.get_block_service()).copied())
             }
+            slot => (range.service, slot.copied()),
         }
     }
+}
+
+fn read_range(entries: &[Entry], slot: u32) -> FlowRange {
+    FlowRange::from_slot(&entries[slot as usize]).expect("a map has only the slots of ranges")
 }
 
 impl ConnectionStore {
@@ -142,9 +152,65 @@ impl ConnectionStore {
             && self.has_evicted_flow(&FlowRange::from_key(key, origin, now), now)
     }
 
+    /// The filter comes first, because its blocks are prefetched.
     #[inline(never)]
     fn has_evicted_flow(&self, flow: &FlowRange, now: u64) -> bool {
-        self.evicted_flows.has_range(flow, now) && self.has_filter_bits(&FilterBlock::from_flow(flow), now)
+        self.has_filter_bits(&FilterBlock::from_flow(flow), now) && self.has_range(flow, now)
+    }
+
+    /// Whether an unexpired range covers `flow`, a range of one flow.
+    fn has_range(&self, flow: &FlowRange, now: u64) -> bool {
+        self.evicted_flows.maps[flow.get_origin() as usize].iter().any(|map| {
+            let slots = [flow.service, flow.get_block_service()].into_iter().filter_map(|service| map.get(&service));
+            slots.map(|&slot| read_range(&self.entries, slot)).any(|range| {
+                (range.first..=range.last).contains(&flow.first)
+                    && (range.ports[0]..=range.ports[1]).contains(&flow.first.1)
+                    && now < range.expiry
+            })
+        })
+    }
+
+    fn purge_expired_ranges(&mut self, now: u64) {
+        if now >= self.evicted_flows.next_purge {
+            self.evicted_flows.next_purge = now + PURGE_INTERVAL;
+            for map in self.evicted_flows.maps.as_flattened_mut() {
+                let expired = map.extract_if(|_, &mut slot| read_range(&self.entries, slot).expiry <= now);
+                self.free_slots.extend(expired.map(|(_, slot)| slot));
+            }
+        }
+    }
+
+    /// Whether [`Self::start_prefetching`] has any use.
+    #[inline(always)]
+    pub fn has_evicted_flows(&self, now: u64) -> bool {
+        now < self.evicted_flows.latest_expiries[0].max(self.evicted_flows.latest_expiries[1])
+    }
+
+    /// Starts loading what a batch of first packets in `direction` reads of the record, and what its evictions write. The
+    /// blocks are one step further: pass the result to [`Self::prefetch_blocks`] after other work.
+    #[inline(never)]
+    pub fn start_prefetching<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a FlowKey>,
+        direction: Direction,
+        now: u64,
+    ) -> BlockPositions {
+        let (mut positions, mut key_count) = (BlockPositions::new(), 0);
+        for key in keys {
+            key_count += 1;
+            if !key.shows_origin() {
+                positions.push(self.prefetch_block_slots(&FlowRange::from_key(key, reverse_direction(direction), now)));
+            }
+        }
+        for entry in self.iter_next_evictions().take(key_count).filter(|entry| !entry.key.shows_origin()) {
+            let flow = FlowRange::from_key(&entry.key, entry.get_origin(), now);
+            positions.push(self.prefetch_block_slots(&flow));
+            let (_, period) = self.get_retention(flow.get_protocol(), now, now);
+            if let (_, Some(slot)) = self.evicted_flows.find_range_slot(&flow, period) {
+                self.prefetch_entry(slot);
+            }
+        }
+        positions
     }
 
     /// Call this before the table forgets `entry` for lack of room.
@@ -169,11 +235,9 @@ impl ConnectionStore {
 
     /// Returns `expiry`, limited to the lifetime of `protocol` and rounded up to a slot's whole seconds, and the index
     /// of the current period.
+    #[inline]
     pub(super) fn get_retention(&self, protocol: u8, expiry: u64, now: u64) -> (u64, usize) {
-        let lifetime = match protocol {
-            protocol::UDP => self.get_protocol_lifetime(protocol),
-            _ => self.get_protocol_lifetime(0).max(self.get_protocol_lifetime(protocol::ICMP)),
-        };
+        let lifetime = self.evicted_flows.lifetimes[usize::from(protocol == protocol::UDP)];
         (expiry.min(now + lifetime).next_multiple_of(1000), (now / (lifetime + 1000 + PURGE_INTERVAL) % 2) as usize)
     }
 
@@ -181,25 +245,23 @@ impl ConnectionStore {
         if range.expiry <= now || range.first > range.last {
             return;
         }
-        let protocol = range.get_protocol();
-        let (expiry, period) = self.get_retention(protocol, range.expiry, now);
-        let (mut range, origin, flows) =
-            (FlowRange { expiry, ..range }, range.get_origin() as usize, &mut self.evicted_flows);
-        flows.purge_expired_ranges(&mut self.free_slots, now);
-        flows.latest_expiries[origin] = range.expiry.max(flows.latest_expiries[origin]);
-        let map = &flows.maps[origin][period];
-        if map.len() >= MAX_SERVICE_RANGES && !map.contains_key(&range.service) {
-            range.service = range.get_block_service();
-        }
-        let slot = match map.get(&range.service) {
-            Some((previous, slot)) => {
-                range = range.merge_range(previous);
-                (range != *previous).then_some(*slot)
+        let (expiry, period) = self.get_retention(range.get_protocol(), range.expiry, now);
+        self.purge_expired_ranges(now);
+        let (origin, flows) = (range.get_origin() as usize, &mut self.evicted_flows);
+        flows.latest_expiries[origin] = expiry.max(flows.latest_expiries[origin]);
+        let (service, slot) = flows.find_range_slot(&range, period);
+        let mut range = FlowRange { service, expiry, ..range };
+        if let Some(previous) = slot.map(|slot| read_range(&self.entries, slot)) {
+            range = range.merge_range(&previous);
+            if range == previous {
+                return;
             }
-            None => self.allocate_slot(),
+        }
+        let Some(slot) = slot.or_else(|| {
+            self.allocate_slot().inspect(|&slot| _ = self.evicted_flows.maps[origin][period].insert(service, slot))
+        }) else {
+            return;
         };
-        let Some(slot) = slot else { return };
-        self.evicted_flows.maps[origin][period].insert(range.service, (range, slot));
         self.write_slot(slot, range.to_slot());
         self.extend_gaps(GapExpiries { eviction: range.expiry, ..GapExpiries::default() });
     }

@@ -2,7 +2,7 @@
 
 use az::Az;
 
-use super::entry::EvictionClass;
+use super::entry::{Entry, EvictionClass};
 use super::store::ConnectionStore;
 use crate::memory::prefetch;
 
@@ -52,14 +52,28 @@ impl ConnectionStore {
         while !self.try_eviction(now) {}
     }
 
-    /// Returns false if the packets that the kernel has forwarded have taken the selected entry out of its class.
     #[inline(always)]
-    fn try_eviction(&mut self, now: u64) -> bool {
+    fn select_eviction_class(&self) -> usize {
         let stream_class = EvictionClass::ExcessStream as usize;
         let other_count = self.count_evictable() - self.evictable[stream_class].get_count();
         let has_reserve = other_count >= self.limit.div_ceil(EVICTABLE_RESERVE_DIVISOR);
         let classes = (0..EvictionClass::COUNT).rev().filter(|&class| class != stream_class || !has_reserve);
-        let class = classes.max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
+        classes.max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0)
+    }
+
+    /// Returns the entries that a full table will probably evict next.
+    #[inline(always)]
+    pub(super) fn iter_next_evictions(&self) -> impl Iterator<Item = &Entry> {
+        let class = self.select_eviction_class();
+        let (set, is_full) = (&self.evictable[class], self.get_entry_count() >= self.limit);
+        let first_index = is_full.then(|| set.find_from(self.cursors.eviction_cursors[class])).flatten();
+        std::iter::successors(first_index, |index| set.find_from(index + 1)).map(|index| self.get(index))
+    }
+
+    /// Returns false if the packets that the kernel has forwarded have taken the selected entry out of its class.
+    #[inline(always)]
+    fn try_eviction(&mut self, now: u64) -> bool {
+        let class = self.select_eviction_class();
         let set = &self.evictable[class];
         if let Some(index) = set.find_from(self.cursors.eviction_cursors[class]).or_else(|| set.find_from(0)) {
             if let Some([later_entry, .., latest_entry]) =

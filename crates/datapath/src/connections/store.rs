@@ -115,7 +115,7 @@ impl ConnectionStore {
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
-            evicted_flows: EvictedFlows::default(),
+            evicted_flows: EvictedFlows::new(&Timeouts::new(config)),
             slot_indexes: Vec::new(),
             free_slots: Vec::new(),
             epoch: 0,

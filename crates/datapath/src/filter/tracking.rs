@@ -186,7 +186,11 @@ impl VmState {
         let Context { gate, direction, now, .. } = *context;
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
+        let keys = iter_bits(selected).map(|index| &packets[index].flow.key);
+        let block_positions =
+            self.connections.has_evicted_flows(now).then(|| self.connections.start_prefetching(keys, direction, now));
         let passes = self.policies.classify(gate, &mut queries);
+        block_positions.iter().for_each(|positions| self.connections.prefetch_blocks(positions));
         for (index, query) in iter_bits(selected).zip(&queries) {
             self.policies.prefetch_hit_count(query);
             let packet = &packets[index];
