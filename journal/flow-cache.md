@@ -66,6 +66,9 @@ cannot detach by position, and the rest is seven system calls.
 
 The first object had a closure that rustc had not inlined, with a bounds check. The port fell back to user space, as designed, and the port checks passed without noticing. The build script now refuses any relocation but the map's, and `check_flow_cache.py` requires hits.
 
+The verifier of Linux 7.3 accepted a length whose range the compiler had checked in a copy of its register. That of 6.12 refused it, which would have left most real hosts without a cache. The program
+now loads in QEMU guests with Debian's 6.1 and 6.12, in 31,000 and 19,000 steps of the 1,000,000 allowed. Repeat that after changing it: `the_verifier_accepts_the_program_and_its_map_opens_again` needs only root.
+
 Slots do not grow. Replacing a map needs a second program or a map of maps, with an RCU wait for each step; 4.2 MiB is half of what a port's socket queues may take. Two buckets of four slots for each key hold over 99% of 32,768 flows.
 
 Flow logs can count the kernel's frames in an array beside the slots, which `collect_slot` would read: every hit is already attributed to one entry there, and the layout is private to one build of the program.

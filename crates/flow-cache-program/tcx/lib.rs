@@ -95,13 +95,15 @@ impl SocketBuffer {
     #[inline(always)]
     fn is_hit(&self, direction: usize) -> bool {
         let frame_length = self.read_field(Field::Length);
-        let (mut headers, header_length) = (Headers::EMPTY, u64::from(frame_length).min(HEADER_CAPACITY as u64));
-        // The verifier must see the bounds on the register that the helper gets.
+        // The verifiers of Linux 6.12 and earlier follow only a comparison of the very register that the length comes from.
+        // The volatile read keeps the compiler from changing that.
+        let extra_length = u64::from(frame_length).min(HEADER_CAPACITY as u64).wrapping_sub(MIN_FRAME_LENGTH);
         // SAFETY: the reference is valid.
-        let header_length = unsafe { (&raw const header_length).read_volatile() };
-        (MIN_FRAME_LENGTH..=HEADER_CAPACITY as u64).contains(&header_length)
+        let (extra_length, mut headers) = (unsafe { (&raw const extra_length).read_volatile() }, Headers::EMPTY);
+        let (bytes, length) = (&raw mut headers.bytes, MIN_FRAME_LENGTH.wrapping_add(extra_length));
+        extra_length <= HEADER_CAPACITY as u64 - MIN_FRAME_LENGTH
             && self.read_field(Field::VlanPresent) == 0
-            && call_helper!(helper::SKB_LOAD_BYTES, self.0, 0u64, &raw mut headers.bytes, header_length) == 0
+            && call_helper!(helper::SKB_LOAD_BYTES, self.0, 0u64, bytes, length) == 0
             && match_frame(&MEMORY, self, &headers, frame_length, direction)
     }
 }

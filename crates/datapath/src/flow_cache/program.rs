@@ -45,15 +45,7 @@ impl FlowCacheProgram {
             Some(libc::EINVAL) => anyhow!("the kernel lacks tcx, which is in Linux 6.6 and later"),
             _ => describe_error("list the interface's tcx programs", error),
         })?;
-        let mut instructions = PROGRAM.to_vec();
-        for instruction in instructions.as_chunks_mut::<8>().0 {
-            if instruction[0] == WIDE_LOAD && instruction[1] >> 4 == PSEUDO_MAP_VALUE {
-                instruction[4..].copy_from_slice(&map.as_raw_fd().to_le_bytes());
-            }
-        }
-        // Without `CAP_PERFMON`, the verifier refuses the program.
-        let descriptor = bpf::load_program(&instructions, c"GPL")
-            .map_err(|error| anyhow!("cannot load the program, which needs CAP_BPF and CAP_PERFMON: {error}"))?;
+        let descriptor = load_instructions(&map)?;
         let (program_id, map_id) = (bpf::read_id(descriptor.as_fd())?, bpf::read_id(map.as_fd())?);
         let cache = FlowCache::map_kernel_memory(map).context("cannot map the flow cache")?;
         let settings = &cache.get_memory().settings;
@@ -113,6 +105,18 @@ impl FlowCacheAttachment {
     }
 }
 
+fn load_instructions(map: &OwnedFd) -> Result<OwnedFd> {
+    let mut instructions = PROGRAM.to_vec();
+    for instruction in instructions.as_chunks_mut::<8>().0 {
+        if instruction[0] == WIDE_LOAD && instruction[1] >> 4 == PSEUDO_MAP_VALUE {
+            instruction[4..].copy_from_slice(&map.as_raw_fd().to_le_bytes());
+        }
+    }
+    // Without `CAP_PERFMON`, the verifier refuses the program.
+    bpf::load_program(&instructions, c"GPL")
+        .map_err(|error| anyhow!("cannot load the program, which needs CAP_BPF and CAP_PERFMON: {error}"))
+}
+
 fn describe_error(action: &str, error: io::Error) -> anyhow::Error {
     let is_denied = error.kind() == io::ErrorKind::PermissionDenied;
     anyhow!("cannot {action}: {error}{}", if is_denied { "; the agent needs CAP_BPF and CAP_PERFMON" } else { "" })
@@ -150,4 +154,28 @@ fn read_kernel_layout(layout: &KernelLayout) -> Result<()> {
     ];
     fields.into_iter().for_each(|(field, value)| field.store(value, Ordering::Relaxed));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The program is not attached.
+    #[test]
+    fn the_verifier_accepts_the_program_and_its_map_opens_again() {
+        const LOOPBACK_INDEX: u32 = 1;
+        let is_privileged = rustix::thread::capabilities(None)
+            .is_ok_and(|sets| sets.effective.contains(rustix::thread::CapabilitySet::SYS_ADMIN));
+        let (true, Ok(map)) = (is_privileged, bpf::create_array(size_of::<Memory>())) else {
+            return eprintln!("skipped: this process cannot use BPF");
+        };
+        load_instructions(&map).unwrap();
+        if bpf::list_programs(LOOPBACK_INDEX).is_err() || !fs::exists(TYPE_INFORMATION_PATH).unwrap() {
+            return eprintln!("{:#}", FlowCacheProgram::load([LOOPBACK_INDEX, 2]).err().unwrap());
+        }
+        let program = FlowCacheProgram::load([LOOPBACK_INDEX, 2]).unwrap();
+        let attachment = program.get_attachment();
+        assert!(attachment.open_cache(None).is_ok() && !attachment.is_attached());
+        assert!(FlowCacheAttachment { interface_indexes: [LOOPBACK_INDEX, 3], ..attachment }.open_cache(None).is_err());
+    }
 }
