@@ -183,9 +183,10 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
-        node.adopt_flow_caches(inherited_caches);
         node.update(|_, _| ());
         node.restore_tables();
+        // As late as possible, because it stops the cached flows. No link exists before the first `await`.
+        node.adopt_flow_caches(inherited_caches);
         descriptor_store::discard_inherited_sockets();
         node.spawn_tasks();
         tokio::spawn(node.clone().accept_sources(listener));

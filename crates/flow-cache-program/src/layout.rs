@@ -36,6 +36,8 @@ pub struct Memory {
     pub dirty_words: [AtomicU64; SLOT_COUNT / 64],
     pub ring: Ring,
     pub slots: [Slot; SLOT_COUNT],
+    /// For the agent's next process: a bit for each slot in use. The agent sets it before any permission.
+    pub used_words: [AtomicU64; SLOT_COUNT / 64],
 }
 
 /// Written before the program is attached.
@@ -79,8 +81,6 @@ pub struct Control {
     pub max_idle_time: AtomicU32,
     /// Zero makes the program leave every frame alone.
     pub is_active: AtomicU32,
-    /// For the agent's next process: a slot of an earlier generation is free.
-    pub first_used_generation: AtomicU32,
     /// For the agent's next process: the epoch of the VM whose connections the slots have, or zero.
     pub epoch: AtomicU64,
 }

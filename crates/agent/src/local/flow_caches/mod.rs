@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use epochwall_datapath::{FlowCache, FlowCacheAttachment, FlowCacheMode, FlowCacheProgram, PortId};
 use epochwall_protocol::messages::SessionSecret;
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::spawn_blocking;
 
 use self::record::{Attachments, read_attachments, write_attachments};
@@ -87,8 +88,12 @@ impl InheritedCaches {
 
 impl AgentNode {
     /// After the call, no cache forwards anything that this process's gates and lease do not permit. It must precede this
-    /// process's first request or report.
+    /// process's first request or report, so no other task may have run.
     pub(crate) fn adopt_flow_caches(&self, InheritedCaches { attachments, caches }: InheritedCaches) {
+        assert!(
+            caches.is_empty() || Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread,
+            "an agent with flow caches needs a single-threaded runtime"
+        );
         let file = self.ports.get_published_file();
         for (id, cache) in caches {
             let attachment = attachments[&id];

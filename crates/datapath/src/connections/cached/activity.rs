@@ -11,16 +11,18 @@ use epochwall_flow_cache_program::SequenceNumbers;
 use epochwall_flow_cache_program::layout::{RECORD_COUNT, Record, SLOT_COUNT, stamp};
 use epochwall_policy::{Direction, protocol};
 
-use super::{DIRECTION_BITS, SlotLink};
+use super::{DIRECTION_BITS, SlotLink, iter_slots};
 use crate::connections::entry::{ANSWERED, ESTABLISHED, EXPORTED};
 use crate::connections::store::ConnectionStore;
 use crate::flow::tcp_flag::SYN;
 use crate::flow::{Flow, FlowKey, reverse_direction};
-use crate::mask::iter_bits;
+use crate::memory::prefetch_address;
 use crate::synchronization::wait_until;
 
 /// The slots that are collected under one lock.
 const PART_LENGTH: usize = 1024;
+/// In slots.
+const PREFETCH_DISTANCE: usize = 8;
 
 impl ConnectionStore {
     /// Call this before a batch. Returns whether the kernel had recorded any segment.
@@ -80,18 +82,19 @@ impl ConnectionStore {
     /// The bounds of `slots` are multiples of 64. Returns the number of dirty ones.
     pub(super) fn collect_dirty_slots(&mut self, position: usize, slots: Range<usize>) -> usize {
         self.replay_records(position);
-        let (cache, mut slot_count) = (self.cached_ports[position].cache.clone(), 0);
-        for word_index in slots.start / 64..slots.end / 64 {
-            let word = &cache.get_memory().dirty_words[word_index];
-            let bits = if word.load(Relaxed) == 0 { 0 } else { word.swap(0, SeqCst) };
-            for slot_index in iter_bits(bits).map(|bit| word_index * 64 + bit) {
-                if let Some(link) = self.cached_ports[position].get_link(position, slot_index) {
-                    self.collect_slot(link);
-                    slot_count += 1;
-                }
+        let port = &self.cached_ports[position];
+        let words = port.cache.get_memory().dirty_words[slots.start / 64..slots.end / 64].iter();
+        let words = words.map(|word| if word.load(Relaxed) == 0 { 0 } else { word.swap(0, SeqCst) });
+        let links =
+            Vec::from_iter(iter_slots(words).filter_map(|offset| port.get_link(position, slots.start + offset)));
+        for (index, &link) in links.iter().enumerate() {
+            if let Some(&upcoming) = links.get(index + PREFETCH_DISTANCE) {
+                prefetch_address(std::ptr::from_ref(self.get_slot(upcoming)).cast(), true);
+                self.prefetch_entry(upcoming.entry_index);
             }
+            self.collect_slot(link);
         }
-        slot_count
+        links.len()
     }
 
     /// Applies the packets that the slot summarizes.

@@ -6,7 +6,7 @@
 mod activity;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use az::{Az, WrappingAs};
 use epochwall_flow_cache_program::layout::{BUCKET_SIZE, SLOT_COUNT, Slot, stamp};
@@ -17,6 +17,7 @@ use super::entry::{ANSWERED, ESTABLISHED, HAS_NIC};
 use super::store::{ConnectionStore, HEADER_INDEX};
 use crate::flow::{FlowKey, reverse_direction};
 use crate::flow_cache::FlowCache;
+use crate::mask::iter_bits;
 
 /// In milliseconds, like the other times here.
 const MAX_IDLE_TIME: u64 = 10_000;
@@ -66,6 +67,11 @@ pub(crate) fn convert_key(key: &Key, nic_tag: u32) -> FlowKey {
     FlowKey { local: [local_low, local_high], remote: [remote_low, remote_high], transport }.with_nic_tag(nic_tag)
 }
 
+/// Returns the index of each bit in `words`.
+fn iter_slots(words: impl Iterator<Item = u64>) -> impl Iterator<Item = usize> {
+    words.enumerate().flat_map(|(word_index, word)| iter_bits(word).map(move |bit| word_index * 64 + bit))
+}
+
 impl CachedPort {
     fn set_time(&mut self, now: u64) {
         self.clock_readings = (now, now.wrapping_as::<u32>().wrapping_add(self.cache.measure_clock_offset()));
@@ -90,6 +96,15 @@ impl CachedPort {
         (self.entry_indexes[slot_index], self.slot_numbers[entry_index as usize]) =
             (entry_index, slot_index.az::<u32>() + 1);
         self.used_count += 1;
+        let word = &self.cache.get_memory().used_words[slot_index / 64];
+        word.store(word.load(Relaxed) | 1 << (slot_index % 64), Release);
+    }
+
+    fn clear_slot(&self, slot_index: usize) {
+        let memory = self.cache.get_memory();
+        memory.slots[slot_index].stamp.store(0, Release);
+        let word = &memory.used_words[slot_index / 64];
+        word.store(word.load(Relaxed) & !(1 << (slot_index % 64)), Release);
     }
 
     /// Frees every slot. No run of the program may use one.
@@ -101,9 +116,8 @@ impl CachedPort {
             generation = 1;
         }
         memory.control.generation.store(generation, SeqCst);
-        memory.control.first_used_generation.store(generation, Relaxed);
         memory.ring.tail.0.store(memory.ring.head.0.load(Relaxed), Release);
-        memory.dirty_words.iter().for_each(|word| word.store(0, Relaxed));
+        memory.dirty_words.iter().chain(&memory.used_words).for_each(|word| word.store(0, Relaxed));
         (self.entry_indexes, self.slot_numbers, self.changed_slots) = Default::default();
         (self.used_count, self.review_cursor) = (0, None);
     }
@@ -156,11 +170,8 @@ impl ConnectionStore {
         port.set_time(now);
         memory.control.max_idle_time.store(self.get_max_idle_time().az(), Relaxed);
         if epoch != 0 && memory.control.epoch.load(Relaxed) == epoch {
-            let first_stamp = memory.control.first_used_generation.load(Relaxed) << stamp::GENERATION_SHIFT;
-            for (slot_index, slot) in memory.slots.iter().enumerate() {
-                if slot.stamp.load(Acquire) < first_stamp {
-                    continue;
-                }
+            for slot_index in iter_slots(memory.used_words.iter().map(|word| word.load(Relaxed))) {
+                let slot = &memory.slots[slot_index];
                 let key = convert_key(&slot.get_key(), nic_tag);
                 let is_unlinked =
                     |&index: &u32| port.slot_numbers.get(index as usize).is_none_or(|&number| number == 0);
@@ -173,7 +184,7 @@ impl ConnectionStore {
                             self.get_mut(entry_index).next_sequence = first_reply_time;
                         }
                     }
-                    None => slot.stamp.store(0, SeqCst),
+                    None => port.clear_slot(slot_index),
                 }
             }
             cache.wait_for_programs();
@@ -265,8 +276,8 @@ impl ConnectionStore {
         self.cached_ports[link.position].cache.wait_for_programs();
         self.replay_records(link.position);
         self.collect_slot(link);
-        self.get_slot(link).stamp.store(0, Release);
         let port = &mut self.cached_ports[link.position];
+        port.clear_slot(link.slot_index);
         (port.entry_indexes[link.slot_index], port.slot_numbers[link.entry_index as usize]) = (HEADER_INDEX, 0);
         port.used_count -= 1;
     }
@@ -362,8 +373,10 @@ impl ConnectionStore {
         let review_interval = self.get_max_idle_time() / REVIEWS_PER_IDLE_TIME;
         let port = &mut self.cached_ports[position];
         let start = port.review_cursor.or((now >= port.next_review_time).then_some(0))?;
-        let end = if port.used_count == 0 { 0 } else { SLOT_COUNT };
-        let link = (start..end).find_map(|slot_index| port.get_link(position, slot_index));
+        let first_slot = start / 64 * 64;
+        let words = port.cache.get_memory().used_words[start / 64..].iter().zip((first_slot..).step_by(64));
+        let words = words.map(|(word, slot_index)| word.load(Relaxed) & u64::MAX << start.saturating_sub(slot_index));
+        let link = iter_slots(words).find_map(|offset| port.get_link(position, first_slot + offset));
         (port.review_cursor, port.next_review_time) = (link.map(|link| link.slot_index + 1), now + review_interval);
         link
     }
