@@ -23,6 +23,8 @@ from pathlib import Path
 
 from testbed.classbench import convert_to_box, format_indexed_rule_set, load_rules
 from testbed.cluster import API_PORT, STORE_IP, Cluster, Host, add_binary_option, create_rule
+from testbed.descriptor_store import DescriptorStore
+from testbed.filters import translate_rules
 from testbed.loaded_hosts import FLOOD_PORT, FLOW_COUNT, QUEUE_COUNT, TCP_PORTS, LoadedHost, LoadGenerator, Writer
 from testbed.namespaces import check_condition, open_testbed, wait_until
 from testbed.traffic import RepeatingTask
@@ -60,12 +62,12 @@ def call_agent(host: Host, method: str, path: str, body: object = None) -> float
     return response_time
 
 
-def restart_agent(host: Host) -> None:
+def restart_agent(store: DescriptorStore) -> None:
     """The next agent starts 1 s after the kill, or once the first has exited."""
     start = time.monotonic()
-    host.kill_agent()
+    store.host.kill_agent()
     time.sleep(max(0.0, start + 1 - time.monotonic()))
-    host.start_agent()
+    store.start_agent()
 
 
 class Benchmark:
@@ -73,11 +75,14 @@ class Benchmark:
         self.cluster, self.duration_s, self.change_numbers = cluster, duration_s, count()
         self.generator = LoadGenerator(cluster.testbed.directory, VM_COUNT)
         self.many_rules = load_rules(cluster.binary, rule_file, RULE_COUNT - len(RULES), cluster.testbed.directory)
-        self.hosts = dict[str, LoadedHost]()
+        self.hosts, self.stores = dict[str, LoadedHost](), dict[str, DescriptorStore]()
         self.migration_target = cluster.add_host()
 
     def get_host(self, label: str) -> LoadedHost:
-        """A label is `bridge`, `nftables`, `off` or `cache`, and with `-20k` the host has 20,000 rules."""
+        """A label is `bridge`, `nftables`, `off`, `cache`, or `redirect` for the cache's path without any filter.
+
+        With `-20k` the host has 20,000 rules, which nftables has in interval sets. `list-20k` is nftables without sets.
+        """
         if label in self.hosts:
             return self.hosts[label]
         kind, has_many_rules = label.removesuffix("-20k"), label.endswith("-20k")
@@ -85,12 +90,20 @@ class Benchmark:
         if kind in ("off", "cache"):
             settings = [f"EPOCHWALL_FLOW_CACHE={'off' if kind == 'off' else 'auto'}", "EPOCHWALL_WORKERS=2"]
             agent = self.cluster.add_host("env", *settings, f"EPOCHWALL_WORKER_CPUS={CPUS[-1]},{CPUS[-2]}")
+            self.stores[label] = DescriptorStore(agent)
+            agent.kill_agent()
+            self.stores[label].start_agent()
+            wait_until(lambda: self.stores[label].host.try_local_command("port", "list").returncode == 0, "it restarts")
             self.cluster.call_api("PUT", f"policies/{label}", {"rules": RULES + self.many_rules * has_many_rules})
+        elif kind == "list":
+            rule_set = translate_rules([*self.many_rules, TCP_RULE])
         elif has_many_rules:
             rule_set = format_indexed_rule_set([convert_to_box(rule) for rule in [*self.many_rules, TCP_RULE]])
         host = self.hosts[label] = LoadedHost(self.cluster, label, agent, rule_set)
         stacks = (
-            [True] if label == "nftables-20k" else [False] * VM_COUNT + [True] * (1 if has_many_rules else VM_COUNT)
+            [True]
+            if has_many_rules and not agent
+            else [False] * VM_COUNT + [True] * (1 if has_many_rules else VM_COUNT)
         )
         for has_stack in stacks:
             host.add_vm(has_stack, label)
@@ -194,7 +207,7 @@ class Benchmark:
         with ExitStack() as cleanup, ThreadPoolExecutor() as executor:
             self.start_paced_flood(host, cleanup)
             start = last_delivery = time.monotonic()
-            executor.submit(restart_agent, agent)
+            executor.submit(restart_agent, self.stores[host.label])
             longest_gap_s, frame_count = 0.0, 0
             while (now := time.monotonic()) < start + 4 or now > last_delivery + 0.1:
                 check_condition(now < start + 30, "the flows have not returned")
@@ -209,7 +222,7 @@ class Benchmark:
         labels, agents = ["bridge", "nftables", "off", "cache"], ["off", "cache"]
         queues = [(CPUS[queue], [(0, queue, range(1024 * queue, 1024 * queue + 1024))]) for queue in range(QUEUE_COUNT)]
         return {
-            "1-queue": (partial(self.measure_flood, queues[:1]), labels),
+            "1-queue": (partial(self.measure_flood, queues[:1]), [*labels, "redirect"]),
             "4-queues": (partial(self.measure_flood, queues), labels),
             "32768-flows": (partial(self.measure_flood, [(CPUS[0], [(1, 0, range(FLOW_COUNT))])]), labels),
             "host": (self.measure_host, ["bridge", "nftables", "off-20k", "cache-20k"]),
@@ -217,10 +230,13 @@ class Benchmark:
             "8-streams": (partial(self.measure_tcp, "stream", [0] * 8), labels),
             "20-streams": (partial(self.measure_tcp, "stream", list(range(VM_COUNT))), labels),
             "request": (partial(self.measure_tcp, "request", [0]), labels),
-            "connections": (partial(self.measure_tcp, "connect", [0] * 16), [*labels, "nftables-20k", "cache-20k"]),
+            "connections": (
+                partial(self.measure_tcp, "connect", [0] * 16),
+                [*labels, "nftables-20k", "list-20k", "cache-20k"],
+            ),
             "change": (self.measure_change, agents),
             "migration": (self.measure_migration, agents),
-            "crash": (self.measure_crash, ["cache-20k"]),
+            "crash": (self.measure_crash, ["cache", "cache-20k"]),
         }
 
 

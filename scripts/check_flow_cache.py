@@ -7,6 +7,7 @@ No frame may pass after its acknowledgement or fence. Needs root, and Linux 6.6 
 import argparse
 import os
 import signal
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from functools import partial
 from itertools import count, pairwise
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
+from testbed.descriptor_store import DescriptorStore
 from testbed.filters import CLIENT_ADDRESSES, VM_ADDRESSES, VM_ID, VM_MAC
 from testbed.frame_record import ACK, FIN, PEER_INDEX, SYN, RecordedNetwork, build_packet, read_port
 from testbed.namespaces import Argument, check_condition, open_testbed, wait_until
@@ -34,6 +36,12 @@ TIMEOUTS = [
 ]
 NEEDS_CHECKSUM, UDP_FRAGMENTS, UDP_SEGMENTS = 1, 3, 5
 UNUSED_PORTS = count(5001)
+# `bpf(BPF_PROG_DETACH)` for the first program of BPF_TCX_INGRESS. Debian's `bpftool` is too old for that.
+DETACHING_SCRIPT = """
+import ctypes, socket, struct
+attributes = struct.pack("4I", socket.if_nametoindex("tap0"), 0, 46, 8)
+assert ctypes.CDLL(None).syscall(321, 9, attributes, len(attributes)) == 0
+"""
 
 
 def drop_capabilities(*names: str) -> list[Argument]:
@@ -67,6 +75,9 @@ class FlowCacheCheck:
 
     def restart_agent(self, *launcher: Argument) -> None:
         self.host.namespace.start_process(self.host.id, *launcher, *self.host.agent_command)
+        self.wait_for_gate()
+
+    def wait_for_gate(self) -> None:
         wait_until(lambda: self.host.try_local_command("local", "wait", VM_ID).returncode == 0, "the gate is open")
 
     def get_process_id(self, host: Host | None = None) -> int:
@@ -203,6 +214,40 @@ class FlowCacheCheck:
             check_condition(expected in status["reason"] if expected else status["is_used"], f"unexpected: {status}")
             self.host.kill_agent(signal.SIGTERM)
             self.restart_agent()
+
+    def check_successor_with_the_capabilities_of_the_package(self) -> None:
+        """It continues the cache through the descriptor that systemd keeps."""
+        store, launcher = (
+            DescriptorStore(self.host),
+            ["setpriv", "--bounding-set=-all,+net_raw,+net_admin,+bpf,+perfmon"],
+        )
+        self.host.kill_agent(signal.SIGTERM)
+        store.start_agent(*launcher)
+        self.wait_for_gate()
+        with self.network.send_continuously([STEADY_PORT, REVOKED_PORT]):
+            for _ in range(2):
+                self.wait_for_hits()
+                self.network.wait_for_both_directions(STEADY_PORT)
+                names = {name for name in store.stored if name != VM_ID}
+                self.host.kill_agent()
+                store.start_agent(*launcher)
+                self.wait_for_gate()
+                self.wait_for_hits()
+                check_condition(len(names) == 1 and names < set(store.stored), f"{names} became {set(store.stored)}")
+                self.require_revocation(self.revoke_rule, "a revocation in an inherited cache", 0.2)
+                self.restore_rule()
+        self.host.kill_agent(signal.SIGTERM)
+        self.restart_agent()
+
+    def check_detached_program(self) -> None:
+        wait_until(lambda: read_port(self.host)["flow_cache"]["is_used"], "the port has a cache")
+        self.host.namespace.run_command(sys.executable, "-c", DETACHING_SCRIPT)
+        disconnections = read_port(self.host)["disconnections"]
+        check_condition("was detached" in str(disconnections), f"`port list` shows {disconnections}")
+        with self.network.send_continuously([STEADY_PORT]):
+            self.host.run_local_command("port", "attach", VM_ID, "--tap", "tap0", "--uplink", "uplink")
+            self.network.wait_for_both_directions(STEADY_PORT)
+            self.wait_for_hits()
 
     def check_stopped_agent(self) -> None:
         with self.network.send_continuously([REVOKED_PORT]):

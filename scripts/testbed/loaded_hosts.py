@@ -106,12 +106,20 @@ class LoadedHost:
             guest.run_ip(f"link set eth0 address {get_mac(index)}", f"address add {get_address(index)}/24 dev eth0")
         else:
             self.queues[index] = [open_tap_queue(self.namespace, tap) for _ in range(1 if index else QUEUE_COUNT)]
-        if self.agent is None:
+        if self.agent is None and self.label != "redirect":
             return self.namespace.run_ip(f"link set {tap} up master bridge")
         self.namespace.run_ip(
             f"link add {uplink} up type veth peer name {uplink}b",
             f"link set {uplink}b up master bridge",
         )
+        if self.agent is None:
+            for source, destination in ((tap, uplink), (uplink, tap)):
+                self.namespace.run_command("tc", "qdisc", "add", "dev", source, "clsact")
+                self.namespace.run_command(
+                    *("tc", "filter", "add", "dev", source, "ingress", "u32", "match", "u32", "0", "0"),
+                    *("action", "mirred", "egress", "redirect", "dev", destination),
+                )
+            return self.namespace.run_ip(f"link set {tap} up")
         specification = {"tenant": self.label, "policies": [policy], "mac": get_mac(index)}
         self.cluster.call_api("PUT", f"vms/{vm_id}", {**specification, "addresses": [get_address(index)]})
         self.cluster.call_api("POST", f"vms/{vm_id}/place", {"host": self.agent.id})
