@@ -5,10 +5,12 @@ Trigger: a host with PORT_COUNT kernel ports; SIGTERM and a start of its agent, 
 Expected: traffic stops for about 100 ms (J4). The limit of this script is MAX_OUTAGE_S.
 Got: every VM of the host has no traffic for about 40 ms per port.
 --control: the host has one port.
+--last-port: the measured port is attached after all others.
 """
 
 import itertools
 import socket
+import sys
 import threading
 import time
 
@@ -37,6 +39,8 @@ from packets_driver import (
 VM_COUNT, NIC_COUNT = 20, 16
 PORT_COUNT = VM_COUNT * NIC_COUNT
 MAX_OUTAGE_S = 1
+# Ports are attached in the order of their VMs' ids.
+GUEST = "web" if "--last-port" in sys.argv else "guest"
 
 
 def attach_ports(cluster):
@@ -64,12 +68,12 @@ def check():
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell(f"ip neighbor add {GUEST_ADDRESS} lladdr {GUEST_MAC} dev eth0", "peer")
         create_guest(
-            cluster, "guest", "host-0", [build_rule("echo", 7, protocol="udp")], GUEST_MAC, [f"{GUEST_ADDRESS}/24"]
+            cluster, GUEST, "host-0", [build_rule("echo", 7, protocol="udp")], GUEST_MAC, [f"{GUEST_ADDRESS}/24"]
         )
         if not IS_CONTROL:
             attach_ports(cluster)
         receiver, sender = (
-            create_socket("guest", socket.SOCK_DGRAM, timeout_s=None),
+            create_socket(GUEST, socket.SOCK_DGRAM, timeout_s=None),
             create_socket("peer", socket.SOCK_DGRAM),
         )
         receiver.bind(("", 7))
@@ -87,7 +91,7 @@ def check():
             threading.Thread(target=function, daemon=True).start()
         require(wait_until(lambda: arrival_times), "the guest receives nothing before the restart")
         restart_agent(cluster, "host-0")
-        wait_for_gate(cluster, "host-0", "guest", 90)
+        wait_for_gate(cluster, "host-0", GUEST, 90)
         ready_time = time.monotonic()
         require(
             wait_until(lambda: arrival_times[-1] > ready_time + 0.5), "the guest receives nothing after the restart"
