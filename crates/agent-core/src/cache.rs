@@ -25,6 +25,7 @@ pub use self::records::RecordedIndex;
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
 use super::builds::{Scheduler, Task};
+use super::lookup_map::LookupMap;
 
 /// Beyond this many edits that lack their base, the body is fetched again instead.
 const BUFFERED_EDIT_LIMIT: usize = 1024;
@@ -96,7 +97,7 @@ struct CachedDependency<I> {
 #[derive(Clone, Debug)]
 pub(super) struct DependencyCache<I> {
     history: HistoryId,
-    entries: BTreeMap<DependencyId, CachedDependency<I>>,
+    entries: LookupMap<DependencyId, CachedDependency<I>>,
     /// By id and key.
     prepared: BTreeMap<(DependencyId, Revision), PreparedBody<I>>,
     /// The fetches in flight, each with the version that a prepared body has been announced as.
@@ -121,7 +122,7 @@ impl<I> Default for DependencyCache<I> {
     fn default() -> Self {
         Self {
             history: 0,
-            entries: BTreeMap::new(),
+            entries: LookupMap::default(),
             prepared: BTreeMap::new(),
             fetches: Vec::new(),
             builds: BTreeMap::new(),
@@ -177,7 +178,12 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Returns whether every announced version is indexed.
     pub fn are_all_current(&self) -> bool {
-        self.entries.values().all(CachedDependency::is_current)
+        self.entries.are_all(CachedDependency::is_current)
+    }
+
+    /// An entry is removed with the last view that has its dependency.
+    pub fn has_entry(&self, id: &DependencyId) -> bool {
+        self.entries.get(id).is_some()
     }
 
     pub fn is_contended(&self, id: &DependencyId) -> bool {

@@ -9,6 +9,7 @@ use epochwall_protocol::messages::{FleetPolicies, VmView};
 use serde::{Deserialize, Serialize};
 
 use super::Tiers;
+use super::lookup_map::LookupMap;
 
 /// What a VM's dependencies follow from, besides its view.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,7 +19,7 @@ pub(super) struct DependencyGraph {
     references: BTreeMap<Id, Vec<Reference>>,
     /// The inverse of `references`.
     #[serde(skip)]
-    referrers: BTreeMap<Reference, BTreeSet<Id>>,
+    referrers: LookupMap<Reference, BTreeSet<Id>>,
     /// The VMs that each policy applies to, by tenant. No map or set is empty.
     #[serde(skip)]
     users: BTreeMap<Id, BTreeMap<Id, BTreeSet<Id>>>,

@@ -1,6 +1,6 @@
 //! Knows the keys of the bodies that the [dependency cache](super::cache) asks for, and passes it the answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{Body, BodyKey};
@@ -11,6 +11,7 @@ use super::RuleIndex;
 use super::body_requests::BodyRequests;
 use super::cache::DependencyCache;
 use super::deltas::{DeltaBase, MIN_DELTA_BASE_ITEMS};
+use super::lookup_map::LookupMap;
 
 #[derive(Clone, Debug)]
 struct Preparation {
@@ -23,16 +24,16 @@ struct Preparation {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fetches {
     /// The key of each dependency's announced version.
-    keys: BTreeMap<DependencyId, BodyKey>,
+    keys: LookupMap<DependencyId, BodyKey>,
     /// The key of the last version whose content the host had when a later one was announced without an edit.
-    base_keys: BTreeMap<DependencyId, BodyKey>,
+    base_keys: LookupMap<DependencyId, BodyKey>,
     preparations: Vec<Preparation>,
     pub requests: BodyRequests,
 }
 
 impl Fetches {
     pub fn list_keys(&self) -> impl Iterator<Item = &BodyKey> {
-        self.keys.values()
+        self.keys.iter().map(|(_, key)| key)
     }
 
     pub fn list_prepared_keys(&self) -> impl Iterator<Item = (Revision, BodyKey)> {

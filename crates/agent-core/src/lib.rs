@@ -17,6 +17,7 @@ mod gates;
 mod grants;
 mod hosted_vms;
 mod inventory;
+mod lookup_map;
 mod predecessors;
 mod relay_ranking;
 mod report;

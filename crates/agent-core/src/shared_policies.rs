@@ -16,6 +16,7 @@ use epochwall_protocol::content::DependencyId;
 use super::RuleIndex;
 use super::cache::{DependencyCache, Index, RecordedIndex};
 use super::dependency_graph::{DependencyGraph, PolicyKey};
+use super::lookup_map::LookupMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct PolicyHandle(usize);
@@ -101,7 +102,8 @@ pub(super) struct SharedPolicies<I> {
     /// By handle. The last is occupied.
     slots: Vec<Option<SharedPolicy<I>>>,
     free_handles: BTreeSet<PolicyHandle>,
-    current_handles: BTreeMap<PolicyKey, PolicyHandle>,
+    /// For each policy, sorted by [`PolicyKey::tenant`]. No list is empty.
+    current_handles: LookupMap<Id, Vec<(Option<Id>, PolicyHandle)>>,
     retired_handles: BTreeSet<PolicyHandle>,
     /// The union of the sets of each list of complete policies that a gate was built from since any of those changed.
     gate_sets: BTreeMap<Vec<PolicyHandle>, GateSets>,
@@ -135,7 +137,20 @@ impl<I: RuleIndex> SharedPolicies<I> {
     }
 
     pub fn is_current(&self, key: &PolicyKey) -> bool {
-        self.current_handles.contains_key(key)
+        self.find_current(key).is_some()
+    }
+
+    fn find_current(&self, key: &PolicyKey) -> Option<PolicyHandle> {
+        let handles = self.current_handles.get(&key.policy)?;
+        Some(handles[handles.binary_search_by_key(&&key.tenant, |(tenant, _)| tenant).ok()?].1)
+    }
+
+    fn remove_current(&mut self, key: &PolicyKey) {
+        let handles = self.current_handles.get_mut(&key.policy).expect("a current policy is listed");
+        handles.retain(|(tenant, _)| *tenant != key.tenant);
+        if handles.is_empty() {
+            self.current_handles.remove(&key.policy);
+        }
     }
 
     /// Returns the current object of `key`. If that is new, the caller must give it a user.
@@ -145,7 +160,7 @@ impl<I: RuleIndex> SharedPolicies<I> {
         graph: &DependencyGraph,
         cache: &DependencyCache<I>,
     ) -> PolicyHandle {
-        if let Some(&handle) = self.current_handles.get(&key) {
+        if let Some(handle) = self.find_current(&key) {
             return handle;
         }
         let describe_dependency = |id| {
@@ -161,7 +176,8 @@ impl<I: RuleIndex> SharedPolicies<I> {
             users: Arc::default(),
             use_counts: Vec::new(),
         });
-        self.current_handles.insert(key, handle);
+        let handles = self.current_handles.entry(key.policy).or_insert_with(|| Vec::with_capacity(1));
+        handles.insert(handles.partition_point(|(tenant, _)| *tenant < key.tenant), (key.tenant, handle));
         handle
     }
 
@@ -173,7 +189,7 @@ impl<I: RuleIndex> SharedPolicies<I> {
         self.get_mut(handle).remove_uses(vm, 1);
         let Some(policy) = self.slots[handle.0].take_if(|policy| policy.users.is_empty()) else { return };
         if !self.retired_handles.remove(&handle) {
-            self.current_handles.remove(&policy.key);
+            self.remove_current(&policy.key);
         }
         if policy.has_sets() {
             self.forget_gate_sets(handle);
@@ -186,15 +202,12 @@ impl<I: RuleIndex> SharedPolicies<I> {
 
     /// Returns the current objects that have `dependency`.
     pub fn list_current(&self, dependency: &DependencyId, graph: &DependencyGraph) -> Vec<PolicyHandle> {
-        let tenant = if let DependencyId::Group { tenant, .. } = dependency { Some(tenant) } else { None };
-        let mut handles = Vec::new();
-        for policy in graph.list_using_policies(dependency) {
-            let first_key = PolicyKey { policy: policy.clone(), tenant: tenant.cloned() };
-            let has_dependency = |key: &PolicyKey| key.policy == *policy && (tenant.is_none() || *key == first_key);
-            let entries = self.current_handles.range(&first_key..).take_while(|(key, _)| has_dependency(key));
-            handles.extend(entries.map(|(_, &handle)| handle));
+        let policies = graph.list_using_policies(dependency);
+        if let DependencyId::Group { tenant, .. } = dependency {
+            let create_key = |policy: &Id| PolicyKey { policy: policy.clone(), tenant: Some(tenant.clone()) };
+            return policies.filter_map(|policy| self.find_current(&create_key(policy))).collect();
         }
-        handles
+        policies.filter_map(|policy| self.current_handles.get(policy)).flatten().map(|&(_, handle)| handle).collect()
     }
 
     pub fn list_retired(&self) -> impl Iterator<Item = PolicyHandle> {
@@ -203,8 +216,7 @@ impl<I: RuleIndex> SharedPolicies<I> {
 
     /// The users of the current object `handle` need new rule versions afterwards.
     pub fn retire_policy(&mut self, handle: PolicyHandle) {
-        let key = self[handle].key.clone();
-        self.current_handles.remove(&key);
+        self.remove_current(&self[handle].key.clone());
         self.retired_handles.insert(handle);
     }
 

@@ -166,7 +166,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Returns whether the version is indexed, or `None` if it was already announced or no VM uses it.
     fn announce_dependency(&mut self, Announcement { body, source, revocations }: &Announcement) -> Option<bool> {
         let (id, version) = (&body.id, body.revision);
-        if !self.vms.graph.is_used(id) {
+        if !self.cache.has_entry(id) && !self.vms.graph.is_used(id) {
             return None;
         }
         if !matches!(source, ContentSource::Edit(_)) {

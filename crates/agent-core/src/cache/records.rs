@@ -35,7 +35,7 @@ impl<I: RuleIndex> DependencyCache<I> {
 
     /// Gates keep their records until the next change.
     pub fn expire_records(&mut self, revision: Revision) {
-        self.entries.values_mut().for_each(|entry| entry.record.record.expire_through(revision.0));
+        self.entries.update_values(|entry| entry.record.record.expire_through(revision.0));
     }
 }
 
