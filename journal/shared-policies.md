@@ -30,8 +30,29 @@ Only the last was built.
 
 The datapath still stores one pointer into each affected gate, twice. Removing that would put a second lookup on every batch of packets.
 
+## Result
+
+Builds without LTO on a busy shared machine, one run each unless stated.
+
+| Case | Before | After |
+|---|---|---|
+| Restart with 2,500 sets on 8 of 1,508 VMs (`restart_time_grows_with_sets_times_vms`) | 6.2 s | 0.96 s |
+| The same with the sets on all VMs (`--shared`) | 28.7 s | 0.92 s |
+| Restart with 2,000 policies of 200 tenants, against one tenant | A known issue | 1.14 against 1.15 s. This is the gain of the [order of owners](bugs/bug-many-owners-prolong-agent-restart.md) |
+| Another tenant's slowest edit beside 1,100 staged VMs and 430 edits a second | Seconds; a known issue | 0.04 s |
+
+A patch of the block list in a swarm of 4,000 hosts, in µs of its threads for each update, with the relay and without the idle cost:
+
+| Variant | µs |
+|---|---|
+| Shared policies | 20 to 22, in three runs |
+| Also hash maps for the four lookups by id, and no search of the graph for a cached dependency | 15 and 16 |
+| The swarm merges the edits, so that the host gets an empty effect | 7 |
+
+The rest is cache misses, with no function above 3%. At 100,000 hosts and five patches a second the difference is still four cores, so the swarm keeps merging.
+
 ## What went wrong
 
 - The cache of bound sets was first cleared whenever any object was freed. The last VM of a turn frees the old object, so the next VM bound the sets again. A test found it.
-- Reusing an object that only a lagging VM's old version had kept would give a new VM stale references, because the host stops following a policy that no view has. Such an object is retired.
+- An object that only a lagging VM's old version has goes stale, because the host stops following a policy that no view has. A rule that retired it at once survived its mutation, and was removed: the policy's next announcement finds only lagging users, and retires it.
 - The tests of the turns used VMs with equal policies, which now cost nothing, so they stopped testing the turns. Each of their VMs now has a policy of its own.

@@ -218,13 +218,6 @@ impl<I: RuleIndex> HostedVms<I> {
         self.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, previous_revision);
     }
 
-    /// Returns the dependencies that no view has any more. An older rule version may, and the host misses their next edits.
-    pub fn take_unused(&mut self, previous_revision: Revision) -> BTreeSet<DependencyId> {
-        let ids = self.graph.take_unused();
-        ids.iter().for_each(|id| self.retire_dependency(id, previous_revision));
-        ids
-    }
-
     fn mark_pending(&mut self, id: &Id) {
         if self.pending_ids.insert(id.clone()) {
             self.unsettled_ids.insert(id.clone());

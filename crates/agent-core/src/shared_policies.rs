@@ -3,6 +3,8 @@
 //!
 //! A *current* object has the announced versions, and follows their edits in place. A *retired* one keeps its versions for
 //! the gates that lag, and is freed with its last user.
+//!
+//! A current object that only old versions have can miss edits. Its policy is announced before any view has it again, which retires it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops;

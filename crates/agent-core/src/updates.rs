@@ -136,7 +136,7 @@ impl<I: RuleIndex> Agent<I> {
 
     fn update_dependencies(&mut self, changes: &RuleChanges, previous_revision: Revision) {
         self.vms.update_graph(changes, previous_revision);
-        let unused_ids = self.vms.take_unused(previous_revision);
+        let unused_ids = self.vms.graph.take_unused();
         self.remove_dependencies(&unused_ids);
     }
 

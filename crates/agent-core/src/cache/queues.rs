@@ -8,6 +8,7 @@ use epochwall_protocol::content::DependencyId;
 
 use super::{CachedDependency, DependencyCache};
 use crate::builds::{QueueKey, SlotLimits, Task};
+use crate::lookup_map::LookupMap;
 use crate::{BuildPriority, RuleIndex};
 
 /// The scheduler chooses among this many entries of one priority and size class. Their owners have equal shares, and each
@@ -133,7 +134,7 @@ impl TaskQueue {
     pub(super) fn list_candidates<I: RuleIndex>(
         &mut self,
         kind: TaskKind,
-        entries: &BTreeMap<DependencyId, CachedDependency<I>>,
+        entries: &LookupMap<DependencyId, CachedDependency<I>>,
         running: &[&Task],
         get_priority: impl Fn(&DependencyId) -> BuildPriority,
         is_blocked: impl Fn(&Task, &CachedDependency<I>) -> bool,

@@ -233,6 +233,28 @@ fn report_excludes_exactly_the_changes_of_a_vm_that_lacks_an_index() {
 }
 
 #[test]
+fn lagging_gate_advances_to_a_superseded_version_once_that_is_indexed() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.announce_version(POLICY, ContentSource::Body);
+    fixture.answer_fetch(Revision(11), &[2]);
+    fixture.announce_version(POLICY, ContentSource::Body);
+    fixture.finish_build(&[2]);
+    assert_eq!(fixture.get_gate("vm"), Some((Revision(11), vec![2])));
+    assert_eq!(fixture.get_report().lagging, [Revision(12)..=Revision(12)]);
+}
+
+#[test]
+fn report_lists_a_settled_vm_while_the_host_has_no_lease() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.reports.clear();
+    fixture.now += 2 * LEASE;
+    fixture.run_timer();
+    assert_eq!(Vec::from_iter(fixture.reports[0].2.statuses.iter().map(|status| status.is_open)), [false]);
+    fixture.run_for(5_000);
+    assert!(fixture.agent.has_lease(fixture.now) && fixture.get_report().statuses.is_empty());
+}
+
+#[test]
 fn report_joins_many_lagging_ranges_without_dropping_a_change() {
     let mut fixture = AgentFixture::open_gate();
     let mut revisions = Vec::new();
