@@ -47,3 +47,32 @@ Watching the parent of the certificates' directory too would notice a swap of th
 ## Result
 
 `agent_exceeds_its_call_budget` counts under `strace`, in CI: 202 updates took 205 `epoll_wait`, 205 `recvfrom`, 203 `sendto` and 29 other calls. An idle agent has two threads, and makes 9 calls a second, all for its lease and its pings.
+
+The rest was measured without LTO on a busy shared machine, against `d521ea76`, whose agents use about 6% less CPU time than those of 0.3. Two clusters of 150 hosts ran the storm at once on the same four cores,
+at about eight updates a second for each host. Figures are for one agent.
+
+| | Before | After, with [shared policies](shared-policies.md) | Ratio |
+|---|---|---|---|
+| CPU time in the storm, µs/s | 2,582 | 1,576 | 0.61 |
+| Of it, on other threads than the main one | 445 | 198 | |
+| CPU time while idle, µs/s | 650 | 169 | 0.26 |
+| Time slices of the main thread a second: storm; idle | 27.9; 11.6 | 9.6; 1.8 | |
+
+With 750 hosts on eight cores, one run each and without shared policies, the storm took 2,146 and 1,251 µs/s (0.58). The mean of threads fell from 7.3 to 2.5 after the start, from 7.3 to 2.75 at the load's peak, and from 5.4 to 3.0 in the storm.
+
+**The goal of 0.4 for an update is missed.** An update costs about 160 µs here, and the roofline, a bare exchange over a socket, is 41 to 45. The profile has about 1,600 functions, and none above 3%: the kernel takes 16%, libc 13%,
+tokio 9%, TLS and framing 11%, the position's thread 6%. A getter of three instructions costs as much as a decryption, so the cost is that of fetching cold code.
+
+| Attempt | Result | Decision |
+|---|---|---|
+| The heap in huge pages (`glibc.malloc.hugetlb=1` with `top_pad`) | 1,460 → 1,417 µs/s, and 5.3 → 14.4 MiB | Not kept |
+| `O_DIRECT` with `O_DSYNC` for the position, in a test program with 3,000 writers | 81 and 91 µs for a write, against 81 and 86 with `fdatasync` | Not kept |
+| The same without the flush | 57 and 59 µs | Not kept: it would weaken the proof |
+| Fewer synchronizations, on the guess that 3,000 a second delay a store node's log on the same disk | The log's `fdatasync` took 0.52 and 0.56 ms beside them, and 0.70 and 0.73 without | The guess was wrong, at least on this noisy disk |
+
+What remains is the layout of the code. [Huge pages for it, and ordering its functions](agent-update-cost.md#code-layout), once gave 20% and 8%, and were rejected for reasons that still hold.
+
+## Not done
+
+A restart still opens its ports one after the other. With 320 ports, the first had no traffic for 0.12 s and the last for 0.27 s (`restart_outage_grows_with_ports --last-port`); `d521ea76` had 0.29 s.
+The case's reported failure on an idle machine did not reproduce on a busy one.

@@ -1,9 +1,9 @@
 //! Merges the edits of an address set until a host needs them.
 //!
 //! An edit doubles the cost of an update, which for a fleet-wide list on 100,000 hosts is about four cores
-//! (journal/shared-policies.md). A host whose gates are all open and current confirms such an edit at once, so the centre sees the same if
-//! it gets the effect without the edit. It gets the merged edits with the next effect that changes more than content,
-//! or before a preparation of the set, for which it asks for a delta from its version.
+//! (journal/shared-policies.md). A host whose gates are all open and current confirms such an edit at once, so the centre
+//! sees the same if it gets the effect without the edit. It gets the merged edits with the next effect that changes more
+//! than content, or before a preparation of the set, for which it asks for a delta from its version.
 
 use std::sync::Arc;
 
