@@ -190,7 +190,9 @@ impl LocalCluster {
         if let RestartDisk::Old(snapshot) = disk {
             copy_directory(snapshot.0.path(), &node.data_directory)?;
         }
-        self.processes.lock().spawn(node).map(drop)
+        let mut processes = self.processes.lock();
+        processes.restarted_ids.insert(node.id.clone());
+        processes.spawn(node).map(drop)
     }
 
     /// Removes a stopped store's memory-backed files, as a reboot does.

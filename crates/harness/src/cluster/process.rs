@@ -32,6 +32,8 @@ pub(super) struct Processes {
     children: HashMap<Id, Child>,
     /// The nodes whose current process may exit by itself.
     expected_exits: HashSet<Id>,
+    /// The nodes that were restarted since the cluster was last ready.
+    pub restarted_ids: HashSet<Id>,
 }
 
 impl Processes {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use az::Az;
 use epochwall_client::Client;
+use epochwall_client::local::{AGENT_SOCKET_NAME, AgentClient};
 use epochwall_client::types::{HostFilter, HostState, WitnessSetState};
 use epochwall_transport::Role;
 
@@ -35,7 +36,7 @@ pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes)
         let clients = manifest.api.iter().map(create_client).collect::<Result<Vec<_>>>()?;
         loop {
             processes.check_running(&manifest.nodes)?;
-            match check_readiness(manifest, &clients).await {
+            match check_readiness(manifest, processes, &clients).await {
                 Err(_) if Instant::now() < deadline => tokio::time::sleep(poll_interval).await,
                 result => return result.with_context(|| format!("the cluster is not ready after {timeout:.0?}")),
             }
@@ -48,7 +49,15 @@ pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes)
     })
 }
 
-async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> {
+async fn check_readiness(manifest: &Manifest, processes: &mut Processes, clients: &[Client]) -> Result<()> {
+    // The store counts a killed agent's session as live for one more lease, so only the new process shows that it runs.
+    let is_restarted =
+        |node: &&Node| processes.restarted_ids.contains(&node.id) && processes.get_pid(&node.id).is_some();
+    for node in manifest.iter_nodes(Role::Agent).filter(is_restarted) {
+        let client = AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME));
+        client.get_status().await.with_context(|| format!("the restarted agent of {} does not answer", node.id))?;
+    }
+    processes.restarted_ids.clear();
     let cluster = clients[0].get_cluster().await?;
     ensure!(cluster.leader.is_some(), "the stores have no leader");
     for node in manifest.nodes.iter().filter(|node| matches!(node.role, Role::Store | Role::Relay)) {
