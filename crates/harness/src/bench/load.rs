@@ -14,6 +14,7 @@ use epochwall_policy::{Action, Direction, Id, Reference, Rule, RuleSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde::Serialize;
+use tokio::sync::watch;
 
 use super::BenchConfig;
 use super::packets::Packet;
@@ -66,6 +67,34 @@ struct Put {
     has_host: bool,
 }
 
+/// Lets VMs be created while later policies load. The store parses those on other threads than it applies entries on.
+struct PolicyProgress<'a> {
+    policy_indexes: HashMap<&'a Id, usize>,
+    /// This many of the workload's first policies are loaded.
+    loaded_count: watch::Sender<usize>,
+}
+
+impl<'a> PolicyProgress<'a> {
+    /// The count once the list of fleet policies is set too.
+    const COMPLETE: usize = usize::MAX;
+
+    fn new(workload: &'a Workload) -> Self {
+        let policy_indexes = workload.policies.iter().map(|policy| &policy.id).zip(0..).collect();
+        Self { policy_indexes, loaded_count: watch::Sender::new(0) }
+    }
+
+    async fn wait_for_count(&self, count: usize) {
+        drop(self.loaded_count.subscribe().wait_for(|loaded_count| *loaded_count >= count).await);
+    }
+
+    async fn wait_for_policies(&self, ids: impl Iterator<Item = &Id>) {
+        if *self.loaded_count.borrow() < Self::COMPLETE {
+            let counts = ids.map(|id| self.policy_indexes.get(id).map_or(Self::COMPLETE, |index| index + 1));
+            self.wait_for_count(counts.max().unwrap_or(0)).await;
+        }
+    }
+}
+
 pub async fn load_fleet(
     manifest: &Manifest,
     workload: &Arc<Workload>,
@@ -76,16 +105,25 @@ pub async fn load_fleet(
     let marker_id = compute_marker_id(workload);
     let (start_time, load_start_unix_time_ms) = (Instant::now(), read_unix_time_ms());
     load_address_sets(&client, workload).await.context("cannot load the address sets")?;
-    let loaded_rule_count = load_policies(&client, workload, marker_id).await.context("cannot load the policies")?;
-    load_fleet_policies(&client, workload).await.context("cannot set the fleet policies")?;
-    let policy_load_seconds = start_time.elapsed().as_secs_f64();
-    eprintln!("Placing the VMs after {policy_load_seconds:.1} s");
+    let progress = PolicyProgress::new(workload);
+    let time_policy_load = async {
+        let rule_count =
+            load_policies(&client, workload, marker_id, &progress).await.context("cannot load the policies")?;
+        load_fleet_policies(&client, workload).await.context("cannot set the fleet policies")?;
+        progress.loaded_count.send_replace(PolicyProgress::COMPLETE);
+        anyhow::Ok((rule_count, start_time.elapsed().as_secs_f64()))
+    };
     let time_vm_load = async {
-        load_vms(&client, workload, swarm).await.context("cannot load the VMs")?;
+        load_vms(&client, workload, swarm, &progress).await.context("cannot load the VMs")?;
         Ok(start_time.elapsed().as_secs_f64())
     };
     // The probes follow the load through the hosts, so that few are left when the last gate opens.
-    let (vm_load_seconds, ()) = tokio::try_join!(time_vm_load, wait_for_open_gates(manifest, workload))?;
+    let probe_gates = async {
+        progress.wait_for_count(PolicyProgress::COMPLETE).await;
+        wait_for_open_gates(manifest, workload).await
+    };
+    let ((loaded_rule_count, policy_load_seconds), vm_load_seconds, ()) =
+        tokio::try_join!(time_policy_load, time_vm_load, probe_gates)?;
     if let Some(swarm) = swarm {
         let real_hosts: HashSet<_> = manifest.nodes.iter().map(|node| &node.id).collect();
         let vm_count = workload.vms.iter().filter(|vm| !real_hosts.contains(&vm.host)).count();
@@ -150,11 +188,17 @@ async fn create_groups(client: &Client, workload: &Workload, mut existing: HashS
         }
     }
     let create_request = |policies: &[BulkPolicy]| BulkLoad { policies: policies.to_vec(), ..BulkLoad::default() };
-    send_bulk_loads(client, policies.chunks(RULES_PER_REQUEST).map(create_request).collect()).await
+    let requests = policies.chunks(RULES_PER_REQUEST).map(create_request).collect();
+    run_concurrently(requests, POLICY_CONCURRENCY, |request| send_bulk_load(client.clone(), request)).await.map(drop)
 }
 
 /// Returns the number of rules that it sent.
-async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> Result<usize> {
+async fn load_policies(
+    client: &Client,
+    workload: &Workload,
+    marker_id: Id,
+    progress: &PolicyProgress<'_>,
+) -> Result<usize> {
     let loaded_revision = match client.get_policy(MARKER_POLICY).await {
         Ok(marker) if marker.rules.get(marker_id.as_str()).is_some() => marker.version,
         Err(error) if error.get_status() != Some(404) => return Err(error.into()),
@@ -177,14 +221,27 @@ async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> R
         let request = requests.last_mut().expect("the first policy starts a request");
         request.policies.push(BulkPolicy { id: policy.id.clone(), rules: policy.rules.clone() });
     }
-    send_bulk_loads(client, requests).await?;
+    let send_request = |request: BulkLoad| {
+        let last_index = request.policies.last().map_or(0, |policy| progress.policy_indexes[&policy.id]);
+        let task = tokio::spawn(send_bulk_load(client.clone(), request));
+        async move { task.await?.map(|()| last_index + 1) }
+    };
+    let mut loaded_counts = stream::iter(requests).map(send_request).buffered(POLICY_CONCURRENCY);
+    while let Some(count) = loaded_counts.try_next().await? {
+        progress.loaded_count.send_replace(count);
+    }
     // The random priority makes the write a change, so that the marker gets a new version.
     let marker = RuleSet::from_rules(vec![Rule::new(marker_id, rand::random(), Direction::Ingress, Action::Deny)])?;
     client.put_policy(MARKER_POLICY, &marker, &WriteOptions::default()).await?;
     Ok(rule_count)
 }
 
-async fn load_vms(client: &Client, workload: &Arc<Workload>, swarm: Option<&SwarmProcess>) -> Result<()> {
+async fn load_vms(
+    client: &Client,
+    workload: &Arc<Workload>,
+    swarm: Option<&SwarmProcess>,
+    progress: &PolicyProgress<'_>,
+) -> Result<()> {
     let mut existing: HashMap<_, _> =
         client.list_all_vms(&VmFilter::default()).await?.into_iter().map(|vm| (vm.id.clone(), vm)).collect();
     let (mut puts, mut moves) = (Vec::new(), Vec::new());
@@ -208,11 +265,12 @@ async fn load_vms(client: &Client, workload: &Arc<Workload>, swarm: Option<&Swar
     let is_member = |vm: &Vm| !vm.addresses.is_empty() && vm.policies.iter().any(|policy| groups.contains(policy));
     let new_members = puts.par_iter().filter(|put| put.has_host && is_member(&workload.vms[put.vm_index]));
     let new_members: Vec<_> = new_members.map(|&put| Put { has_host: false, ..put }).collect();
-    send_vms(client, workload, &new_members, None).await?;
-    eprintln!("Created {} members of groups", new_members.len());
     // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
     puts.par_sort_by_cached_key(|put| put.has_host.then(|| rank_host(&workload.vms[put.vm_index].host)));
-    send_vms(client, workload, &puts, swarm).await?;
+    send_vms(client, workload, &new_members, None, progress).await?;
+    progress.wait_for_count(PolicyProgress::COMPLETE).await;
+    eprintln!("Placing the VMs");
+    send_vms(client, workload, &puts, swarm, progress).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
         let client = client.clone();
         async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
@@ -228,7 +286,13 @@ async fn load_vms(client: &Client, workload: &Arc<Workload>, swarm: Option<&Swar
 }
 
 /// Real hosts load their rules in parallel, and simulated ones in turn. So this waits while too many gates of `swarm` are closed.
-async fn send_vms(client: &Client, workload: &Arc<Workload>, puts: &[Put], swarm: Option<&SwarmProcess>) -> Result<()> {
+async fn send_vms(
+    client: &Client,
+    workload: &Arc<Workload>,
+    puts: &[Put],
+    swarm: Option<&SwarmProcess>,
+    progress: &PolicyProgress<'_>,
+) -> Result<()> {
     let threads = swarm.iter().flat_map(|swarm| &swarm.plan.threads);
     let simulated_hosts: HashSet<_> = threads.flat_map(|thread| &thread.hosts).map(|host| &host.id).collect();
     let has_simulated_gate = |put: &&Put| put.has_host && simulated_hosts.contains(&workload.vms[put.vm_index].host);
@@ -238,6 +302,7 @@ async fn send_vms(client: &Client, workload: &Arc<Workload>, puts: &[Put], swarm
         (index, puts, gate_count.saturating_sub(MAX_CLOSED_GATE_COUNT))
     });
     let start_request = async |(index, puts, open_gate_count): (usize, &[Put], usize)| {
+        progress.wait_for_policies(puts.iter().flat_map(|put| &workload.vms[put.vm_index].policies)).await;
         if let Some(swarm) = swarm {
             swarm.wait_for_count("open gates", open_gate_count, |thread| thread.open_gate_count, LOAD_TIMEOUT).await?;
             if index.is_multiple_of(REQUESTS_PER_PROGRESS_LINE) {
@@ -260,11 +325,6 @@ async fn send_vms(client: &Client, workload: &Arc<Workload>, puts: &[Put], swarm
 
 async fn send_bulk_load(client: Client, request: BulkLoad) -> Result<()> {
     retry_overload(|| async { client.load_bulk(&request, &WriteOptions::default()).await }).await.map(drop)
-}
-
-async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {
-    let send_request = |request| send_bulk_load(client.clone(), request);
-    run_concurrently(requests, POLICY_CONCURRENCY, send_request).await.map(drop)
 }
 
 async fn retry_overload<T, Call: Future<Output = Result<T, ClientError>>>(send: impl Fn() -> Call) -> Result<T> {
