@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex};
-use epochwall_clock::read_lease_clock;
+use epochwall_clock::read_authority_clock;
 use epochwall_policy::{Id, RuleDelta};
 use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
 use epochwall_protocol::{LinkId, Revision, Time};
@@ -179,7 +179,7 @@ impl Worker {
     }
 
     pub(crate) fn read_datagrams(&mut self) {
-        let (datagrams, now) = (self.lease_socket.receive_datagrams(), read_lease_clock());
+        let (datagrams, now) = (self.lease_socket.receive_datagrams(), read_authority_clock());
         for datagram in &datagrams {
             let Some(&index) = parse_host_number(datagram).and_then(|number| self.hosts_by_number.get(&number)) else {
                 continue;

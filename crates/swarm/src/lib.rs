@@ -1,7 +1,8 @@
 //! The process behind `bench fleet --swarm`: the real agent and relay state machines, thousands to a thread.
 //!
 //! A relay has TLS links to the store nodes, and a host renews its lease at the witnesses by UDP. The links between a host
-//! and its relays, which share a thread, and those between two hosts are in memory. There is no index, datapath or disk.
+//! and its relays, which share a thread, and those between two hosts are in memory. There is no index, datapath or disk,
+//! so no lease guards a packet, and the hosts use the relays' clock, which is four times as cheap as a lease holder's.
 
 #![forbid(unsafe_code)]
 

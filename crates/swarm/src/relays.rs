@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use az::WrappingAs;
-use epochwall_clock::read_lease_clock;
+use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{RelayToAgent, StoreToRelay};
 use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
@@ -128,10 +128,10 @@ impl Worker {
 
     /// Gives the relays rounds in turn. Returns whether they may have work left.
     pub(crate) fn run_relays(&mut self) -> bool {
-        let (end_time, mut idle_count) = (read_lease_clock() + TURN_DURATION, 0);
+        let (end_time, mut idle_count) = (read_authority_clock() + TURN_DURATION, 0);
         // A host that one relay serves may send a message to another.
         while idle_count < self.relays.len() {
-            let (index, now) = (self.next_relay_index, read_lease_clock());
+            let (index, now) = (self.next_relay_index, read_authority_clock());
             if now >= end_time {
                 return true;
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use az::SaturatingAs;
-use epochwall_clock::read_lease_clock;
+use epochwall_clock::read_authority_clock;
 use epochwall_harness::swarm::{Command, ThreadPlan, ThreadStatistics, Timelines, WideChangeTimeline};
 use epochwall_protocol::{LinkId, Revision, Time};
 use epochwall_transport::Timer;
@@ -82,18 +82,18 @@ impl Worker {
 
     pub async fn run(mut self, mut receiver: UnboundedReceiver<Event>) -> Result<Infallible> {
         let (timer, mut timer_deadline, mut events) = (Timer::new()?, None, Vec::new());
-        let (mut tick_at, mut accounted_until) = (read_lease_clock(), read_lease_clock());
+        let (mut tick_at, mut accounted_until) = (read_authority_clock(), read_authority_clock());
         loop {
             events.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(EVENT_BATCH_SIZE));
-            events.drain(..).for_each(|event| self.handle_event(event, read_lease_clock()));
-            let now = read_lease_clock();
+            events.drain(..).for_each(|event| self.handle_event(event, read_authority_clock()));
+            let now = read_authority_clock();
             if now >= tick_at && self.run_tick(now) {
-                let lag_us: u64 = (read_lease_clock() - tick_at).as_micros().saturating_as();
+                let lag_us: u64 = (read_authority_clock() - tick_at).as_micros().saturating_as();
                 self.statistics.lags_us.add_value(lag_us.next_multiple_of(LAG_RESOLUTION_US));
                 tick_at = now + TICK_INTERVAL;
             }
             let has_relay_work = self.run_relays();
-            let now = read_lease_clock();
+            let now = read_authority_clock();
             self.statistics.busy_time += now - std::mem::replace(&mut accounted_until, now);
             let relay_deadlines = self.relays.iter().filter_map(|relay| relay.relay.get_next_deadline());
             let deadline = relay_deadlines.fold(tick_at, Time::min);
@@ -108,7 +108,7 @@ impl Worker {
                 _ = timer.wait_for_expiry() => timer_deadline = None,
             }
             // A thread that wakes after its deadline has been waiting for a core, and not for work.
-            accounted_until = read_lease_clock().min(deadline);
+            accounted_until = read_authority_clock().min(deadline);
         }
     }
 
@@ -129,7 +129,7 @@ impl Worker {
                 self.timers.pop();
                 continue;
             }
-            let host_time = read_lease_clock();
+            let host_time = read_authority_clock();
             if host_time >= now + 4 * TURN_DURATION {
                 return false;
             }
