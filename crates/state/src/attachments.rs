@@ -121,26 +121,15 @@ impl Indexes {
             attachments.add_spec(policy, &vm.spec);
             attachments.grant_counts.add_grants(vm);
         }
-        if !vm.grants.is_empty() {
-            self.tenant_hosts.entry(vm.spec.tenant.clone()).or_default().add_grants(vm);
-        }
     }
 
     /// `old` and `new` have the same specification.
     pub fn replace_attached_grants(&mut self, old: &Vm, new: &Vm) {
-        let replace_grants = |counts: &mut GrantCounts| {
-            counts.add_grants(new);
-            counts.remove_grants(old);
-        };
+        debug_assert_eq!(old.spec, new.spec);
         for policy in new.spec.list_policies() {
-            replace_grants(
-                &mut self.attachments.get_mut(policy).expect("add_attachments indexed every policy").grant_counts,
-            );
-        }
-        let counts = self.tenant_hosts.entry(new.spec.tenant.clone()).or_default();
-        replace_grants(counts);
-        if counts.hosts.is_empty() {
-            self.tenant_hosts.remove(&new.spec.tenant);
+            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
+            attachments.grant_counts.add_grants(new);
+            attachments.grant_counts.remove_grants(old);
         }
     }
 
@@ -153,7 +142,15 @@ impl Indexes {
                 self.attachments.remove(policy);
             }
         }
-        if let Some(grant_counts) = self.tenant_hosts.get_mut(&vm.spec.tenant) {
+    }
+
+    pub fn update_tenant_hosts(&mut self, old: Option<&Vm>, new: &Vm) {
+        if !new.grants.is_empty() {
+            self.tenant_hosts.entry(new.spec.tenant.clone()).or_default().add_grants(new);
+        }
+        if let Some(vm) = old.filter(|old| !old.grants.is_empty())
+            && let Some(grant_counts) = self.tenant_hosts.get_mut(&vm.spec.tenant)
+        {
             grant_counts.remove_grants(vm);
             if grant_counts.hosts.is_empty() {
                 self.tenant_hosts.remove(&vm.spec.tenant);

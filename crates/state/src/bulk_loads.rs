@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::messages::VmSpec;
-use epochwall_protocol::{Epoch, HostIndex};
+use epochwall_protocol::{Epoch, HostIndex, Revision};
 
 use super::address_sets::check_address_count;
 use super::parallel::try_map_vms;
@@ -20,15 +20,21 @@ use crate::released;
 /// A [`BulkVm`] with the results of its lookups, which are most of its cost in a large fleet.
 struct CheckedVm {
     id: Id,
-    spec: VmSpec,
     old: Option<Arc<Vm>>,
-    host: Option<HostIndex>,
+    /// The record after the entry. `None` if it stays as it is.
+    new: Option<Vm>,
+    has_same_spec: bool,
+    /// A load places only the VMs that have never been placed.
+    new_host: Option<HostIndex>,
+    /// The earlier changes that the item repeats.
+    prerequisites: [Option<Revision>; 3],
 }
 
 impl CheckedVm {
-    /// A load places only the VMs that have never been placed.
-    fn get_new_host(&self) -> Option<HostIndex> {
-        self.host.filter(|_| self.old.as_ref().is_none_or(|old| old.latest_epoch == Epoch::ZERO))
+    /// An unchanged specification is that of `old`.
+    fn get_spec(&self) -> &VmSpec {
+        let old = self.old.as_deref().filter(|_| self.has_same_spec);
+        &old.or(self.new.as_ref()).expect("a new specification makes a new record").spec
     }
 }
 
@@ -48,40 +54,22 @@ impl State {
         let proposal = Proposal {
             sets: collect_distinct_ids(sets.iter().map(|(id, _)| id))?,
             policies: policies.iter().map(|(id, rules)| (id, rules)).collect(),
-            vms: vms.iter().map(|vm| (vm.old.as_deref(), &vm.spec)).collect(),
+            vms: vms.iter().map(|vm| (vm.old.as_deref(), vm.get_spec())).collect(),
         };
         self.check_proposal(&proposal, None)?;
-        self.check_host_sizes(vms.iter().map(|vm| (vm.old.as_deref(), &vm.spec, vm.get_new_host())))?;
+        self.check_host_sizes(vms.iter().map(|vm| (vm.old.as_deref(), vm.get_spec(), vm.new_host)))?;
         // The items that turn out to be no-ops depend on earlier changes.
-        let mut prerequisites = Vec::new();
-        if self.feature_level > released::FEATURE_LEVEL {
-            let placements = vms.iter().filter_map(|vm| vm.host.and(vm.old.as_ref())?.get_placement());
-            prerequisites.extend(placements.flat_map(|grant| [grant.epoch.to_revision(), grant.since]));
-        }
+        let mut prerequisites = Vec::from_iter(vms.iter().flat_map(|vm| vm.prerequisites).flatten());
         for (id, addresses) in sets {
             prerequisites.push(self.put_address_set(id, addresses, author.as_ref())?.revision);
         }
         for (id, rules) in policies {
             prerequisites.push(self.store_rules(id, rules, author.as_ref())?.revision);
         }
-        let (revision, mut writes) = (self.revision, Vec::with_capacity(vms.len()));
-        for vm in vms {
-            let (new_host, CheckedVm { id, spec, old, .. }) = (vm.get_new_host(), vm);
-            let (old, mut vm) = match old {
-                Some(old) if old.spec == spec => {
-                    prerequisites.push(old.spec_version);
-                    let Some(vm) = new_host.map(|_| Vm::clone(&old)) else { continue };
-                    (Some(old), vm)
-                }
-                old => {
-                    let vm = replace_spec(old.as_deref(), spec, revision);
-                    (old, vm)
-                }
-            };
-            new_host.inspect(|&host| add_grant(&mut vm, host, revision));
-            writes.push(self.prepare_vm_write(id, old, vm));
-        }
+        let prepare_write = |vm: CheckedVm| Some(self.prepare_vm_write(vm.id, vm.old, vm.new?));
+        let writes = Vec::from_iter(vms.into_iter().filter_map(prepare_write));
         self.commit_vm_writes(&writes);
+        self.effects.discard(writes.len() * size_of::<Vm>(), writes);
         self.effects.prerequisites.extend(prerequisites);
         self.accept()
     }
@@ -94,21 +82,38 @@ impl State {
     ) -> Result<CheckedVm, Refusal> {
         let old = self.vms.get(&id).cloned();
         self.check_spec(&id, old.as_deref(), &spec, |id| policy_ids.contains(id))?;
-        let Some(host) = host else { return Ok(CheckedVm { id, spec, old, host: None }) };
-        let host = self.require_host(&host)?;
-        if let Some(grant) = old.as_ref().and_then(|old| old.get_placement().or(old.grants.first()))
+        let host = host.map(|host| self.check_bulk_host(&id, old.as_deref(), &host)).transpose()?;
+        let new_host = host.filter(|_| old.as_ref().is_none_or(|old| old.latest_epoch == Epoch::ZERO));
+        let unchanged = old.as_deref().filter(|old| old.spec == spec);
+        let mut new = match unchanged {
+            Some(old) => new_host.map(|_| old.clone()),
+            None => Some(replace_spec(old.as_deref(), spec, self.revision)),
+        };
+        new.as_mut().zip(new_host).into_iter().for_each(|(vm, host)| add_grant(vm, host, self.revision));
+        let placement = host.and(old.as_deref()).and_then(Vm::get_placement);
+        let placement = placement.filter(|_| self.feature_level > released::FEATURE_LEVEL);
+        let prerequisites = [
+            unchanged.map(|old| old.spec_version),
+            placement.map(|grant| grant.epoch.to_revision()),
+            placement.map(|grant| grant.since),
+        ];
+        Ok(CheckedVm { id, has_same_spec: unchanged.is_some(), old, new, new_host, prerequisites })
+    }
+
+    fn check_bulk_host(&self, id: &Id, old: Option<&Vm>, host: &Id) -> Result<HostIndex, Refusal> {
+        let host = self.require_host(host)?;
+        if let Some(grant) = old.and_then(|old| old.get_placement().or(old.grants.first()))
             && grant.host != host
         {
-            return Err(Refusal::AlreadyPlaced { vm: id, host: self.get_host(grant.host).id.clone() });
+            return Err(Refusal::AlreadyPlaced { vm: id.clone(), host: self.get_host(grant.host).id.clone() });
         }
-        self.check_cordon(old.as_deref(), host)?;
-        let unplaced = old.as_ref().filter(|old| old.get_placement().is_none());
-        if let Some(migration) = unplaced.and_then(|old| old.get_open_migration())
-            && self.feature_level > released::FEATURE_LEVEL
-        {
-            return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
+        self.check_cordon(old, host)?;
+        match old.filter(|old| old.get_placement().is_none()).and_then(Vm::get_open_migration) {
+            Some(migration) if self.feature_level > released::FEATURE_LEVEL => {
+                Err(Refusal::MigrationInProgress { vm: id.clone(), epoch: migration.epoch })
+            }
+            _ => Ok(host),
         }
-        Ok(CheckedVm { id, spec, old, host: Some(host) })
     }
 }
 

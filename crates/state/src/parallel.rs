@@ -1,8 +1,8 @@
 //! Spreads the work of one large entry over a few threads, because later entries wait for it.
 
 /// Fixed, so that no result depends on the machine.
-const THREAD_COUNT: usize = 4;
-/// Starting the threads takes as long as the work for about 50 VMs.
+const THREAD_COUNT: usize = 8;
+/// Starting the threads takes as long as the work for about 100 VMs.
 pub(super) const MIN_PARALLEL_VM_COUNT: usize = 512;
 
 /// Returns the results of both functions, which run on two threads if `is_parallel`.

@@ -31,8 +31,8 @@ const FORMAT_VERSION: u32 = 3;
 const END_RECORD: &[u8] = &[4];
 /// A thread decodes records of this size in total. A smaller snapshot starts no thread.
 const BATCH_BYTES: usize = 2 << 20;
-/// Decoding, which validates every rule, takes this many threads to keep up with a 10 Gbit/s link.
-const DECODER_THREAD_COUNT: usize = 4;
+/// Decoding, which validates every rule, takes five times as long as reading and inserting the records.
+const DECODER_THREAD_COUNT: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {

@@ -97,7 +97,9 @@ impl State {
         let is_referenced = |policy: &&Id| {
             new_groups.contains(policy) || self.list_referrers(&Reference::Group((*policy).clone())).next().is_some()
         };
-        for &(old, new) in proposal.vms.iter().filter(|(old, new)| old.is_none_or(|old| old.spec != **new)) {
+        // A bulk load gives an unchanged specification as that of the record.
+        for &(old, new) in proposal.vms.iter().filter(|(old, new)| old.is_none_or(|old| !std::ptr::eq(&old.spec, *new)))
+        {
             let old = old.map(|vm| (&vm.spec, GroupSize::remove_vm as fn(&mut _, &_)));
             for (spec, update_size) in old.into_iter().chain([(new, GroupSize::add_vm as fn(&mut _, &_))]) {
                 for policy in spec.list_policies().filter(is_referenced) {

@@ -11,6 +11,7 @@ use super::parallel::{MIN_PARALLEL_VM_COUNT, run_both};
 use super::{State, Vm};
 
 /// A result of [`State::prepare_vm_write`].
+#[derive(Debug)]
 #[must_use]
 pub(super) struct VmWrite {
     pub id: Id,
@@ -30,10 +31,13 @@ impl VmWrite {
         };
     }
 
-    /// Changes only the fields of [`swap_attachments`].
+    /// Changes only [`Indexes::attachments`].
     fn update_attachments(&self, indexes: &mut Indexes) {
         match self.old.as_deref() {
-            Some(old) if old.spec == self.new.spec => indexes.replace_attached_grants(old, &self.new),
+            // A version below the current revision names one specification.
+            Some(old) if old.spec_version == self.new.spec_version && old.spec_version < self.new.modified => {
+                indexes.replace_attached_grants(old, &self.new)
+            }
             // Adding before removing keeps an unchanged host in its policies' sets, which can hold the whole fleet.
             old => {
                 indexes.add_attachments(&self.new);
@@ -45,6 +49,7 @@ impl VmWrite {
     /// Changes only the fields of [`swap_lists`].
     fn update_lists(&self, indexes: &mut Indexes) {
         indexes.update_vm_lists(&self.id, self.old.as_deref(), &self.new);
+        indexes.update_tenant_hosts(self.old.as_deref(), &self.new);
     }
 
     fn update_hosts(&self, indexes: &mut Indexes) {
@@ -55,13 +60,9 @@ impl VmWrite {
     }
 }
 
-fn swap_attachments(left: &mut Indexes, right: &mut Indexes) {
-    swap(&mut left.attachments, &mut right.attachments);
-    swap(&mut left.tenant_hosts, &mut right.tenant_hosts);
-}
-
 fn swap_lists(left: &mut Indexes, right: &mut Indexes) {
     swap(&mut left.tenant_vms, &mut right.tenant_vms);
+    swap(&mut left.tenant_hosts, &mut right.tenant_hosts);
     swap(&mut left.migrating_vms, &mut right.migrating_vms);
     swap(&mut left.placed_vms_by_revision, &mut right.placed_vms_by_revision);
 }
@@ -79,8 +80,8 @@ impl State {
             }
             return;
         }
-        let (mut attachments, mut lists) = Default::default();
-        swap_attachments(indexes, &mut attachments);
+        let (mut attachments, mut lists): (Indexes, Indexes) = Default::default();
+        swap(&mut indexes.attachments, &mut attachments.attachments);
         swap_lists(indexes, &mut lists);
         let update_attachments = || writes.iter().for_each(|write| write.update_attachments(&mut attachments));
         let update_lists = || writes.iter().for_each(|write| write.update_lists(&mut lists));
@@ -91,7 +92,7 @@ impl State {
             || run_both(true, update_lists, update_hosts),
             || run_both(true, update_table, update_attachments),
         );
-        swap_attachments(indexes, &mut attachments);
+        swap(&mut indexes.attachments, &mut attachments.attachments);
         swap_lists(indexes, &mut lists);
     }
 }
