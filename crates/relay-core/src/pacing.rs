@@ -81,7 +81,8 @@ impl InFlightUpdates {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pacer {
-    /// A low quantile of the time from an update to its answer. Zero until the first answer.
+    /// A low quantile of the time from an update to its answer. It starts at zero, because the first answers come from hosts
+    /// that are starting.
     idle_round_trip: Duration,
     /// How far prompt answers have grown the window beyond its smallest size.
     growth_steps: usize,
@@ -132,11 +133,8 @@ impl Pacer {
         let step_limit = self.get_window_range().min(REDUCTION_LIMIT) * STEPS_PER_UPDATE;
         self.growth_steps = self.growth_steps.saturating_add_signed(step).min(step_limit);
         // It falls fast and rises slowly. A mean would follow the queues that the window is meant to prevent.
-        let limit = match self.idle_round_trip {
-            Duration::ZERO => round_trip,
-            current if ticket.is_idle_sample => current * 33 / 32 + UPDATE_INTERVAL / 10,
-            current => current,
-        };
+        let raised = self.idle_round_trip * 33 / 32 + UPDATE_INTERVAL / 10;
+        let limit = if ticket.is_idle_sample { raised } else { self.idle_round_trip };
         self.idle_round_trip = limit.min((self.idle_round_trip + round_trip) / 2).min(ROUND_TRIP_LIMIT);
     }
 

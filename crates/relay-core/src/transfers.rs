@@ -10,11 +10,13 @@ use std::time::Duration;
 use az::Az;
 use epochwall_encoding::Encoded;
 use epochwall_pacing::RateLimiter;
-use epochwall_protocol::messages::BodyKey;
+use epochwall_protocol::messages::{BodyKey, is_encoded_delta};
 use epochwall_protocol::timing::BODY_RECEIPT_TIMEOUT;
 use epochwall_protocol::{LinkId, Time};
 
-/// The bounds of the unconfirmed bytes of each size class, which one body may exceed.
+/// A delta counts in a window as this many times its size. Its host rebuilds what the whole body holds.
+const DELTA_WEIGHT_FACTOR: usize = 8;
+/// The bounds of the unconfirmed [weight](compute_weight) of each size class, which one body may exceed.
 const MIN_WINDOW_BYTES: usize = 512 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Larger bodies have a window of their own, so that they never delay the staging of an ordinary VM.
@@ -43,6 +45,11 @@ pub(super) fn get_memory_class(size_bytes: usize) -> usize {
     MEMORY_CLASS_LIMITS_BYTES.partition_point(|&limit| limit < size_bytes)
 }
 
+/// Returns the bytes that `message` takes of a window.
+fn compute_weight(message: &Encoded) -> usize {
+    message.len() * if is_encoded_delta(message) { DELTA_WEIGHT_FACTOR } else { 1 }
+}
+
 /// What the relay's updates show of the paths that the bodies share with them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PathState {
@@ -55,6 +62,7 @@ pub(super) struct PathState {
 struct SentBody {
     link: LinkId,
     size_bytes: usize,
+    weight: usize,
     sent_at: Time,
     late_at: Time,
 }
@@ -75,6 +83,7 @@ struct SizeClass {
     /// Oldest first.
     in_flight: VecDeque<SentBody>,
     in_flight_bytes: usize,
+    in_flight_weight: usize,
     /// The window's size above [`MIN_WINDOW_BYTES`].
     growth_bytes: usize,
     sustained_rate: RateLimiter,
@@ -92,12 +101,13 @@ impl SizeClass {
         if !can_grow {
             self.growth_bytes = 0;
         }
-        let excess_bytes = self.in_flight_bytes.saturating_sub(MIN_WINDOW_BYTES);
+        let excess_weight = self.in_flight_weight.saturating_sub(MIN_WINDOW_BYTES);
+        let excess_bytes = excess_weight * self.in_flight_bytes / self.in_flight_weight.max(1);
         let may_exceed =
             can_grow && SUSTAINED_BYTE_COST * excess_bytes.az::<u32>() < SUSTAINED_ROUND_TRIPS * round_trip;
         let available_at = self.sustained_rate.get_available_time(SUSTAINED_BURST);
         self.resume_at = (may_exceed && now < available_at).then_some(available_at);
-        self.in_flight_bytes < MIN_WINDOW_BYTES + self.growth_bytes || (may_exceed && now >= available_at)
+        self.in_flight_weight < MIN_WINDOW_BYTES + self.growth_bytes || (may_exceed && now >= available_at)
     }
 
     /// A whole window of prompt receipts grows the window by half. A single late one takes a quarter of the growth away, so
@@ -105,12 +115,13 @@ impl SizeClass {
     fn finish_transfer(&mut self, index: usize, now: Time) {
         let sent = self.in_flight.remove(index).expect("index is within in_flight");
         self.in_flight_bytes -= sent.size_bytes;
+        self.in_flight_weight -= sent.weight;
         self.growth_bytes = if now >= sent.get_expiry_time() || !self.can_grow() {
             0
         } else if now >= sent.late_at {
             self.growth_bytes * 3 / 4
         } else {
-            (self.growth_bytes + sent.size_bytes / 2).min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES)
+            (self.growth_bytes + sent.weight / 2).min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES)
         };
     }
 }
@@ -130,7 +141,7 @@ impl BodyTransfers {
     }
 
     pub fn add_transfer(&mut self, link: LinkId, key: &BodyKey, message: &Encoded) {
-        let class = &mut self.classes[usize::from(message.len() > SMALL_BODY_LIMIT_BYTES)];
+        let class = &mut self.classes[usize::from(compute_weight(message) > SMALL_BODY_LIMIT_BYTES)];
         let (_, links) = class.waiting.entry(key.clone()).or_insert_with(|| {
             class.turns.push_back(key.clone());
             self.waiting_bytes[get_memory_class(message.len())] += message.len();
@@ -167,9 +178,10 @@ impl BodyTransfers {
                     class.turns.push_back(key);
                 }
                 if is_open(link) {
-                    let late_at = now + prompt_delay;
-                    class.in_flight.push_back(SentBody { link, size_bytes: message.len(), sent_at: now, late_at });
-                    class.in_flight_bytes += message.len();
+                    let (size_bytes, weight, late_at) = (message.len(), compute_weight(&message), now + prompt_delay);
+                    class.in_flight.push_back(SentBody { link, size_bytes, weight, sent_at: now, late_at });
+                    class.in_flight_bytes += size_bytes;
+                    class.in_flight_weight += weight;
                     if class.sustained_rate.is_available(SUSTAINED_BURST, now) {
                         class.sustained_rate.charge(SUSTAINED_BYTE_COST * message.len().az::<u32>(), now);
                     }

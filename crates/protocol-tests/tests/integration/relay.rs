@@ -485,6 +485,22 @@ fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_ch
 }
 
 #[test]
+fn delta_takes_more_of_the_window_than_a_body_of_its_size() {
+    let key = create_key(POLICY, Revision(5));
+    let delta = RelayToAgent::Delta(Body { key: key.clone(), rules: None, revocations: Default::default() });
+    for (mut bytes, expected_count) in [(encode_refusal(&key).to_vec(), 11), (epochwall_encoding::encode(&delta), 2)] {
+        let mut fixture = RelayFixture::new(20);
+        (0..20).for_each(|link| fixture.fetch(link, Revision(5)));
+        bytes.resize(50_000, 0);
+        fixture.receive_from_store(
+            FOLLOWER,
+            StoreToRelay::Body { key: key.clone(), is_found: true, message: bytes.into() },
+        );
+        assert_eq!(fixture.bodies.len(), expected_count);
+    }
+}
+
+#[test]
 fn body_window_does_not_grow_while_many_distinct_bodies_wait() {
     let mut fixture = RelayFixture::new(100);
     for revision in 10..18 {

@@ -68,6 +68,12 @@ pub fn encode_refusal(key: &BodyKey) -> Encoded {
     Encoded::new(&RelayToAgent::Body(Body { key: key.clone(), rules: None, revocations: Default::default() }))
 }
 
+/// Returns whether `encoded` is a [`RelayToAgent::Delta`], without decoding it.
+pub fn is_encoded_delta(encoded: &[u8]) -> bool {
+    const DELTA_VARIANT: u8 = 5;
+    encoded.first() == Some(&DELTA_VARIANT)
+}
+
 /// An agent's status at one instant. What it says of revisions stays true for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
