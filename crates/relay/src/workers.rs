@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 
 use crate::RelayNode;
 
-/// One worker in this many has links. A read costs far less than a write, and fewer readers find more links ready at once.
-pub(crate) const WORKERS_PER_READER: usize = 4;
+/// One worker in this many has links. A read costs half as much as a write, and fewer readers find more links ready at once.
+pub(crate) const WORKERS_PER_READER: usize = 2;
 /// One worker is awake for this many waiting messages.
 const MESSAGES_PER_WORKER: usize = 8;
 /// A wake-up costs as much as a write, so a thread wakes at most this many workers, and they wake the rest.
