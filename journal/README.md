@@ -50,7 +50,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Repeated fetches collapsed the cold start](body-fetches.md)
 - [A fixed window served hosts one at a time](body-window.md)
 - [Fair fetches and builds on a host](build-scheduling.md)
+- [Large edits travel as deltas](body-deltas.md)
 - [A relay's threads](relay-threads.md)
+- [A relay paces itself by its hosts' answers](relay-pacing.md)
 - [Distribution under load: what collapsed, and what each fix gained](distribution-under-load.md)
 - [The leader's pipeline and its shards](leader-pipeline.md)
 - [Keeping leases under overload](overload.md)

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use crate::RelayNode;
 
-/// One worker in this many has links. A read costs half as much as a write, and fewer readers find more links ready at once.
+/// One worker in this many has links. A read costs less than a write, and fewer readers find more links ready at once.
 pub(crate) const WORKERS_PER_READER: usize = 2;
 /// One worker is awake for this many waiting messages.
 const MESSAGES_PER_WORKER: usize = 8;
