@@ -22,6 +22,8 @@ use crate::verdict::Verdict;
 
 /// The most slots that one turn reviews. Every rule change on the host waits for the turn in progress.
 const MAX_REVIEW_COUNT: usize = 256;
+/// After a crash, so many turns run before the cache gets its lease.
+const RESTART_REVIEW_TURNS: usize = 2;
 
 impl VmState {
     /// Makes `gate` the one under which entries are judged, and suspends the slots of those that it may revoke. Returns the
@@ -48,8 +50,16 @@ impl VmState {
 
     /// As [`Self::revoke_slots`], for the slots that an earlier process has left in `cache`.
     pub fn attach_flow_cache(&mut self, gate: &Gate, nic: Option<&str>, cache: Arc<FlowCache>, now: u64) {
+        let is_stopped = cache.is_stopped();
         let position = self.connections.attach_flow_cache(cache, compute_nic_tag(nic), gate.epoch, now);
-        if self.connections.has_cached_flows() {
+        if !self.connections.has_cached_flows() {
+            return;
+        }
+        if is_stopped {
+            // Every flow of the host waits for the call, so the port's worker continues a long review.
+            self.connections.suspend_slots();
+            (0..RESTART_REVIEW_TURNS).all(|_| self.review_slots(gate, nic, position, now));
+        } else {
             while self.review_slots(gate, nic, position, now) {}
         }
     }

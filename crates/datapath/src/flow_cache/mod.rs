@@ -116,6 +116,10 @@ impl FlowCache {
         self.wait_for_programs();
     }
 
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.get_memory().control.lease_deadline.load(Ordering::Relaxed) == 0
+    }
+
     /// An inactive program leaves every frame to the interface's other filters.
     fn set_active(&self, is_active: bool) {
         self.get_memory().control.is_active.store(is_active.into(), Ordering::SeqCst);

@@ -118,6 +118,26 @@ fn a_successor_continues_the_slots_that_its_rules_permit() {
 }
 
 #[test]
+fn after_a_crash_no_slot_hits_before_its_review() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
+    let replies = Vec::from_iter((0..2000).map(|index| vm.open_flow([1000 + index, 80 + index % 2])[1].clone()));
+    let chunks = vm.table.export_all();
+    vm.port.cache.stop_forwarding();
+    vm.table = Arc::new(ConnectionTable::new(vm.config));
+    chunks.iter().for_each(|chunk| vm.table.import(chunk).unwrap());
+    vm.plain.set_rules(&[allow_port(Egress, 80)]);
+    vm.port = SimulatedPort::with_cache(vm.get_gate(), vm.port.cache.clone());
+    vm.advance_time(0);
+    let count_hits = |vm: &CachedVm, first_index| {
+        let replies = replies[first_index..].iter().step_by(2);
+        replies.filter(|reply| vm.port.send_to_kernel(Ingress, &create_message(reply))).count()
+    };
+    assert!((1..1000).contains(&count_hits(&vm, 0)) && count_hits(&vm, 1) == 0);
+    vm.run_maintenance();
+    assert_eq!([0, 1].map(|first_index| count_hits(&vm, first_index)), [1000, 0]);
+}
+
+#[test]
 fn a_table_of_another_epoch_gets_no_slots() {
     let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
     let [_, reply] = vm.open_flow([9, 53]);
