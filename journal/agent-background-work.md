@@ -60,7 +60,10 @@ at about eight updates a second for each host. Figures are for one agent.
 
 With 750 hosts on eight cores, one run each and without shared policies, the storm took 2,146 and 1,251 µs/s (0.58). The mean of threads fell from 7.3 to 2.5 after the start, from 7.3 to 2.75 at the load's peak, and from 5.4 to 3.0 in the storm.
 
-**The goal of 0.4 for an update is missed.** Less the idle cost, the ratio is 0.73. An update costs about 180 µs here, and the roofline, a bare exchange over a socket, is 41 to 45. The profile has about 1,600 functions, and none above 3%: the kernel takes 16%, libc 13%,
+The repository's release profile, with LTO, took 900 µs/s in that storm and 125 while idle: about 105 µs for an update. There was no such build of the old commit to compare with.
+In `production` on 400 hosts its mean of threads peaked at 3.04: an index build, or the write of another file, briefly adds one.
+
+**The goal of 0.4 for an update is missed.** Less the idle cost, the ratio is 0.73. An update costs about 180 µs without LTO, and the roofline, a bare exchange over a socket, is 41 to 45. The profile has about 1,600 functions, and none above 3%: the kernel takes 16%, libc 13%,
 tokio 9%, TLS and framing 11%, the position's thread 6%. A getter of three instructions costs as much as a decryption, so the cost is that of fetching cold code.
 
 | Attempt | Result | Decision |

@@ -38,6 +38,7 @@ Builds without LTO on a busy shared machine, one run each unless stated.
 |---|---|---|
 | Restart with 2,500 sets on 8 of 1,508 VMs (`restart_time_grows_with_sets_times_vms`) | 6.2 s | 0.96 s |
 | The same with the sets on all VMs (`--shared`) | 28.7 s | 0.92 s |
+| Restart with 8,000 sets on one VM (`restart_stops_vm_with_many_sets`) | 1.8 s | 1.8 s; 0.6 s once the scheduler listed only the tasks that can start |
 | Restart with 2,000 policies of 200 tenants, against one tenant | A known issue | 1.14 against 1.15 s. This is the gain of the [order of owners](bugs/bug-many-owners-prolong-agent-restart.md) |
 | Another tenant's slowest edit beside 1,100 staged VMs and 430 edits a second | Seconds; a known issue | 0.04 s |
 
