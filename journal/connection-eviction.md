@@ -43,3 +43,13 @@ the builds' workers share one CPU for 15 s. Each figure is the median and range 
 | Rare cases out of line, MACs compared as integers | 100% (90-101) | 100% (96-107) | 95% (87-99) |
 
 The last row's changes were measured only together, gained nothing beyond the method's error, and were dropped.
+
+## Prefetching the record of evicted flows
+
+The record cost about 40% of the rate of new connections. A new UDP flow made four lookups in maps of 96-byte ranges and two dependent ones in the Bloom filter, and its victim as many again, none of them prefetched.
+
+The filter now comes first, so that 0.1% of the flows reach the ranges. The maps hold only slot indexes. Before it searches the policies, a batch prefetches the filter's index for its own flows and for its probable victims,
+and afterwards their blocks. Queueing the evictions until the end of the batch was rejected: a crash between an entry's removal and its record would lose the gap.
+
+`bench pipeline --scenario new-connections` gave 1.29, 1.12 and 1.18M packets/s before, and 1.23, 1.33 and 1.27M after, alternately on a busy machine. That build had no inlining between codegen units, which
+dominates its profile, so the gain of the release build is not known. The record's functions still have about 20% of the samples there.

@@ -72,3 +72,39 @@ now loads in QEMU guests with Debian's 6.1 and 6.12, in 31,000 and 19,000 steps 
 Slots do not grow. Replacing a map needs a second program or a map of maps, with an RCU wait for each step; 4.2 MiB is half of what a port's socket queues may take. Two buckets of four slots for each key hold over 99% of 32,768 flows.
 
 Flow logs can count the kernel's frames in an array beside the slots, which `collect_slot` would read: every hit is already attributed to one entry there, and the layout is private to one build of the program.
+
+## Measurements
+
+`scripts/benchmark_flow_cache.py --duration 1`, with `acl2`, on a busy shared machine and without link-time optimization. It had four CPUs instead of its six, so the two workers shared theirs with the load.
+Medians of three alternating runs; the ranges were up to 20% wide.
+
+| | Bridge | nftables | Cache off | Cache | Goal | Result |
+|---|---|---|---|---|---|---|
+| One queue, 1,000 packets/s | 617 | 390 | 290, on two cores | 505 | 0.85x; 1.3x | 0.82x; 1.29x. Missed; other runs gave 0.65x to 0.79x |
+| The same, 32,768 flows | 729 | 427 | 284 | 494 | | 0.68x; 1.16x |
+| Four queues | 2,187 | 1,292 | 112 | 1,827 | 3.6x one | 3.6x |
+| 20 VMs, 20,000 rules, 98 changes/s | 2,781 | 1,542 (two rules) | 260 | 1,498 | 2,000 | Not reached on four CPUs, and not run on more |
+| 1, 8 and 20 streams, Gbit/s | 27, 55, 58 | 23, 50, 54 | 8.6, 12, 22 | 24, 51, 55 | 0.9x | 0.89x, 0.93x, 0.94x |
+| A request's median, µs | 19.7 | 19.7 | 41.1 | 20.7 | 1.1x | 1.05x |
+| 1,000 connections/s | 52 | 41 | 16 | 29 | 1x | 0.72x. Missed; one run on six CPUs gave 0.98x |
+| The same, 20,000 rules | | 36 in sets, 2.8 in a list | | 33 | 4x | 0.92x the sets, 12x the list |
+| A one-rule change, ms | | | 1.47 | 1.59 | 1.1x | 1.09x |
+| A migration's pause, ms | | | 1.43 | 1.73 | 1.1x | 1.21x. Missed |
+| The gap in a crash, ms | | | | 65 to 71 | 20 | Missed with 21 or 40 ports and 32,768 flows. One port with two flows has 8 to 15 |
+
+A flood that always misses, under `allow-stateless`, ran at 250,000 to 381,000 packets/s with the cache and 321,000 to 380,000 without.
+
+### The misses
+
+**Packets per core.** The roofline is the same path with `tc mirred` in place of the program: 0.72x to 0.85x the bridge, because the uplink's veth adds a transmission and a softirq. The program has 4% of the samples, and its clock 2%.
+
+- Redirecting to the ingress of the veth's peer gained 11%, measured with `mirred`. It bypasses the uplink's qdisc and egress filters, which an operator may rely on, so it was not built.
+- The prototype's program on a TAP inside the bridge reached 0.91x. That topology passes everything once the program is detached.
+
+**Connections.** Each SYN wakes a worker, and the wake-up had 37% of the worker's samples; the cache's own code had under 5%. Caching from the SYN doubled the rate. The roofline is the bridge, which is only 1.5x nftables' sets,
+so no filter reaches 4x of those. A worker that polls instead of sleeping was not tried.
+
+**The pause.** The 0.3 ms are about 3,000 dirty slots. Prefetching them changed nothing measurable (1.28x before, in one run). Collecting them every 5 ms while a target is staged was not tried.
+
+**The crash.** The gap runs from the zeroed deadline to the open gate: a session, the rules and their index, and linking the slots to the imported entries. Zeroing after the import of the tables, a bitmap of the used slots,
+and holding the old sockets as systemd does took it from 186 ms to between 64 and 103. Judging only the first 512 slots before the deadline is raised then gave the figures above, within the noise.

@@ -23,7 +23,10 @@ class DescriptorStore:
 
     def receive_messages(self) -> None:
         while True:
-            message, descriptors, _, _ = socket.recv_fds(self.socket, 4096, 2)
+            try:
+                message, descriptors, _, _ = socket.recv_fds(self.socket, 4096, 2)
+            except OSError:  # The testbed has closed the socket.
+                return
             fields = dict(line.split("=", 1) for line in message.decode().splitlines())
             copies = [fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, SPARE_DESCRIPTOR) for descriptor in descriptors]
             previous = self.stored.pop(fields["FDNAME"], []) if "FDNAME" in fields else []
