@@ -20,6 +20,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The term in the revision](term-strides.md)
 - [Applying entries, and recovering from restarts](recovery-time.md)
 - [Large writes, reads and histories](large-writes.md)
+- [Loading a fleet, and renewing its leases](fleet-load.md)
 - [How rules are stored](rule-storage.md)
 - [Restores fail closed](restores-fail-closed.md)
 - [Reconciling after a restore](reconciliation.md)
