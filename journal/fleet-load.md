@@ -45,7 +45,7 @@ At 4,000 hosts, the swarm went from 78 to 28 core-seconds. All VMs arrive at onc
 | Change | Creating a member | Placing a VM | Its effects |
 |---|---|---|---|
 | None | 8.5 | 30.5 | 19.4 |
-| Four lookups of each VM instead of about twelve. Checks and effects on four threads | 8.7 | 19.0 | 7.5 |
+| Five lookups of each VM instead of about twelve. Checks and effects on four threads | 8.7 | 19.0 | 7.5 |
 | The table and three groups of indexes on a thread each | 7.5 | 13.5 | 7.8 |
 | New records built by the checking threads, eight of those, and mimalloc | 6.7 | 11.6 | 6.0 |
 | The same at 100,000 hosts | 7.0 | 11.8 | 5.4 |
@@ -64,7 +64,7 @@ A real importer can do each of these.
 
 | Change of the loader | Gain |
 |---|---|
-| One pass over the hosts instead of five | 24.5 to 22.8 s at 20,000 hosts |
+| One pass over the hosts instead of five | 24.5 to 22.8 s at 20,000 hosts. The relays fetch more, 3.8 GB instead of 3.1; the cause was not traced |
 | 24 requests of policies at once instead of 8 | None on 16 cores, where the leader has four job threads. Not measured on 32 |
 | The members of groups are created while later policies load | None at 20,000 hosts on 16 cores, which were already busy: 22.8 and 23.0 s |
 | Items are built when their request is sent | Not measured apart |
