@@ -61,7 +61,11 @@ Bytes had been the only pacing, and they had stood in for the hosts' work. `--sc
 Neither half works alone. With both, the relay keeps about as many hosts busy as there are processors. The rate that a distant network is allowed beyond the window still counts real bytes.
 A base of over 2 MiB uses the thread, so that its host's other changes do not wait.
 
-**The goal of twice the usual p99 for other changes is missed here,** at 2.4 to 4.9 times. The 200 merges are 300 ms of all four cores, which real hosts would spend in parallel.
+On 1,000 agents and 16 cores, in one run each, the refresh took 499 ms against 1,241, and narrow changes in its phase had a p99 of 49 ms against 23. Without a refresh they had 17 against 23.
+
+**In these builds both goals are missed:** a tenth of the time, and twice the usual p99 for other changes, which have 2.4 to 4.9 times. The 1,000 merges are 380 ms of all 16 cores, which real hosts would spend in parallel.
+Whole bodies disturbed the others less, because they came more slowly. A release build, whose merge is shorter, was not measured, and neither were 3,000 agents. With 3,000 hosts in the swarm, where one process applies the delta once,
+the refresh took 262 ms and the narrow p99 went from 10 to 20.
 
 ## A true rewrite
 
