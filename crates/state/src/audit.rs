@@ -147,11 +147,21 @@ impl AuditLog {
     }
 
     pub(super) fn insert_encoded_record(&mut self, sequence: AuditSequence, bytes: &[u8]) {
-        let trail = self.trails.entry(decode_prefix(bytes).0).or_default();
-        trail.sequences.insert(sequence);
-        trail.size_bytes += get_record_size(bytes);
+        self.insert_record(&decode_prefix(bytes).0, sequence, bytes);
+    }
+
+    /// Returns the new size of the trail.
+    fn insert_record(&mut self, key: &TrailKey, sequence: AuditSequence, bytes: &[u8]) -> usize {
         self.size_bytes += get_record_size(bytes);
         self.records.insert(sequence, bytes.into());
+        // `entry` would search the map twice.
+        let trail = match self.trails.get_mut(key) {
+            Some(trail) => trail,
+            None => self.trails.entry(key.clone()).or_default(),
+        };
+        trail.sequences.insert(sequence);
+        trail.size_bytes += get_record_size(bytes);
+        trail.size_bytes
     }
 
     /// The records after the backup are lost, and readers may hold their sequences.
@@ -189,17 +199,19 @@ impl AuditLog {
     }
 
     fn append(&mut self, record: &AuditRecord) {
-        let bytes = epochwall_encoding::encode(record);
+        let mut bytes = Vec::with_capacity(RECORD_OVERHEAD_BYTES + record.path.len() + record.body.len());
+        epochwall_encoding::encode_into(record, &mut bytes);
         self.last_sequence += 1;
-        self.insert_encoded_record(self.last_sequence, &bytes);
+        let trail_bytes = self.insert_record(&record.tenant, self.last_sequence, &bytes);
         let reserve_bytes = if record.tenant.is_some() { TENANT_RESERVE_BYTES } else { CLUSTER_RESERVE_BYTES };
         let limit_bytes = reserve_bytes.max(POOL_BYTES.saturating_sub(self.size_bytes) / FREE_POOL_DIVISOR);
         // A trail above its limit converges, and the work stays in proportion to the write.
         let mut allowance_bytes = 2 * get_record_size(&bytes);
-        while let trail = &self.trails[&record.tenant]
+        while trail_bytes >= limit_bytes
+            && allowance_bytes > 0
+            && let trail = &self.trails[&record.tenant]
             && let Some(&oldest) = trail.sequences.get_min().filter(|&&oldest| oldest != self.last_sequence)
             && trail.size_bytes - get_record_size(&self.records[&oldest]) >= limit_bytes
-            && allowance_bytes > 0
         {
             allowance_bytes = allowance_bytes.saturating_sub(self.remove_record(oldest));
         }
@@ -247,7 +259,7 @@ fn decode_revision(encoded: &[u8]) -> Revision {
 
 impl State {
     /// Records the current entry, which has been executed.
-    pub(super) fn record_audit_note(&mut self, note: AuditNote, author: &Author) {
+    pub(super) fn record_audit_note(&mut self, mut note: AuditNote, author: &Author) {
         // The API has waited for the skip to commit, so no later one needs to cover this write.
         self.tables.skip_start = None;
         let mut items: BTreeMap<TrailKey, AuditResources> = BTreeMap::new();
@@ -271,7 +283,10 @@ impl State {
         if is_shared {
             items.entry(None).or_default();
         }
+        let mut copy_count = items.len();
         for (tenant, mut resources) in items {
+            copy_count -= 1;
+            let take_text = |text: &mut String| if copy_count == 0 { std::mem::take(text) } else { text.clone() };
             resources.vms.dedup();
             let has_body = !is_shared || tenant.is_none();
             self.tables.audit.append(&AuditRecord {
@@ -279,9 +294,9 @@ impl State {
                 unix_time_ms: author.unix_time_ms,
                 revision: self.tables.revision,
                 author: author.name.clone(),
-                method: note.method.clone(),
-                path: note.path.clone(),
-                body: if has_body { note.body.clone() } else { String::new() },
+                method: take_text(&mut note.method),
+                path: take_text(&mut note.path),
+                body: if has_body { take_text(&mut note.body) } else { String::new() },
                 body_size_bytes: if has_body { note.body_size_bytes } else { 0 },
                 resources,
             });

@@ -148,11 +148,10 @@ impl State {
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {
-        for (&revision, change) in self.tables.unacknowledged.clone().range(..=through) {
-            if except.binary_search(&revision).is_err() {
-                self.indexes.remove_detachments(revision, &change.detachments);
-                self.tables.unacknowledged.remove(&revision);
-            }
+        let revisions = self.unacknowledged.range(..=through).map(|(&revision, _)| revision);
+        for revision in Vec::from_iter(revisions.filter(|revision| except.binary_search(revision).is_err())) {
+            let change = self.tables.unacknowledged.remove(&revision).expect("the revision was listed");
+            self.indexes.remove_detachments(revision, &change.detachments);
         }
         self.accept()
     }
@@ -181,20 +180,21 @@ impl Indexes {
                 _ => None,
             })
         };
-        if list_from(IpNet::default()).next().is_none() {
-            return Vec::new();
-        }
         let subnets = list_from(address).take_while(|(prefix, _)| address.contains(*prefix));
-        let supernets = std::iter::successors(address.supernet(), IpNet::supernet);
+        // Nearly every removal is of one address, which is no supernet.
+        let supernets =
+            std::iter::successors(address.supernet().filter(|_| self.removed_subnet_count > 0), IpNet::supernet);
         let wider = supernets.flat_map(|prefix| self.get_detachments(&Detachment::Address(prefix)));
         subnets.flat_map(|(_, revisions)| revisions).chain(wider).copied().collect()
     }
 
     pub fn add_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
+        self.removed_subnet_count += count_subnets(detachments);
         detachments.iter().for_each(|item| self.detachments.entry(item.clone()).or_default().push(revision));
     }
 
     fn remove_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
+        self.removed_subnet_count -= count_subnets(detachments);
         for detachment in detachments {
             let revisions = self.detachments.get_mut(detachment).expect("add_detachments indexed every detachment");
             revisions.retain(|&other| other != revision);
@@ -203,6 +203,12 @@ impl Indexes {
             }
         }
     }
+}
+
+fn count_subnets(detachments: &[Detachment]) -> usize {
+    let is_subnet =
+        |item: &&Detachment| matches!(item, Detachment::Address(it) if it.prefix_len() < it.max_prefix_len());
+    detachments.iter().filter(is_subnet).count()
 }
 
 /// `values` is usually a few sorted runs, which the stable sort merges.

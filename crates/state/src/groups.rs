@@ -180,13 +180,16 @@ impl State {
             if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant, self.feature_level).is_err() {
                 self.stop_tracking_groups(&policy);
             }
-            let members = self.find_group(&policy, &tenant);
-            let edit = self.effects.group_edits.entry((policy.clone(), tenant.clone())).or_default();
-            if let Some(members) = members {
-                let create_group = move || Group { members, shared_counts: OrdMap::new() };
-                let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
-                group.count_uses(&changes, edit, self.tables.revision);
+            let key = (policy, tenant);
+            let mut edit = self.effects.group_edits.remove(&key).unwrap_or_default();
+            if let Some(group) = self.tables.groups.get_mut(&key) {
+                group.count_uses(&changes, &mut edit, self.tables.revision);
+            } else if let Some(members) = self.find_group(&key.0, &key.1) {
+                let mut group = Group { members, shared_counts: OrdMap::new() };
+                group.count_uses(&changes, &mut edit, self.tables.revision);
+                self.tables.groups.insert(key.clone(), group);
             }
+            self.effects.group_edits.insert(key, edit);
         }
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Indexes {
     pub revoked_grants: BTreeMap<HostIndex, BTreeSet<Id>>,
     /// The unacknowledged changes that made each detachment, oldest first.
     pub detachments: BTreeMap<Detachment, Vec<Revision>>,
+    /// The number of those detachments that removed a prefix of several addresses.
+    pub removed_subnet_count: usize,
     pub usage: HashMap<String, Usage>,
     /// Each tenant's policies and address sets by their [`Usage::older_history_bytes`], apart from those with 0.
     pub history_sizes: HashMap<String, BTreeSet<(u64, DependencyId)>>,
