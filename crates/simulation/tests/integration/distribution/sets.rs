@@ -183,12 +183,18 @@ fn batch_reaches_a_host_as_one_edit() {
 
 #[test]
 fn batch_gives_each_host_the_edits_of_its_own_groups_on_either_relay() {
-    for is_retransmitted in [false, true] {
+    for (is_retransmitted, has_wide_group) in [(false, false), (false, true), (true, false), (true, true)] {
         run_with_references(|scenario| {
-            // Every host names the group `shared`, and only the source also names `db`.
+            // The other hosts name the group `shared`, and only the source names `db`.
             let group = Reference::Group(parse_id("shared"));
             scenario.accept(add_reference(put_policy("shared", Edit::Patch, 200), Action::Allow, group, None));
             scenario.populate_hosts();
+            if !has_wide_group {
+                scenario.accept(put_vm("vm", &["web"]));
+                let source = scenario.source;
+                scenario.accept(delete_vm(&format!("vm-{source}")));
+                scenario.wait_for_convergence();
+            }
             scenario.require_full_availability();
             let count_events =
                 |scenario: &Scenario| ["retransmissions", "whole states"].map(|it| scenario.get_count(it));
@@ -202,7 +208,7 @@ fn batch_gives_each_host_the_edits_of_its_own_groups_on_either_relay() {
             for condition in commit_batch(scenario, members) {
                 scenario.wait_for(millis(100), condition);
             }
-            assert_eq!(count_gate_addresses(scenario), Some(5));
+            assert_eq!(count_gate_addresses(scenario), Some(4 + usize::from(has_wide_group)));
             let [new_retransmission_count, new_state_count] = count_events(scenario);
             assert_eq!(
                 (new_retransmission_count > retransmission_count, new_state_count),
