@@ -96,7 +96,8 @@ waits until each has confirmed the detachment. Removals of addresses and referen
 
 ## Conditions
 
-A VM's `version` follows the members of the groups that it names, so another VM's creation failed its `If-Match`. A new condition alone would leave every existing client failing, so there are two changes:
+A VM's `version` follows the members of the groups that it names, so another VM's creation fails its `If-Match`. `if_spec_version` compares only the VM's own last write.
+It is a query parameter, because release 0.3 refuses an unknown one and would ignore a header.
 
-- `If-Match` also accepts an earlier version, if only members have changed since. A revision that a recovery may have lost never passes.
-- `if_spec_version` ignores policies and sets too, which five patches per second of a fleet's block list make necessary. It is a query parameter, because release 0.3 refuses an unknown one and would ignore a header.
+**Reverted:** commit `ff4c1b84` also let `If-Match` and `expected_vms` accept an earlier version if only members had changed since, so that existing clients would gain too.
+Release 0.3 documents 412 for any other version, and the model of `history_load` caught the difference. The exact condition must also see the groups that earlier items of its batch have changed.

@@ -2,9 +2,8 @@
 
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
-use epochwall_protocol::feature_level::LEVEL_4;
 
-use super::{State, VersionCache, Vm};
+use super::State;
 use crate::command::{Command, Refusal, Request};
 
 impl Command {
@@ -54,27 +53,9 @@ impl State {
             return Err(Refusal::SpecVersionMismatch { expected, actual });
         }
         let Some(expected) = request.expected_version else { return Ok(()) };
-        match self.find_vm_version_mismatch(vm, expected, &mut Default::default()) {
-            Some(actual) => Err(Refusal::VersionMismatch { expected, actual }),
-            None => Ok(()),
+        match vm.map_or(Revision::ZERO, |vm| self.get_vm_version(vm).max(self.get_pending_group_version(vm))) {
+            actual if actual != expected => Err(Refusal::VersionMismatch { expected, actual }),
+            _ => Ok(()),
         }
-    }
-
-    /// Returns the version of `vm`, or 0 if it does not exist, unless that meets a condition on the version `expected`.
-    ///
-    /// Other VMs' writes change the members of the groups that the VM names, so from [`LEVEL_4`] on that alone fails no condition.
-    pub(super) fn find_vm_version_mismatch<'a>(
-        &'a self,
-        vm: Option<&'a Vm>,
-        expected: Revision,
-        cache: &mut VersionCache<'a>,
-    ) -> Option<Revision> {
-        let actual = vm.map_or(Revision::ZERO, |vm| self.get_cached_vm_version(vm, cache));
-        // A write that a recovery has lost may have changed anything.
-        let is_known = || !self.is_in_stride(expected) && !self.is_skipped(expected);
-        let has_only_new_members = |vm| expected < actual && self.get_version_without_groups(vm, cache) <= expected;
-        let is_met =
-            actual == expected || self.feature_level >= LEVEL_4 && vm.is_some_and(has_only_new_members) && is_known();
-        (!is_met).then_some(actual)
     }
 }

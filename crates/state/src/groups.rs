@@ -193,6 +193,17 @@ impl State {
         }
     }
 
+    /// Returns the revision of the last earlier item of the current batch that has changed a group which `vm` names, or 0.
+    pub(super) fn get_pending_group_version(&self, vm: &Vm) -> Revision {
+        let is_named = |(group, tenant): &GroupKey| {
+            let mut policies = self.fleet.policies.iter().chain(vm.spec.list_policies());
+            *tenant == vm.spec.tenant
+                && policies.any(|policy| self.is_referrer(policy, &Reference::Group(group.clone())))
+        };
+        let edits = self.effects.group_edits.iter().filter(|(key, _)| is_named(key));
+        edits.filter_map(|(_, edit)| edit.version).max().unwrap_or(Revision::ZERO)
+    }
+
     /// Gives each group that the current entry changes one new version.
     pub(super) fn update_groups(&mut self) {
         for (key, edit) in std::mem::take(&mut self.effects.group_edits) {

@@ -10,9 +10,9 @@ use epochwall_protocol::{HostIndex, Revision};
 
 use super::{Detachment, HostSet, State, Tables, Versioned, Vm};
 
-/// The newest version among a policy and its sets and groups, by policy and tenant. Without a tenant it omits the groups.
+/// The newest version among a policy and its sets and groups, by policy and tenant.
 #[derive(Debug, Default)]
-pub struct VersionCache<'a>(BTreeMap<(&'a Id, Option<&'a Id>), Revision>);
+pub struct VersionCache<'a>(BTreeMap<(&'a Id, &'a Id), Revision>);
 
 impl Tables {
     /// Returns the VM's policies in evaluation order.
@@ -33,25 +33,14 @@ impl Tables {
 
     /// `cache` must only be used with these tables, unchanged.
     pub fn get_cached_vm_version<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
-        self.find_newest_version(vm, true, cache)
-    }
-
-    /// Like [`Self::get_cached_vm_version`], without the changes of groups' members.
-    pub(super) fn get_version_without_groups<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
-        self.find_newest_version(vm, false, cache)
-    }
-
-    fn find_newest_version<'a>(&'a self, vm: &'a Vm, has_groups: bool, cache: &mut VersionCache<'a>) -> Revision {
         let get_version = |id: &'a Id| {
             let (policy, tenant) = (&self.policies[id], &vm.spec.tenant);
             let references = policy.content.get_references();
             if references.is_empty() {
                 return policy.get_version();
             }
-            *cache.0.entry((id, has_groups.then_some(tenant))).or_insert_with(|| {
-                let references = references.iter().map(|(_, reference)| reference);
-                let references = references.filter(|reference| has_groups || matches!(reference, Reference::Set(_)));
-                let dependencies = references.map(|reference| DependencyId::resolve(reference, tenant));
+            *cache.0.entry((id, tenant)).or_insert_with(|| {
+                let dependencies = references.iter().map(|(_, reference)| DependencyId::resolve(reference, tenant));
                 dependencies.map(|id| self.get_version(&id)).fold(policy.get_version(), Revision::max)
             })
         };

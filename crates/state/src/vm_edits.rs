@@ -129,9 +129,10 @@ impl State {
             check_version("policy", item, self.get_policy_version(&item.0))?;
         }
         let mut cache = VersionCache::default();
-        for item @ (id, expected) in &bulk.expected_vm_versions {
-            let vm = self.get_vm(id.as_str()).map(|vm| &**vm);
-            check_version("VM", item, self.find_vm_version_mismatch(vm, *expected, &mut cache).unwrap_or(*expected))?;
+        for item in &bulk.expected_vm_versions {
+            let version =
+                self.get_vm(item.0.as_str()).map_or(Revision::ZERO, |vm| self.get_cached_vm_version(vm, &mut cache));
+            check_version("VM", item, version)?;
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
         let vms = try_map_vms::<_, _, Refusal>(bulk.vms, resolve_vm)?;

@@ -3,7 +3,7 @@
 use epochwall_encoding::Extension;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::LEVEL_3;
-use epochwall_protocol::{Epoch, Revision, Term};
+use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::command::{Author, Command, Idempotency, Refusal, Request};
 use epochwall_state::{AuditNote, AuditScope, BatchItem, Detachment, Effects, State, Tables};
 
@@ -62,14 +62,17 @@ fn describe_state(state: &State) -> String {
 #[test]
 fn batch_leaves_the_state_of_its_items_and_makes_one_change() {
     let (mut batched, mut separate) = (create_fixture(), create_fixture());
-    let version = batched.state.get_vm_version(&batched.state.vms["vm"]);
+    let version = batched.state.vms["vm"].spec_version;
     let requests = [
         build_request(1, put_member("new-1", 11)),
         build_request(2, delete_vm("member-1")),
         build_request(3, put_vm("unknown-policy", &["acme.missing"])),
         Request { predecessor: Some(1), ..build_request(4, put_member("new-2", 1)) },
         Request { predecessor: Some(3), ..build_request(5, put_member("after-refusal", 12)) },
-        Request { expected_version: Some(version), ..build_request(6, put_vm("vm", &["acme.web", "acme.db"])) },
+        Request {
+            expected_spec_version: Extension::new(version),
+            ..build_request(6, put_vm("vm", &["acme.web", "acme.db"]))
+        },
         Request { expected_version: Some(version), ..build_request(7, put_member("absent", 13)) },
         build_request(8, put_member("member-2", 2)),
         build_request(9, put_member("shared-address", 2)),
@@ -175,30 +178,14 @@ fn edit_at_spec_version(version: Revision) -> Request {
 }
 
 #[test]
-fn condition_on_the_version_fails_at_any_change_but_one_of_members() {
-    let changes =
-        [put_set("acme.set", [1]), put_policy("acme.web", [3]), put_vm("vm", &[]), set_fleet_policies(&["acme.db"])];
-    for change in changes {
-        let mut fixture = create_fixture();
-        fixture.accept(put_set("acme.set", []));
-        let version = fixture.accept(put_referrer("acme.web", [reference_group("acme.db"), reference_set("acme.set")]));
-        let actual = fixture.accept(put_member("new", 9)).revision;
-        fixture.accept(edit_at_version(version.revision));
-        for expected in [version.revision - 1, actual + 1] {
-            assert_eq!(fixture.refuse(edit_at_version(expected)), Refusal::VersionMismatch { expected, actual });
-        }
-        fixture.accept(change);
-        assert!(matches!(fixture.refuse(edit_at_version(actual)), Refusal::VersionMismatch { .. }));
-    }
-}
-
-#[test]
-fn condition_on_a_version_in_a_stride_fails() {
+fn condition_on_the_version_sees_the_earlier_items_of_its_batch() {
     let mut fixture = create_fixture();
-    let (term, lost_version) = (Term(TERM.0 + 1), fixture.state.revision + 1);
-    let actual = fixture.state.apply(term, Some(put_member("new", 9).into())).0.unwrap().revision;
-    let result = fixture.state.apply(term, Some(edit_at_version(lost_version))).0;
-    assert_eq!(result, Err(Refusal::VersionMismatch { expected: lost_version, actual }));
+    let expected = fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+    let effects = apply_batch(&mut fixture, [put_member("shared-address", 1).into(), edit_at_version(expected)]);
+    assert!(effects.item_results[1].is_ok());
+    let effects = apply_batch(&mut fixture, [put_member("new", 9).into(), edit_at_version(expected)]);
+    let actual = fixture.state.revision - 1;
+    assert_eq!(effects.item_results[1], Err(Refusal::VersionMismatch { expected, actual }));
 }
 
 #[test]

@@ -61,16 +61,15 @@ fn concurrent_members_each_get_their_own_answer_key_and_audit_record() {
 }
 
 #[test]
-fn new_member_of_a_group_fails_no_conditional_write_of_another_vm() {
+fn new_member_of_a_group_fails_no_condition_on_the_spec_version_of_another_vm() {
     let (operator, tenant) = (create_group("joins"), SHARED.create_tenant("joins"));
     let vm = tenant.get("/v1/vms/joins-vm");
     operator.send("PUT /v1/vms/joins-1", build_member("joins", 1)).expect(200);
     assert_ne!(tenant.get("/v1/vms/joins-vm")["version"], vm["version"]);
     let (patch, writer) = (json!({"policies": ["joins.web"]}), tenant.with_header("if-match", &vm["version"]));
-    writer.send("PATCH /v1/vms/joins-vm", patch.clone()).expect(200);
+    writer.send("PATCH /v1/vms/joins-vm", patch.clone()).expect(412);
 
     tenant.send("PATCH /v1/policies/joins.web", json!({"add": [create_rule(443)]})).expect(200);
-    writer.send("PATCH /v1/vms/joins-vm", patch.clone()).expect(412);
     let condition = format!("joins-vm --if-spec-version {}", vm["spec_version"]);
     tenant.run(&format!("vm update {condition} --policies joins.db")).expect(0, "enforced");
     let request = format!("PATCH /v1/vms/joins-vm?if_spec_version={}", vm["spec_version"]);
