@@ -61,6 +61,20 @@ so agents of 0.3 need no change. Such hosts are not among the delivery's ordinar
 
 A bulk load of members still has an effect for each combination.
 
+## The burst still misses its goal
+
+The goal is that other tenants' p99 stays within twice its usual value, and the writes' own within one interval of a wide edit's. **Both are missed.** These are three alternating runs of each on an idle
+machine with 32 cores, in a swarm of 100,000 hosts. The fleet was reduced to 500,000 VMs, with the largest group at its full size. `vm-burst` offered 3,410 operations per second for 6 s.
+
+| | Accepted per second | Narrow p99 | Creations' p99, with their placement | Idle again after |
+|---|---|---|---|---|
+| Batches alone (`9a46b553`) | 50, 51, 50 | 5.8 to 6.1 s | 5.8 to 6.2 s | 14 to 21 s |
+| With supplements (`0b57db00`) | 1,270, 1,012, 1,466 | 1.9 to 3.6 s | 3.4 to 4.6 s | 3.3 to 3.7 s |
+
+In `calm` the narrow p99 was 33 to 64 ms, and a wide change's 125 to 163. No run had a violation or a drop. The typical change waited for its commit and its admission, and under 60 ms for a retransmission.
+Each creation is followed by a placement, so the phase offers about 5,600 writes per second, and the same builds accepted only 3,300 to 5,500 narrow changes per second. That explains only part of the gap, and the rest was not profiled.
+By the costs below, applying the phase takes about 0.2 s of each second.
+
 ## The cost of an entry
 
 `measure_state --region --hosts 100000 --phase calm,seconds=30,wide-changes=1 --phase vm-burst,seconds=10 --phase narrow,changes=5000,seconds=40` decodes and applies the region's entries
