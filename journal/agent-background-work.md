@@ -27,9 +27,11 @@ The disk follows on the old schedule: at once after an idle second, and otherwis
 |---|---|---|
 | Crash | The last position, unless the crash beat the background write | The last position. It is stored before its report |
 | Power loss | All but the last second | The same |
-| A crash that also loses the runtime directory, as in a container with a private `/dev/shm` | As after a crash | **As after a power loss.** That host loses its connection tables too |
+| A crash in a container, which loses its private `/dev/shm` | As after a crash | The same: outside the initial PID namespace the default directory is not trusted, and each update wakes the thread |
+| A crash, and the loss of a directory that `--runtime-directory` names | As after a crash | **As after a power loss.** That host loses its connection tables too |
 
-The last row is weaker. Every way to close it either waits for the disk on the event thread or wakes a thread for each update. The record counts only if it continues the file on the disk, in its history and era.
+The first version trusted every runtime directory, which weakened the proof for any container (`container_crash_loses_position`). The last row remains weaker, and needs a directory that is configured against the manual.
+Every way to close it either waits for the disk on the event thread or wakes a thread for each update. The record counts only if it continues the file on the disk, in its history and era.
 So deleting that file still discards the position, and a reused inode number revives none.
 
 ## Idle work

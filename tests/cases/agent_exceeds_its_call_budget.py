@@ -95,7 +95,8 @@ def list_update_excesses(cluster, pid, path):
 
 
 def check_case(_):
-    with Cluster(store_count=1, host_count=1, has_witnesses=False, lease_ms=5000) as cluster:
+    role_flags = {"host": ["--runtime-directory", "/dev/shm/agent"]}
+    with Cluster(store_count=1, host_count=1, has_witnesses=False, lease_ms=5000, role_flags=role_flags) as cluster:
         cluster.create_vm("vm", HOST, [ALLOW_RULE])
         pid, path = cluster.processes[HOST].pid, cluster.directory / "calls"
         wait_until(lambda: count_threads(pid) <= IDLE_THREAD_COUNT, 5)

@@ -209,8 +209,10 @@ impl AgentNode {
             agent.inherit_witness_record(view);
         }
         let (current_directory, earlier_directories) = table_files.get_runtime_directories();
+        let is_preserved = config.runtime_directory.is_some() || position_file::is_default_directory_preserved();
+        let record_directory = current_directory.filter(|_| is_preserved);
         let position_file =
-            position_file::PositionFile::open(&config.data_directory, current_directory, earlier_directories);
+            position_file::PositionFile::open(&config.data_directory, record_directory, earlier_directories);
         let session_history = position_file.get_position().map(|position| position.history);
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);

@@ -8,7 +8,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,6 +25,14 @@ const FIELD_BYTES: usize = size_of::<PositionFields>();
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stopping agent waits for the last write.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Linux's `PROC_PID_INIT_INO`.
+const INITIAL_PID_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+
+/// Whether the default runtime directory outlives a crash. A container's `/dev/shm` may end with its process, so a record
+/// there would prove less than a write to the disk for each position.
+pub fn is_default_directory_preserved() -> bool {
+    std::fs::metadata("/proc/self/ns/pid").is_ok_and(|metadata| metadata.ino() == INITIAL_PID_NAMESPACE_INODE)
+}
 
 pub struct PositionFile(Arc<Shared>);
 
