@@ -87,7 +87,12 @@ impl Sequencer {
         let mut slots = self.0.lock();
         if let Some(successor_key) = successor_key {
             let find_awaited_key = |key: &u128| slots.states.get(key)?.awaited_key;
-            if std::iter::successors(Some(key), find_awaited_key).any(|other| other == successor_key) {
+            // Walking a backlog's chain for each new write would take quadratic time. Mostly, none waits for that write yet.
+            let is_awaited =
+                slots.states.get(&successor_key).is_some_and(|state| state.reference_count > state.attempt_count);
+            let mut chain =
+                std::iter::successors(Some(key), find_awaited_key).take(if is_awaited { usize::MAX } else { 1 });
+            if chain.any(|other| other == successor_key) {
                 return None;
             }
             slots.states.entry(successor_key).and_modify(|state| state.awaited_key = Some(key));

@@ -60,14 +60,28 @@ impl Call {
         // A successor that has its turn first waits for this write, or learns of its refusal.
         let slot = key.map(|key| self.api.sequencer.acquire_own_slot(key, Instant::now().into()));
         if let Some(receiver) = receiver {
-            match timeout_at(self.deadline, receiver).await {
-                Ok(Ok(turn)) => return Ok(Some(turn)),
-                _ if is_repeat() => return Ok(None),
-                _ => {}
+            let turn = tokio::select! {
+                biased;
+                result = timeout_at(self.deadline, receiver) => result.ok().and_then(|result| result.ok()),
+                () = self.wait_for_refused_predecessor() => None,
+            };
+            if turn.is_some() || is_repeat() {
+                return Ok(turn);
             }
         }
         slot.inspect(|slot| slot.mark_refused(Instant::now().into()));
         Err(describe_overload())
+    }
+
+    /// A write whose predecessor is refused cannot succeed. If it stayed in the queue, its caller would pipeline further
+    /// writes after it for as long, and so on for as long as the overload lasts.
+    async fn wait_for_refused_predecessor(&self) {
+        let key = self.parameters.predecessor_key.as_ref().map(|key| self.hash_key(&key.0));
+        let slot = key.and_then(|key| self.api.sequencer.acquire_predecessor_slot(key, None, Instant::now().into()));
+        match slot {
+            Some(slot) if !slot.wait_until_queued().await => {}
+            _ => std::future::pending().await,
+        }
     }
 }
 

@@ -146,7 +146,7 @@ impl Attempt<'_> {
     pub fn finish(&self, result: LogResult) -> Result<Outcome> {
         let outcome = result?;
         // A no-op can depend on a revision before a restore, which `/v1/changes` no longer reports as enforced.
-        let first_revision = self.call.api.store.read_state(|state| get_first_revision(state)).unwrap_or_default();
+        let first_revision = self.call.api.store.get_history_start();
         Ok(Outcome { revision: outcome.revision.max(first_revision), ..outcome })
     }
 }
@@ -275,12 +275,14 @@ impl Call {
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
         let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false };
-        let (author, reading) = (self.build_author(), self.read_clock());
-        if self.read_local_state(|state| Ok(state.is_out_of_keys(&author, reading)))?
+        if self.api.store.is_key_table_full()
+            && self.read_local_state(|state| Ok(state.is_out_of_keys(&self.build_author(), self.read_clock())))?
             && attempt.find_repeated_result()?.is_none()
         {
-            let detail =
-                format!("token {} has used more idempotency keys in 30 minutes than the store can hold", author.name);
+            let detail = format!(
+                "token {} has used more idempotency keys in 30 minutes than the store can hold",
+                self.caller.token.id
+            );
             return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
         if self.has_long_id.load(Ordering::Relaxed) {
@@ -366,11 +368,6 @@ impl Call {
         ];
         Ok(Some(Idempotency { key: self.hash_key(&key.0), fingerprint: u64::from_le_bytes(hash_parts(&request)) }))
     }
-}
-
-/// Returns the first revision of the current history. A restored history starts at its own id, and a new one at 1.
-pub fn get_first_revision(tables: &Tables) -> Revision {
-    if tables.is_restored_history() { Revision(tables.history) } else { Revision(1) }
 }
 
 /// Returns the first `N` bytes of the SHA-256 digest of the concatenated `parts`.

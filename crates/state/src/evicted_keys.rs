@@ -7,6 +7,7 @@ use az::WrappingAs;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
+use super::Tables;
 use super::key_map::KeyMap;
 use super::requests::RETENTION_MS;
 
@@ -28,6 +29,13 @@ impl EvictedKey {
 
 /// Oldest first.
 pub(super) type EvictedKeys = Vector<EvictedKey>;
+
+impl Tables {
+    /// Returns whether [`State::is_out_of_keys`](super::State::is_out_of_keys) can be true for any token.
+    pub fn is_key_table_full(&self) -> bool {
+        self.evicted_keys.len() >= EVICTED_KEY_LIMIT
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct EvictedKeyIndex(KeyMap<(), u64>);

@@ -29,6 +29,11 @@ impl Tables {
         first_jumps.map(|range| range.start).fold(self.revision, Ord::min) >= Revision(self.history)
     }
 
+    /// Returns the first revision of the current history. A restored history starts at its own id, and a new one at 1.
+    pub fn get_history_start(&self) -> Revision {
+        if self.is_restored_history() { Revision(self.history) } else { Revision(1) }
+    }
+
     /// Returns whether the leader must skip revisions before it verifies the current era.
     pub fn is_skip_due(&self) -> bool {
         self.feature_level >= LEVEL_3

@@ -1,7 +1,7 @@
 //! What the API reads from a store node.
 
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::{HostIndex, SessionId, Time};
+use epochwall_protocol::{HostIndex, Revision, SessionId, Time};
 use epochwall_state::command::Refusal;
 use epochwall_state::{State, Tables};
 use epochwall_store_core::Replica;
@@ -33,6 +33,16 @@ impl Store {
     /// Like [`Leader::get_suspension`](epochwall_store_core::leader::Leader::get_suspension), without the state's lock.
     pub fn get_suspension(&self) -> Result<Option<Suspension>, StoreError> {
         self.0.machine.summary.read().suspension.clone().ok_or(StoreError::NotLeader)
+    }
+
+    /// Like [`Tables::get_history_start`], without the state's lock.
+    pub fn get_history_start(&self) -> Revision {
+        self.0.machine.summary.read().history_start
+    }
+
+    /// Like [`Tables::is_key_table_full`], without the state's lock.
+    pub fn is_key_table_full(&self) -> bool {
+        self.0.machine.summary.read().is_key_table_full
     }
 
     /// Returns a copy of the local tables in constant time.

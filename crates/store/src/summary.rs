@@ -1,5 +1,6 @@
 //! What nearly every API call reads, and few entries change. A copy is published, so that those reads wait for no entry.
 
+use epochwall_protocol::Revision;
 use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_4};
 use epochwall_protocol::lineage::Era;
 use epochwall_store_core::StoreNode;
@@ -13,6 +14,10 @@ pub(crate) struct Summary {
     pub requires_extensions: bool,
     /// See [`StoreNode::get_eras`].
     pub eras: (Era, Option<Era>),
+    /// See [`Tables::get_history_start`](epochwall_state::Tables::get_history_start).
+    pub history_start: Revision,
+    /// While this is false, no token is out of idempotency keys.
+    pub is_key_table_full: bool,
     /// `None` unless this node leads.
     pub suspension: Option<Option<Suspension>>,
 }
@@ -24,6 +29,8 @@ impl Summary {
             feature_level: state.map_or(0, |state| state.feature_level),
             requires_extensions: state.is_some_and(|state| state.get_required_level() >= LEVEL_4),
             eras: node.get_eras(),
+            history_start: state.map_or(Revision::ZERO, |state| state.get_history_start()),
+            is_key_table_full: state.is_some_and(|state| state.is_key_table_full()),
             suspension: node.get_leader().map(|(leader, _)| leader.get_suspension().cloned()),
         }
     }

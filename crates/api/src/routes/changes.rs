@@ -18,9 +18,7 @@ use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{Paging, WaitQuery};
 use crate::placement_waits::describe_unknown_outcome;
-use crate::write::{
-    Completion, describe_timeout, encode_change, find_progress, find_progress_within_budget, get_first_revision,
-};
+use crate::write::{Completion, describe_timeout, encode_change, find_progress, find_progress_within_budget};
 
 /// Waits for what the write of a change waits for. With `wait=false`, reports its progress at once.
 #[utoipa::path(get, path = "/v1/changes/{revision}", tag = "changes", params(("revision" = u64, Path), WaitQuery),
@@ -33,7 +31,7 @@ pub async fn get_change(
     let check_revision = |state: &State| {
         if revision == Revision::ZERO || revision > state.revision {
             Err(ApiError::not_found(format!("revision {revision} does not exist")))
-        } else if revision < get_first_revision(state) {
+        } else if revision < state.get_history_start() {
             let detail =
                 format!("revision {revision} precedes a restore, which may have discarded it; read the policy or VM");
             Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))

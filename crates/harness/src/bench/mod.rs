@@ -47,8 +47,8 @@ use crate::probe::Prober;
 use crate::swarm::{Command, HostPartition, Statistics, SwarmOptions};
 use crate::workload::{Host, Workload, get_tenant};
 
-/// The driver needs about one core at 3,000 events per second. More threads than these would only add wake-ups.
-const EVENTS_PER_SECOND_PER_THREAD: usize = 1000;
+/// The driver needs about one core at 8,000 events per second. More threads than these would only add wake-ups.
+const EVENTS_PER_SECOND_PER_THREAD: usize = 2500;
 const MIN_THREAD_COUNT: usize = 4;
 /// Bounds the reads after the replay, so that a store that has collapsed is still reported.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(120);
