@@ -32,6 +32,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The path of an API request](api-requests.md)
 - [3,000 changes per second](api-pipelining.md)
 - [HTTP/2](http2.md)
+- [Admitting writes](admission.md)
 - [The allocator](allocator.md)
 - [Keeping one tenant from evicting another's idempotency keys](api-idempotency.md)
 - [Isolating tenants, and listing a large fleet](api-limits.md)

@@ -105,3 +105,30 @@ entry has been committed for 2 s without the leader's own copy.
 
 **openraft's leader never steps down.** Reporting "not leader" while it has no majority would let leadership return within a term, and the store's state for that term
 would be gone. So after 12 heartbeat intervals without a majority the leader votes for no candidate in the next term.
+
+## At 10,000 entries per second
+
+The means of the leader's own metrics, with ten simulated hosts, and the driver and all nodes on four cores of a busy shared machine. One run each. "After" has the [leader's threads](leader-pipeline.md),
+[HTTP/2](http2.md), [mimalloc](allocator.md) and one thread for `apply`, which were not measured apart.
+
+| Changes/s | Build | Syncs/s | Write and sync, ms | Proposal to output, ms | System calls per change: leader, follower |
+|---|---|---|---|---|---|
+| 1,000 | Before | 651 | 0.41 | 3.35 | 26, 12 |
+| | After | 622 | 0.51 | 2.79 | 34, 14 |
+| 5,000 | Before, which committed 3,654/s | 461 | 0.68 | 49.8 | 8.3, 2.9 |
+| | After | 670 | 0.60 | 15.6 | 6.4, 2.3 |
+
+**The commit is still five times its floor here, and that is not the disk.** The threads on its path waited for a core about as long as they ran. System calls belong to a batch and not to an entry, so they fall as the rate rises:
+at 8,000/s the Raft thread and the log's writer together took a fifth of the leader's CPU time.
+
+| Attempt | Result |
+|---|---|
+| One thread for `apply`, instead of the runtime's blocking pool | Kept, for its cache and its heap. It removes no wake-up |
+| A scheduler slice of 100 µs for the Raft, log and apply threads (`sched_setattr`), so that they preempt others when woken | No gain. In alternating phases on 1,000 hosts, the change's median was 5.4, 6.9, 4.4 without and 6.0, 5.8, 3.3 with it at 1,000/s; 35, 21, 15 and 20, 26, 20 at 3,000/s |
+| Hold the message that only advances a follower's commit index, and send it with the next entries | Not built. It would save two of a batch's sends, none of them before the commit, and delay the followers that serve bodies |
+
+A state of 3 GiB keeps about 1.5 million entries between snapshots. Purging them freed them all on the Raft thread, which by estimate takes tens of milliseconds; it now frees 16,384 per heartbeat.
+The index of those entries still doubles its one allocation on that thread, a few times in a process's life. Neither stall, nor a snapshot of that size under load, was measured.
+
+The store keeps each idempotency key for 30 minutes, and had room for 9 million: 15 minutes at this rate, after which the busiest tokens got 429. It now has room for 21 million. By arithmetic, indexing the digests by 64 bits instead of 128
+keeps those to about 0.7 GB.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
@@ -47,6 +47,8 @@ pub struct Driver {
     pub history: Mutex<History>,
     /// By event index: set once the event's successors may be sent, to true if its write is known to be committed.
     order_releases: Vec<SetOnce<bool>>,
+    /// By event index: set if a change of a policy or set certainly had no effect.
+    refusals: Vec<AtomicBool>,
     /// Makes the idempotency keys of this run unique.
     run_id: u64,
     pub timeout: Duration,
@@ -83,6 +85,7 @@ impl Driver {
             fleet: Mutex::new(Fleet::new(&workload, real_hosts)),
             history: Mutex::default(),
             order_releases: workload.events.iter().map(|_| SetOnce::new()).collect(),
+            refusals: workload.events.iter().map(|_| AtomicBool::new(false)).collect(),
             run_id: rand::random(),
             timeout: Duration::from_millis(config.timeout_ms),
             probes_per_change: config.probes_per_change.into(),
@@ -207,7 +210,15 @@ impl Driver {
     /// Changes the policy or address set `id`.
     async fn change_collection(&self, call: Call, id: &Id) {
         let client = get_tenant(id).map_or(&self.operator_client, |tenant| &self.tenant_clients[&tenant]);
-        let outcome = self.send_ordered(call, client, self.get_request(call), |_| ()).await;
+        let outcome = match self.steps[call.event_index].addition {
+            // The store would refuse it, and then every write that is pipelined after it.
+            Some(index) if self.refusals[index].load(Ordering::Relaxed) => {
+                self.release_order(call.event_index);
+                WriteOutcome::from_unsent(ClientError::Configuration("the rule to remove was refused earlier".into()))
+            }
+            _ => self.send_ordered(call, client, self.get_request(call), |_| ()).await,
+        };
+        self.refusals[call.event_index].store(outcome.is_refused, Ordering::Relaxed);
         self.record_change(call, &outcome, None).await;
     }
 

@@ -68,6 +68,10 @@ pub struct Commit {
 }
 
 impl WriteOutcome {
+    pub fn from_unsent(error: ClientError) -> Self {
+        Self { commit: None, error: Some(error), is_refused: true, server_timing: None }
+    }
+
     fn from_result(result: Result<Change, ClientError>) -> Self {
         let commit = match &result {
             Ok(change) => Some(Commit { revision: change.revision, epoch: change.epoch }),
@@ -173,7 +177,7 @@ impl Request {
         let timeout = deadline.saturating_duration_since(Instant::now());
         if timeout.is_zero() {
             let error = ClientError::Unreachable("the operation timed out before it could be sent".into());
-            return WriteOutcome { commit: None, error: Some(error), is_refused: true, server_timing: None };
+            return WriteOutcome::from_unsent(error);
         }
         let server_timing = Arc::new(OnceLock::new());
         let options = &WriteOptions { timeout: Some(timeout), server_timing: Some(server_timing.clone()), ..options };

@@ -24,6 +24,8 @@ pub struct Step {
     pub predecessors: Vec<usize>,
     /// The previous change to the same policy or address set. The store keeps the two in order.
     pub previous_change: Option<usize>,
+    /// For a removal of rules, the event that adds the first of them.
+    pub addition: Option<usize>,
     /// The scheduled time of the first event that has this one as a predecessor.
     pub successor_time_ms: Option<u64>,
     /// The policies that the event changes, or whose rules name a set or a group that it changes.
@@ -76,7 +78,7 @@ impl Schedule {
         }
         let mut steps: Vec<Step> = Vec::with_capacity(workload.events.len());
         let mut last_events = HashMap::new();
-        let mut creation_events = HashMap::new();
+        let (mut creation_events, mut addition_events) = (HashMap::new(), HashMap::new());
         for (index, event) in workload.events.iter().enumerate() {
             let policy = event.kind.get_policy();
             if let Some(policy) = policy.filter(|policy| !compiler.rule_sets.contains_key(policy)) {
@@ -93,6 +95,16 @@ impl Schedule {
             for &predecessor in &predecessors {
                 steps[predecessor].successor_time_ms.get_or_insert(event.time_ms);
             }
+            let addition = match &event.kind {
+                EventKind::AddRules { policy, rules } => {
+                    addition_events.extend(rules.iter().map(|rule| ((policy, rule.id.clone()), index)));
+                    None
+                }
+                EventKind::RemoveRules { policy, rule_ids } => {
+                    rule_ids.first().and_then(|id| addition_events.remove(&(policy, id.clone())))
+                }
+                _ => None,
+            };
             let mut affected_rules = compiler.list_affected_rules(&event.kind);
             let affected_policies: BTreeSet<_> =
                 affected_rules.iter().map(|(policy, _)| *policy).chain(policy).collect();
@@ -107,6 +119,7 @@ impl Schedule {
                 request: request.map(Arc::new),
                 predecessors,
                 previous_change,
+                addition,
                 successor_time_ms: None,
                 affected_policies: affected_policies.into_iter().cloned().collect(),
                 packet,

@@ -1,14 +1,14 @@
-//! Writes that name a predecessor with `Epochwall-After`.
+//! Concurrent writes, and those that name a predecessor with `Epochwall-After`.
 
 use std::time::Duration;
 
-use epochwall_client::WriteOptions;
 use epochwall_client::types::PolicyPatch;
+use epochwall_client::{Client, WriteOptions};
 use epochwall_harness::cluster::ClusterConfig;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule, list_fields};
+use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule, list_fields, wait_until};
 
 #[test]
 fn write_is_refused_until_its_predecessor_has_taken_effect() {
@@ -79,4 +79,34 @@ fn pipelined_writes_commit_once_and_in_order_while_the_leader_is_killed() {
     let policy = RUNTIME.block_on(client.get_policy("acme.web")).unwrap();
     assert_eq!(policy.rules.iter_ids().collect::<Vec<_>>(), [format!("port-{}", 80 + WRITE_COUNT)]);
     assert_eq!(Some(&policy.version), revisions.last());
+}
+
+#[test]
+fn waiting_writes_share_one_connection_to_a_follower_and_one_to_the_leader() {
+    const WRITE_COUNT: u16 = 300;
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
+    cluster.create_vm("acme", "host-0");
+    let ((leader, follower), manifest) = (cluster.find_leader_and_follower(), cluster.get_manifest());
+    let follower_index: usize = follower.trim_start_matches("store-").parse().unwrap();
+    let client =
+        Client::new(&manifest.api[follower_index..=follower_index], &manifest.ca_file, &manifest.token).unwrap();
+    cluster.pause_node("host-0").unwrap();
+    let send_patch = |index: u16| {
+        let patch: PolicyPatch = serde_json::from_str(&json!({"add": [create_rule(81 + index)]}).to_string()).unwrap();
+        let client = client.clone();
+        RUNTIME.spawn(async move { client.patch_policy("acme.web", &patch, &WriteOptions::default()).await })
+    };
+    let writes: Vec<_> = (0..WRITE_COUNT).map(send_patch).collect();
+    let operator = cluster.get_operator();
+    wait_until("every write is committed", || {
+        operator.get("/v1/policies/acme.web")["rules"].as_array().unwrap().len() > WRITE_COUNT.into()
+    });
+    for store in [leader, follower] {
+        let metrics = operator.with_store(&store).send("GET /metrics", serde_json::Value::Null).text;
+        let count = metrics.lines().find_map(|line| line.strip_prefix("epochwall_api_connections ")).unwrap();
+        // The first writes may each start a handshake, and the surplus connections may not be closed yet.
+        assert!(count.parse::<u16>().unwrap() < WRITE_COUNT / 2, "{store} has {count} connections");
+    }
+    cluster.resume_node("host-0").unwrap();
+    writes.into_iter().for_each(|write| _ = RUNTIME.block_on(write).unwrap().unwrap());
 }

@@ -1,0 +1,58 @@
+# Admitting writes
+
+## Problem
+
+Offered 10,000 changes/s, 100,000 hosts accepted 1,500 to 3,400/s. Three limits refused writes: 4,096 uncommitted ones, a backlog, and the hosts' lag.
+
+- Each refused a write after it was parsed and hashed, and had taken the store's lock several times.
+- They refused at once, so two slow windows of 100 ms cost refusals far below the capacity.
+- Two of them spared operators and orchestrators, so VM writes could starve every tenant.
+- A tenant could have 2,048 requests outstanding. At 5,000/s, a dead host fills that in 0.4 s.
+
+## Design
+
+A write waits in a [fair queue](../docs/api.md#overload) before its handler runs, and only its age there refuses it. Two signals close the queue's exit: 512 writes that are not yet applied, and the
+leader's limit on changes that wait for hosts. That limit now only delays, so a false alarm refuses nothing.
+
+| Question | Options | Choice |
+|---|---|---|
+| What to control | A rate; a window | A window. It needs no estimate of a capacity that depends on the mix |
+| How long a write occupies the window | Until its answer; until its commit; for its handler's first poll, and then while it is uncommitted | The last. Staging, a cutover or a deleted VM can hold a write for a lease before its commit |
+| Which write to refuse | The oldest; the newest | The newest at 1 s, and the oldest at 1.4 s. The first tells a pipelining caller at once. Alone, it would let the wait grow with the overload's factor |
+| Fairness | Flows; classes of flows | Classes. As one flow among 100 busy tenants, an orchestrator would get 1% |
+
+## What went wrong
+
+All runs are single, on a busy shared machine. "Pinned" is `bench fleet --swarm --hosts 1000 --phase narrow,changes=N` with the swarm confined to one core, so that delivery is the bottleneck.
+Its capacity varied between 2,300 and 3,800/s with the machine's other load, so the swarm's share of its core says more than the rate.
+
+1. **The client caused its own overload.** Every waiting call woke each 100 ms and queued for one lock to check the node. Timers led its profile. On ten hosts at 20,000/s offered,
+   the store accepted 5,015 and 6,222/s, and in the first run 62,000 calls timed out. Now the oldest call probes for all: 9,185/s, and no timeout. That build also had smaller futures and the apply thread.
+2. **One refusal kept a chain failing.** A write that named a refused predecessor stayed queued for a second, and the next writes named it. Also, the check for cycles walked the whole chain for each new write. With both fixed, the pinned swarm
+   at 5,000/s went from 62% busy and 1,655/s to 86% and 2,397/s, on fewer cores, and to 100% and 3,287 and 3,496/s in a quieter minute.
+3. **The backlog's threshold of 50 ms was too low.** On 3,000 real agents at 3,000/s, a change takes 60 to 90 ms after its commit while the fleet keeps up. It is 100 ms now. The pinned runs could not tell 50, 100 and 150 ms apart.
+4. **A floor for the limit,** of the last window's completions times one or two thresholds, showed no gain (3,840 and 3,040/s; 3,504 and 3,020/s), and was dropped. Completions come in bursts, so it made the limit swing.
+5. **A limit that was set just before a host died grew too slowly.** The changes that wait for that host fill it, and at an eighth per window it needs 1.7 s to outgrow 4,000 of them a second. It now doubles while most changes take under 25 ms, or none
+   has completed for 300 ms. This was found by arithmetic, after a run with a paused host refused 17,000 writes. That run was also short of CPU time, so it proves nothing by itself.
+
+## Results
+
+Pinned, in one session on four cores, with 8 s for each rate, before fix 5. The old build is the start of this work, so it lacks the leader's other changes too. Its swarm was the bottleneck all the same.
+
+| Offered/s | Old: accepted/s; swarm busy | Narrow p99, ms | Idle after, s | New: accepted/s; swarm busy | Narrow p99, ms | Idle after, s |
+|---|---|---|---|---|---|---|
+| 2,000 | 1,985; 92% | 123 | 0 | 1,985; 97% | 71 | 0 |
+| 3,000 | 1,958; 89% | 510 | 0.1 | 2,583; 100% | 1,401 | 0.2 |
+| 4,000 | 1,600; 79% | 514 | 0.2 | 2,472; 100% | 1,512 | 1.0 |
+| 8,000 | 1,544; 78%, with 28,000 timeouts | 5,338 | 4.9 | 2,713; 99%, with none | 1,584 | 1.3 |
+
+The cost is in the p99: a busy tenant's write now waits for up to 1.4 s where it was refused at once. Earlier pinned runs twice took over 4 s to become idle; the cause was not traced.
+
+DEAD
+
+## Limits
+
+- **A refusal still costs its HTTP request,** about 80 µs of the leader's CPU time without link-time optimization, against about 230 µs for an accepted write. If the leader's cores are the bottleneck, the accepted rate falls with the offered one. With the driver and
+  all nodes on eight cores, where about 10,000/s is the capacity, it was 7,148/s at 15,000 and 5,648/s at 20,000, before fix 2. Requests that wait in a socket have no age that the queue could see.
+- One pinned run accepted only 400 to 600/s, with timeouts, while the swarm got a third of its core. The next run's load took 37 s instead of 4, so the machine was probably taken by other work. A repeat did not reproduce it.
+- Each write of a chain wakes the next. Tokio runs three such wake-ups in a row before it turns to its queue, so on saturated workers one policy's chain can fall behind without any refusal. That is from reading, and fits a run with a p99 of 2.7 s and no refusal.
