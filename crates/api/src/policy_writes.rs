@@ -1,5 +1,6 @@
 //! Commits a change of a policy or an address set: as one entry if that is quick to apply, and otherwise as an upload.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
@@ -21,10 +22,11 @@ impl Call {
     pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
         let mut attempt = self.begin_attempt().await?;
         attempt.is_rollback = matches!(write, Write::Rollback(_));
-        let repeated_result = attempt.find_repeated_result()?;
+        let is_whole = matches!(write, Write::Put(_)) || self.parameters.is_replacement;
+        // `submit_write` finds a repeat too, in its one read of the state.
+        let repeated_result = if is_whole { attempt.find_repeated_result()? } else { None };
         // A repeat may stem from before the restore.
-        let is_replacement =
-            (matches!(write, Write::Put(_)) || self.parameters.is_replacement) && repeated_result.is_none();
+        let is_replacement = is_whole && repeated_result.is_none();
         let result = match repeated_result {
             Some(result) => result,
             None => attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??,
@@ -51,8 +53,18 @@ impl Call {
 
     async fn submit_write<C: Uploadable>(&self, attempt: &Attempt<'_>, id: &Id, write: Write<C>) -> Result<LogResult> {
         let lock = self.api.store.get_write_lock(&C::qualify_id(id.clone()));
-        let shared_guard = lock.read().await;
-        let (command, work) = self.read_local_state(|state| {
+        let shared_guard = match lock.try_read() {
+            Ok(guard) => guard,
+            // A repeat must not wait for another write's upload.
+            Err(_) => match attempt.find_repeated_result()? {
+                Some(result) => return Ok(result),
+                None => lock.read().await,
+            },
+        };
+        let plan = self.read_local_state(|state| {
+            if let Some(result) = attempt.find_result_in_state(state) {
+                return Ok(ControlFlow::Break(result));
+            }
             if let Write::Rollback(version) = write
                 && state.is_ambiguous_version(version)
             {
@@ -66,8 +78,12 @@ impl Call {
                 }
                 _ => IndexWork::default(),
             };
-            Ok((command, work))
+            Ok(ControlFlow::Continue((command, work)))
         })?;
+        let (command, work) = match plan {
+            ControlFlow::Break(repeated_result) => return Ok(repeated_result),
+            ControlFlow::Continue(plan) => plan,
+        };
         if let Some(command) = command {
             self.charge_index_work(&work)?;
             return Ok(attempt.submit(command).await);

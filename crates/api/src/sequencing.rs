@@ -128,6 +128,10 @@ impl Slot<'_> {
         self.sequencer.0.lock().states[&self.key].attempt_count > 1
     }
 
+    pub fn is_queued(&self) -> bool {
+        self.is_queued.get() == Some(&true)
+    }
+
     /// Returns false if the write was refused instead.
     pub async fn wait_until_queued(&self) -> bool {
         *self.is_queued.wait().await

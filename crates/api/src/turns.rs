@@ -29,7 +29,7 @@ fn classify_path(path: &str) -> WriteClass {
 impl Call {
     /// Runs `handler`, which must not have been polled.
     pub async fn run_in_turn<T>(&self, handler: impl Future<Output = T>) -> Result<T> {
-        let mut turn = if self.method.is_safe() { None } else { self.wait_for_turn().await? };
+        let mut turn = if self.method.is_safe() { None } else { Some(self.wait_for_turn().await?) };
         let mut handler = pin!(handler);
         // After its first poll, a handler has submitted its write, which the store counts itself. Or it waits for hosts, a
         // job or another write, and must not hold up others meanwhile.
@@ -40,23 +40,18 @@ impl Call {
         .await)
     }
 
-    /// Returns `None` for a repeat that adds no entry to the log.
-    async fn wait_for_turn(&self) -> Result<Option<ActiveWrite>> {
+    /// Does not read the state, whose lock is scarcest under overload.
+    async fn wait_for_turn(&self) -> Result<ActiveWrite> {
         let flow = match self.caller.get_tenant() {
             Some(tenant) => Flow { class: WriteClass::Tenant, owner: tenant.clone() },
             None => Flow { class: classify_path(self.uri.path()), owner: self.caller.token.id.clone() },
         };
         let receiver = match self.api.store.request_turn(flow) {
-            Turn::Now(turn) => return Ok(Some(turn)),
+            Turn::Now(turn) => return Ok(turn),
             Turn::Later(receiver) => Some(receiver),
             Turn::Refused => None,
         };
         let key = self.parameters.idempotency_key.as_ref().map(|key| self.hash_key(&key.0));
-        let is_repeat =
-            || key.is_some_and(|key| self.api.store.read_state(|state| state.is_request_accepted(key)) == Some(true));
-        if is_repeat() {
-            return Ok(None);
-        }
         // A successor that has its turn first waits for this write, or learns of its refusal.
         let slot = key.map(|key| self.api.sequencer.acquire_own_slot(key, Instant::now().into()));
         if let Some(receiver) = receiver {
@@ -65,7 +60,7 @@ impl Call {
                 result = timeout_at(self.deadline, receiver) => result.ok().and_then(|result| result.ok()),
                 () = self.wait_for_refused_predecessor() => None,
             };
-            if turn.is_some() || is_repeat() {
+            if let Some(turn) = turn {
                 return Ok(turn);
             }
         }

@@ -15,7 +15,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
-use epochwall_state::{PlacementWrite, Tables};
+use epochwall_state::{PlacementWrite, State, Tables};
 use epochwall_store::{Store, StoreError};
 use epochwall_store_core::leader::Condition;
 use ring::digest::{Context, SHA256};
@@ -59,9 +59,11 @@ impl Attempt<'_> {
     /// Returns the result of an earlier attempt that took effect, or whose refusal the log has recorded.
     pub fn find_repeated_result(&self) -> Result<Option<LogResult>> {
         // The token may have been revoked while the body arrived, or while the write waited.
-        let result =
-            self.call.read_local_state(|state| Ok(self.idempotency.and_then(|key| state.find_repeated_result(key))));
-        Ok(result?.map(|result| result.map_err(StoreError::from)))
+        self.call.read_local_state(|state| Ok(self.find_result_in_state(state)))
+    }
+
+    pub fn find_result_in_state(&self, state: &State) -> Option<LogResult> {
+        Some(state.find_repeated_result(self.idempotency?)?.map_err(StoreError::from))
     }
 
     pub fn get_idempotency(&self) -> Option<Idempotency> {
@@ -87,7 +89,10 @@ impl Attempt<'_> {
         // Acquired before the state is read, because the predecessor releases its slot after it is applied.
         let own_key = self.idempotency.map(|idempotency| idempotency.key);
         let slot = call.api.sequencer.acquire_predecessor_slot(key, own_key, Instant::now().into());
-        if call.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
+        // One that is on its way through the log is recent enough for the log to check.
+        if !slot.as_ref().is_some_and(Slot::is_queued)
+            && call.read_local_state(|state| Ok(state.is_request_accepted(key)))?
+        {
             return Ok(());
         }
         self.predecessor = Some(key);

@@ -41,6 +41,7 @@ use epochwall_store_core::leader::LeaderConfig;
 use epochwall_store_core::shard::ShardCount;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
+use imbl::OrdMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -184,14 +185,20 @@ impl Store {
     /// Returns the token with `digest` as far as this node knows, which includes the log that it has yet to replay.
     /// Also returns the quota of its tenant.
     pub fn find_token(&self, digest: &[u8; 32]) -> Option<(Token, Quota)> {
-        self.read_state(|state| {
-            let token = self.0.machine.logged_access.lock().find_token(state, digest).cloned()?;
+        let find_in_tables = |tokens: &OrdMap<_, _>, quotas: &OrdMap<Id, Quota>| {
+            let token = self.0.machine.logged_access.lock().find_token(tokens, digest).cloned()?;
             let quota = match &token.role {
-                TokenRole::Tenant(tenant) => state.get_quota(tenant.as_str()),
-                TokenRole::Operator | TokenRole::Orchestrator => Quota::default(),
+                TokenRole::Tenant(tenant) => quotas.get(tenant).copied(),
+                TokenRole::Operator | TokenRole::Orchestrator => None,
             };
-            Some((token, quota))
-        })?
+            Some((token, quota.unwrap_or_default()))
+        };
+        let access = self.0.machine.summary.read().access.clone();
+        // The summary follows the state by up to one slice of entries, and is published before any of them is answered.
+        match access.tokens.contains_key(digest) {
+            true => find_in_tables(&access.tokens, &access.quotas),
+            false => self.read_state(|state| find_in_tables(&state.tokens, &state.quotas))?,
+        }
     }
 
     /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it

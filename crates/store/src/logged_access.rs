@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use epochwall_state::command::Command;
 use epochwall_state::{Tables, Token};
+use imbl::OrdMap;
 
 /// Exceeds any entry that creates or revokes a token or a certificate, including its audit note.
 pub(crate) const MAX_ACCESS_ENTRY_BYTES: usize = 8 << 10;
@@ -39,9 +40,9 @@ impl LoggedAccess {
         }
     }
 
-    pub fn find_token<'a>(&'a self, tables: &'a Tables, digest: &[u8; 32]) -> Option<&'a Token> {
+    pub fn find_token<'a>(&'a self, tokens: &'a OrdMap<[u8; 32], Token>, digest: &[u8; 32]) -> Option<&'a Token> {
         let unapplied = self.created_tokens.get(digest).filter(|(position, _)| *position >= self.applied_count);
-        let token = tables.tokens.get(digest).or(unapplied.map(|(_, token)| token));
+        let token = tokens.get(digest).or(unapplied.map(|(_, token)| token));
         token.filter(|_| !self.revoked_digests.contains(digest))
     }
 }
@@ -63,7 +64,11 @@ mod tests {
         access.record_command(&tables, 3, Command::CreateToken { digest, token });
         for (applied_count, is_expected) in [(0, true), (3, true), (4, false)] {
             access.applied_count = applied_count;
-            assert_eq!(access.find_token(&tables, &digest).is_some(), is_expected, "applied_count={applied_count}");
+            assert_eq!(
+                access.find_token(&tables.tokens, &digest).is_some(),
+                is_expected,
+                "applied_count={applied_count}"
+            );
         }
     }
 }
