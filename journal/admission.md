@@ -48,7 +48,32 @@ Pinned, in one session on four cores, with 8 s for each rate, before fix 5. The 
 
 The cost is in the p99: a busy tenant's write now waits for up to 1.4 s where it was refused at once. Earlier pinned runs twice took over 4 s to become idle; the cause was not traced.
 
-DEAD
+With one of ten hosts paused for 8 s at 5,000 changes/s, changes waited up to 4.6 s for its lease, and none of 50,175 was refused.
+
+## The API's reads of the state
+
+On 100,000 hosts with 500,000 VMs and a quiet machine, the store accepted only 3,300 to 5,500/s of 10,000, and 1,800 to 2,500/s of 30,000. The wait was all in `commit` and `client`, and `leader-relay` was 0: a write's task resumed only after
+its acknowledgement. An API thread blocks while entries are applied, and a write read the state six times, a refusal twice.
+
+| Read | Now |
+|---|---|
+| The token and its quota | From a published copy of those two tables |
+| Whether the keys are exhausted; the history's first revision | From published fields |
+| Whether it is a repeat; the policy | One read |
+| Whether the predecessor is applied | Skipped while that is queued for the log |
+| Whether a write that must wait is a repeat | Removed. A repeat waits like any write |
+
+10,000 simulated hosts on 16 cores of the shared machine, 4 s for each rate, one run each. The first build already had the second row.
+
+| Offered/s | Four reads: accepted/s | Narrow p50 / p99, ms | One read: accepted/s | Narrow p50 / p99, ms |
+|---|---|---|---|---|
+| 5,000 | 4,931 | 18 / 149 | 4,944 | 12 / 52 |
+| 10,000 | 6,629 | 430 / 1,654 | 8,216 | 165 / 1,308 |
+| 20,000 | 4,240 | 1,033 / 2,174 | 6,542 | 646 / 1,706 |
+
+16 API threads instead of 8 could not be told from the noise: of 10,000/s, three runs each accepted 9,984, 9,781 and 9,140 against 8,585, 9,994 and 9,012. The default stays.
+
+**The goal of 0.9 times the capacity is met where delivery is the bottleneck, and missed here, at 0.8.** The last read could go too, if the log decided repeats of retained keys and the size of a patch by itself.
 
 ## Limits
 
