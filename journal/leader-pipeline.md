@@ -28,3 +28,43 @@ passes that age. A wide change that is merely slow makes most hosts late, and no
 **A silent shard.** The first version ran the fencer only on complete rounds of answers, so one stalled shard kept the dead hosts of the others from being fenced. Now each shard is probed on its own, and the fencer
 runs without blame meanwhile, as it does while the relays lack capacity. The simulation delays each message between the leader and its shards, and stalls shards.
 Its new timing made one test miss its bound: a fence ended at the first tick after the lease, up to 25 ms late. The leader now ticks when the approvals end.
+
+## Measurements
+
+All are single runs on a busy shared machine, without link-time optimization or inlining between codegen units.
+
+`measure_leader` runs the state machines on one thread, with 100,000 hosts and two shards:
+
+| Work | Total | Under the state's lock | Largest parts |
+|---|---|---|---|
+| A narrow change | 128 µs | 27 µs | Shards 56, encoding 28, applying 23, queues 17 |
+| Each host of a wide change | 0.26 µs | 0.015 µs | Confirmations 0.115, sending 0.082, encoding 0.025 |
+
+The roofline for a host of a wide change is 0.2 µs. The earlier 3 µs came from a running store, and included its sockets.
+
+The swarm had 100,000 hosts with 400,000 VMs and 1M rules, a 30 s lease, and 16 CPUs for everything. Phases took 8 s. Cells are the narrow p50 / p99 in ms.
+
+| Phase | 2 shards | 4 shards | 4 shards, a quarter of the message budget |
+|---|---|---|---|
+| 1,000 changes/s | 11 / 28 | 7.7 / 145 | 8.0 / 21 |
+| 3,000 changes/s | 17 / 132 | 12 / 48 | 13 / 99 |
+| 1,000 changes/s, and a change on 28,000 hosts every 2 s | 10 / 22 | 6.8 / 31 | 8.4 / 42 |
+| The calm phase of `region` | 39 / 220 | 36 / 191 | 34 / 168 |
+| Accepted of 6,000 changes/s | 4,710 | 5,109 | 5,577 |
+| The p99 with a killed leader | 689 | 761 | 776 |
+
+The tails are mostly the swarm's own queues. In a fourth run, other work took half of the swarm's CPU time, and the store refused writes from 3,000 changes/s on.
+The applying thread used 0.3 cores at 5,500 changes/s, and the coordinator 0.1, so their lock would be full near 14,000 changes/s. The workers' time is mostly system calls and wake-ups.
+
+## Failover
+
+An election takes 100 ms. The rest is the new leader reading 200,000 routes with their reports, at 3.5 µs each, nearly all of it cache misses on one thread. The shards' answers wait in the same queue.
+
+| Attempt | Result |
+|---|---|
+| A hash index of the host ids | 442 to 312 ms in `measure_leader` |
+| The secondary routes in steps over 400 ms, or over 1 s | No change: the steps joined the queue before the first confirmations |
+| The steps start once the primary routes should have been read | Kept. The slowest change took 416 ms, against 855, in one run each |
+| Loops that read each batch's host records ahead, to overlap the misses | No gain beyond the noise. Removed |
+
+The roofline is the election and one change, about 120 ms. It needs routes that outlive the election: relays would report their hosts to every voter's shards. That is not built, nor are shards on other machines.

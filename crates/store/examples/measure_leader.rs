@@ -10,6 +10,7 @@ use az::Az;
 use clap::Parser;
 use epochwall_lease::{FencerConfig, LeaseCommand};
 use epochwall_policy::{Action, Direction, Id, Rule, RulePatch, RuleSet};
+use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::{
     Confirmation, Delivery, Hello, HostBatch, HostEvent, RelayToStore, Report, SessionKey, SessionRequest, Slot,
     StoreToRelay, VmSpec,
@@ -105,8 +106,9 @@ impl Benchmark {
             let session = SessionKey { history: state.history, id: state.get_session_id(host).expect("it has one") };
             let (lagging, preparing, statuses, dropped_vm_ms, feature_level) = Default::default();
             let (sequence, era, received) = (1, 0, state.revision);
-            let report =
+            let mut report =
                 Report { session, sequence, era, received, lagging, preparing, statuses, dropped_vm_ms, feature_level };
+            *report.feature_level = Some(LEVEL_3);
             for (relay, is_primary) in rand::seq::index::sample(random, batches.len(), 2).into_iter().zip([true, false])
             {
                 let (slot, host) = ((batches[relay].events.len() / 2).az::<Slot>(), state.get_host(host).id.clone());

@@ -304,10 +304,12 @@ fn new_leader_gets_the_primary_hosts_at_once_and_each_other_in_a_later_step_or_b
         Vec::from_iter(fixture.take_events().chunks(2).map(get_slot))
     };
     fixture.receive_from_store(FOLLOWER, StoreToRelay::Leading { history: 1, term: TERM + 1 });
-    assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter((0..64).chain(90..100)));
+    assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter(90..100));
     fixture.send_report(70, |_| ());
     assert_eq!(take_announced_slots(&mut fixture), [70]);
-    fixture.run_for(400);
+    fixture.run_for(30);
+    assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter(0..64));
+    fixture.run_for(30);
     assert_eq!(take_announced_slots(&mut fixture), Vec::from_iter((64..70).chain(71..90)));
 }
 

@@ -61,7 +61,7 @@ pub enum RelayToStore {
     Pong {
         best_store: Option<(Id, u32)>,
     },
-    /// Answers `Leading`. The relay's next batch attaches the hosts whose primary it is, and the others follow within 1.2 s.
+    /// Answers `Leading`. The relay's next batch attaches the hosts whose primary it is, and the others follow within 1.5 s.
     Hello(Hello),
     Hosts(HostBatch),
     Fetch(BodyKey),
