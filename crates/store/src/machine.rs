@@ -16,13 +16,14 @@ use epochwall_protocol::lineage::get_era;
 use epochwall_protocol::{LinkId, Term, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
 use epochwall_state::{ItemResults, State, Tables};
-use epochwall_store_core::leader::{LeaderConfig, WatchId};
+use epochwall_store_core::leader::{LeaderConfig, Resolution, WatchId};
 use epochwall_store_core::shard::ToShard;
 use epochwall_store_core::{BodyCatalog, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_transport::{Endpoint, Sender, Timer};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 
 use crate::api_certificates::{ApiAccess, is_worse_successor};
 use crate::bodies::BodyServer;
@@ -44,6 +45,8 @@ pub struct Machine {
     pub(crate) core: RwLock<StoreCore>,
     /// Written under `core`, so it is never older than what a reader of `core` has seen.
     pub(crate) summary: RwLock<Summary>,
+    /// Locked before `core` is released, so that the workers get the outputs in the order of the updates.
+    output_order: Mutex<()>,
     pub(crate) change_watches: ChangeWatches,
     pub(crate) inputs: UnboundedSender<Input>,
     pub(crate) workers: Arc<Workers>,
@@ -75,10 +78,13 @@ pub(crate) struct StoreCore {
     summary: Summary,
 }
 
-/// What one update has for each worker.
+type CoreGuard<'a> = RwLockWriteGuard<'a, StoreCore>;
+
+/// What one update has for each worker, and for the callers that wait.
 struct Output {
     messages: Vec<Vec<(LinkId, PeerMessage)>>,
     shard_messages: Vec<Vec<ToShard>>,
+    resolutions: Vec<(oneshot::Sender<Resolution>, Resolution)>,
 }
 
 impl Machine {
@@ -95,6 +101,7 @@ impl Machine {
         let machine = Arc::new(Self {
             core: RwLock::new(core),
             summary: RwLock::default(),
+            output_order: Mutex::default(),
             change_watches: ChangeWatches::default(),
             workers: Workers::start(config.shard_count, &inputs)?,
             inputs,
@@ -133,7 +140,7 @@ impl Machine {
     pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut StoreCore, Time) -> T) -> T {
         let (mut core, now) = (self.core.write(), read_authority_clock());
         let result = handle_event(&mut core, now);
-        self.perform_actions(&mut core, now);
+        self.finish_update(core, now, drop);
         result
     }
 
@@ -151,15 +158,25 @@ impl Machine {
                     break;
                 }
             }
-            self.perform_actions(&mut core, now);
-            if events.len() > 0 {
-                // An ordinary unlock would let this thread take the lock again before any waiting one has woken.
-                RwLockWriteGuard::unlock_fair(core);
-            }
+            // An ordinary unlock would let this thread take the lock again before any waiting one has woken.
+            self.finish_update(core, now, if events.len() > 0 { RwLockWriteGuard::unlock_fair } else { drop });
         }
     }
 
-    fn perform_actions(&self, core: &mut StoreCore, now: Time) {
+    /// Wakes other threads only after `unlock_core`. Each wake-up is a system call, and can hand this CPU to the woken thread.
+    fn finish_update<'a>(&self, mut core: CoreGuard<'a>, now: Time, unlock_core: fn(CoreGuard<'a>)) {
+        let Output { messages, shard_messages, resolutions } = self.perform_actions(&mut core, now);
+        let order = self.output_order.lock();
+        unlock_core(core);
+        // In this order, each worker has the messages for its links before any shard has derived an effect for them.
+        self.workers.send_lists(messages, WorkerInput::Send);
+        self.workers.send_lists(shard_messages, WorkerInput::FromLeader);
+        drop(order);
+        // A caller may have stopped waiting.
+        resolutions.into_iter().for_each(|(sender, resolution)| _ = sender.send(resolution));
+    }
+
+    fn perform_actions(&self, core: &mut StoreCore, now: Time) -> Output {
         let _context = self.runtime.enter();
         let summary = Summary::new(&core.node);
         if summary != core.summary {
@@ -170,15 +187,17 @@ impl Machine {
         while let Some(link) = core.summary.requires_extensions.then(|| core.outdated_relays.pop_first()).flatten() {
             core.relay_senders.remove(&link).inspect(|sender| sender.close());
         }
-        let mut output = Output { messages: self.workers.create_lists(), shard_messages: self.workers.create_lists() };
+        let mut output = Output {
+            messages: self.workers.create_lists(),
+            shard_messages: self.workers.create_lists(),
+            resolutions: Vec::new(),
+        };
         while let Some(action) = core.node.poll_action() {
             self.start_action(core, &mut output, action);
         }
-        // In this order, each worker has the messages for its links before any shard has derived an effect for them.
-        self.workers.send_lists(output.messages, WorkerInput::Send);
-        self.workers.send_lists(output.shard_messages, WorkerInput::FromLeader);
         let deadline = core.node.get_next_deadline();
         self.timer.advance_deadline(&mut core.timer_deadline, deadline, now);
+        output
     }
 
     fn start_action(&self, core: &mut StoreCore, output: &mut Output, action: StoreAction) {
@@ -203,7 +222,10 @@ impl Machine {
                 let command = core.node.build_skip(era, read_unix_time_us());
                 self.start_action(core, output, StoreAction::Propose(command));
             }
-            StoreAction::Resolve(watch, resolution) => self.resolve_watch(core, watch, resolution),
+            StoreAction::Resolve(watch, resolution) => {
+                let senders = self.resolve_watch(core, watch, resolution);
+                output.resolutions.extend(senders.into_iter().map(|sender| (sender, resolution)));
+            }
             StoreAction::LogWithheldState { host, size_bytes } => {
                 tracing::error!(%host, size_bytes, "the host's state exceeds 1 GiB and is not sent; move VMs off the host");
             }

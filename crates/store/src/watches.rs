@@ -13,6 +13,10 @@ use crate::coordinator::Input;
 use crate::machine::StoreCore;
 use crate::{Machine, Store, StoreError};
 
+/// This many acknowledged changes are remembered for authors that resume late. Each would otherwise cost the coordinator an
+/// update, just when the leader is busiest.
+const ACKNOWLEDGED_LIMIT: usize = 8_192;
+
 pub(crate) enum Watcher {
     Caller(oneshot::Sender<Resolution>),
     /// The callers are in [`ChangeWatches`].
@@ -21,7 +25,11 @@ pub(crate) enum Watcher {
 
 /// The callers that wait for each unacknowledged change of the current leader.
 #[derive(Default)]
-pub(crate) struct ChangeWatches(Mutex<BTreeMap<Revision, ChangeWatch>>);
+pub(crate) struct ChangeWatches {
+    pending: Mutex<BTreeMap<Revision, ChangeWatch>>,
+    /// The last and the first revision of each of the newest changes that this leader has acknowledged.
+    acknowledged: Mutex<BTreeMap<Revision, Revision>>,
+}
 
 struct ChangeWatch {
     /// That of the first item, if the change is a batch.
@@ -33,7 +41,7 @@ impl ChangeWatches {
     /// Returns `None` unless the change at `revision` is watched.
     fn join_watch(&self, revision: Revision) -> Option<oneshot::Receiver<Resolution>> {
         let (sender, receiver) = oneshot::channel();
-        let mut changes = self.0.lock();
+        let mut changes = self.pending.lock();
         let (_, watch) = changes.range_mut(revision..).next().filter(|(_, watch)| watch.first_revision <= revision)?;
         let senders = &mut watch.senders;
         // Callers that have stopped waiting must not accumulate while the change does not complete.
@@ -42,6 +50,18 @@ impl ChangeWatches {
         }
         senders.push(sender);
         Some(receiver)
+    }
+
+    fn record_acknowledgement(&self, first_revision: Revision, revision: Revision) {
+        let mut changes = self.acknowledged.lock();
+        changes.insert(revision, first_revision);
+        if changes.len() > ACKNOWLEDGED_LIMIT {
+            changes.pop_first();
+        }
+    }
+
+    fn is_recently_acknowledged(&self, revision: Revision) -> bool {
+        self.acknowledged.lock().range(revision..).next().is_some_and(|(_, &first_revision)| first_revision <= revision)
     }
 }
 
@@ -54,25 +74,37 @@ impl Machine {
             let (id, first_revision) = (self.allocate_id(), change.first_revision.unwrap_or(replica.revision));
             leader.watch(replica, id, Condition::Acknowledged(replica.revision));
             core.watchers.insert(id, Watcher::Change(replica.revision));
-            self.change_watches.0.lock().insert(replica.revision, ChangeWatch { first_revision, senders: Vec::new() });
+            self.change_watches
+                .pending
+                .lock()
+                .insert(replica.revision, ChangeWatch { first_revision, senders: Vec::new() });
         }
     }
 
-    pub(crate) fn resolve_watch(&self, core: &mut StoreCore, id: WatchId, resolution: Resolution) {
-        // A caller may have stopped waiting.
+    /// Returns the senders that `resolution` is due to.
+    pub(crate) fn resolve_watch(
+        &self,
+        core: &mut StoreCore,
+        id: WatchId,
+        resolution: Resolution,
+    ) -> Vec<oneshot::Sender<Resolution>> {
         match core.watchers.remove(&id) {
-            Some(Watcher::Caller(sender)) => _ = sender.send(resolution),
+            Some(Watcher::Caller(sender)) => vec![sender],
             Some(Watcher::Change(revision)) => {
-                let watch = self.change_watches.0.lock().remove(&revision);
-                watch.into_iter().flat_map(|watch| watch.senders).for_each(|sender| _ = sender.send(resolution));
+                let Some(watch) = self.change_watches.pending.lock().remove(&revision) else { return Vec::new() };
+                if resolution.is_met {
+                    self.change_watches.record_acknowledgement(watch.first_revision, revision);
+                }
+                watch.senders
             }
-            None => {}
+            None => Vec::new(),
         }
     }
 
     pub(crate) fn cancel_watches(&self, core: &mut StoreCore) {
         core.watchers.clear();
-        drop(std::mem::take(&mut *self.change_watches.0.lock()));
+        self.change_watches.acknowledged.lock().clear();
+        drop(std::mem::take(&mut *self.change_watches.pending.lock()));
     }
 }
 
@@ -80,10 +112,13 @@ impl Store {
     /// Returns once `condition` holds, or never will. Cancel-safe.
     pub async fn wait_for(&self, condition: Condition) -> Result<Resolution, StoreError> {
         let machine = &self.0.machine;
-        if let Condition::Acknowledged(revision) = condition
-            && let Some(result) = machine.change_watches.join_watch(revision)
-        {
-            return result.await.map_err(|_| StoreError::NotLeader);
+        if let Condition::Acknowledged(revision) = condition {
+            if let Some(result) = machine.change_watches.join_watch(revision) {
+                return result.await.map_err(|_| StoreError::NotLeader);
+            }
+            if machine.change_watches.is_recently_acknowledged(revision) && matches!(self.get_suspension(), Ok(None)) {
+                return Ok(true.into());
+            }
         }
         let (id, (sender, result)) = (machine.allocate_id(), oneshot::channel());
         machine.send_input(Input::Watch(id, condition.clone(), sender));
@@ -107,5 +142,21 @@ impl Drop for WatchRegistration<'_> {
         if let Some(condition) = self.condition.take() {
             self.machine.send_input(Input::Unwatch(self.id, condition));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_items_of_the_newest_acknowledged_changes_are_remembered() {
+        let watches = ChangeWatches::default();
+        let list_remembered = || Vec::from_iter((0..10).filter(|&it| watches.is_recently_acknowledged(Revision(it))));
+        watches.record_acknowledgement(Revision(7), Revision(7));
+        watches.record_acknowledgement(Revision(2), Revision(4));
+        assert_eq!(list_remembered(), [2, 3, 4, 7]);
+        (11..10 + ACKNOWLEDGED_LIMIT as u64).map(Revision).for_each(|it| watches.record_acknowledgement(it, it));
+        assert_eq!(list_remembered(), [7]);
     }
 }
