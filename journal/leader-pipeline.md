@@ -54,7 +54,24 @@ The swarm had 100,000 hosts with 400,000 VMs and 1M rules, a 30 s lease, and 16 
 | The p99 with a killed leader | 689 | 761 | 776 |
 
 The tails are mostly the swarm's own queues. In a fourth run, other work took half of the swarm's CPU time, and the store refused writes from 3,000 changes/s on.
-The applying thread used 0.3 cores at 5,500 changes/s, and the coordinator 0.1, so their lock would be full near 14,000 changes/s. The workers' time is mostly system calls and wake-ups.
+The applying thread used 0.3 cores at 5,500 changes/s, and the coordinator 0.1. The workers' time is mostly system calls and wake-ups.
+
+## Capacity
+
+On a quiet machine with 100,000 hosts, the first version accepted only 3,300 to 5,500 changes/s, and fewer under overload. The limit was before delivery, and 3,000 hosts show it too.
+Applying takes 40 to 50 µs for each entry, so the roofline is over 20,000 changes/s. Cells are the changes/s accepted at 3,000 hosts, on the busy machine, one for each run of 4 or 5 s.
+
+| Step | 10,000 offered | 20,000 offered |
+|---|---|---|
+| The first version | 6,498 | 4,796 |
+| Threads are woken after the lock is released, and an author that resumes after its acknowledgement skips the coordinator | 8,580 | 5,458 |
+| [One read of the state for a write](admission.md), and none for a refusal | 8,640, 9,432, 9,482 | 6,714, 7,480, 6,862 |
+| Slices of 2 ms under the lock, not 0.5 | 9,855, and 7,926 in a disturbed run | 8,679, 5,298 |
+| The same with 2,048 active writes, not 512. Not kept | 9,835 | 7,919 |
+| Slices of 8 ms | 9,972 | 8,726 |
+
+The slice is now 4 ms. No thread uses more than 0.45 cores, but each waits for a CPU over half as long as it runs, and the lock is idle while its next owner wakes.
+The throughput still falls under overload. The driver's one HTTP/2 connection is a suspect, because one task decodes every request, refused or not.
 
 ## Failover
 

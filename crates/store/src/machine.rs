@@ -38,7 +38,8 @@ use crate::workers::{PeerMessage, WorkerInput, Workers};
 /// A bulk load of this many VMs holds the lock for milliseconds, while the hosts of earlier ones fetch their rules.
 const MIN_LARGE_LOAD_VM_COUNT: usize = 200;
 /// After handling entries or inputs for this long, a thread carries out their actions and lets the others have the lock.
-const LOCK_SLICE: Duration = Duration::from_micros(500);
+/// The lock is idle at each handover until its next owner has woken, so shorter slices lower the throughput under a backlog.
+const LOCK_SLICE: Duration = Duration::from_millis(4);
 
 pub struct Machine {
     /// The thread that applies entries and the [coordinator](crate::coordinator) write. No I/O happens under this lock.
