@@ -72,6 +72,7 @@ Applying takes 40 to 50 µs for each entry, so the roofline is over 20,000 chang
 
 The slice is now 4 ms. No thread uses more than 0.45 cores, but each waits for a CPU over half as long as it runs, and the lock is idle while its next owner wakes.
 The throughput still falls under overload. The driver's one HTTP/2 connection is a suspect, because one task decodes every request, refused or not.
+With all of these, the swarm of 100,000 hosts ran every phase above without a failure, and 6,000 changes/s took 49 / 407 ms. In the run before it, the machine's load average was 127, and the store refused writes even at 1,000 changes/s.
 
 ## Failover
 
