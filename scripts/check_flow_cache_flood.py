@@ -1,18 +1,21 @@
 #!/usr/bin/env python3
 """Revokes, migrates and interrupts agents while several CPUs flood the flow caches of three VMs that share their rules.
 
-No frame that was sent after an acknowledgement or a release may pass, and no permitted connection may be lost. Needs root.
+No frame that was sent after an acknowledgement or a release may pass, and no permitted connection may be lost.
+Needs root.
 """
 
 import argparse
 import json
 import os
 import random
+import shutil
 import signal
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
@@ -43,6 +46,8 @@ DENIALS = [create_rule(name, "egress", name, "deny", destination_ports="6000", p
 SYN, ACK = 0x02, 0x10
 OBSERVATION_S = 0.05
 Request = tuple[str, str, object]
+# Whether each is egress, and its TCP header.
+Frames = list[tuple[bool, tuple[int, int, int] | None]]
 
 
 def list_changes() -> dict[str, tuple[Request, Request, str, str]]:
@@ -126,7 +131,6 @@ class FloodCheck:
         """No flooded frame can reopen a steady flow, so one that the agent has lost stays lost."""
         (mac, addresses), family, port = VMS[vm], index % 2, 10000 + index
         steady_addresses = (addresses[family], STEADY_REMOTES[family])
-        Frames = list[tuple[bool, tuple[int, int, int] | None]]
         segments: Frames = [(True, (117, 917, ACK)), (False, (917, 117, ACK))]
         inbound: Frames = [(False, (900, 0, SYN)), (True, (100, 917, SYN | ACK)), segments[1]]
         outbound: Frames = [(True, (100, 0, SYN)), (False, (900, 117, SYN | ACK)), segments[0]]
@@ -203,10 +207,12 @@ class FloodCheck:
         self.cluster.call_api(*restoration)
         self.counts["revocations"] += 1
 
+    def is_gate_open(self, vm: str) -> bool:
+        return self.host.try_local_command("local", "wait", vm).returncode == 0
+
     def wait_for_gates(self) -> None:
         for vm in VMS:
-            command = partial(self.host.try_local_command, "local", "wait", vm)
-            wait_until(lambda command=command: command().returncode == 0, "the gate is open")  # type: ignore[misc]
+            wait_until(partial(self.is_gate_open, vm), f"the gate of {vm} is open")
         self.observe_frames(self.select_frames("", "", self.other_host))
 
     def start_agent(self, *launcher: Argument) -> None:
@@ -283,13 +289,89 @@ class FloodCheck:
 
         self.check_revocation(recover=restart_agent)
 
+    def check_failed_takeover(self) -> None:
+        """Either process is killed at a random step. The additional agent exits if the other one still runs."""
+        process_id = self.host.run_local_command("local", "status")["process_id"]
+        successor = self.host.namespace.start_process(self.host.id, *self.host.agent_command, "--take-over")
+        time.sleep(self.random.uniform(0.02, 0.15))
+        with suppress(ProcessLookupError):
+            os.kill(self.random.choice([process_id, successor.pid]), signal.SIGKILL)
+
+        def restart_agent() -> None:
+            time.sleep(0.3)
+            self.start_agent()
+
+        thread = threading.Thread(target=restart_agent)
+        thread.start()
+        self.check_revocation(recover=self.wait_for_gates)
+        thread.join()
+
+    def check_abort(self) -> None:
+        vm = self.random.choice(list(VMS))
+        epoch = self.cluster.call_api("POST", f"vms/{vm}/migration", {"target": self.other_host.id})["epoch"]
+        self.host.run_local_command("local", "release", vm, "--epoch", epoch)
+        self.wait_for_flows(self.select_frames("", vm, self.other_host))
+        self.cluster.call_api("POST", f"vms/{vm}/migration/abort", {"epoch": epoch})
+        self.require_fence(vm, self.other_host, "the abort")
+
+    def check_port_detachment(self) -> None:
+        self.host.run_local_command("port", "detach", "vm1")
+        self.require_fence("vm1", self.host, "`port detach`")
+        self.host.run_local_command("port", "attach", "vm1", "--tap", "tap-vm1", "--uplink", "up-vm1")
+
+    def require_fence(
+        self, vm: str, host: Host, description: str, recover: Callable[[], object] = lambda: None
+    ) -> None:
+        fenced_ns = time.monotonic_ns()
+        indexes = self.select_frames("", vm, host)
+        self.observe_frames(indexes)
+        recover()
+        self.observe_frames(indexes)
+        self.require_no_frames(indexes, fenced_ns, description)
+
+    def finish_with_deletion(self) -> None:
+        self.cluster.call_api("DELETE", "vms/vm1")
+        self.require_fence("vm1", self.host, "the deletion")
+
+    def finish_with_paused_source(self) -> None:
+        epoch = self.cluster.call_api("POST", "vms/vm1/migration", {"target": self.other_host.id})["epoch"]
+        process_id = self.host.run_local_command("local", "status")["process_id"]
+        os.kill(process_id, signal.SIGSTOP)
+        self.cluster.call_api("POST", "vms/vm1/migration/cutover", {"epoch": epoch})
+
+        def resume_agent() -> None:
+            os.kill(process_id, signal.SIGCONT)
+            self.wait_for_flows(self.select_frames("", "vm2", self.host))
+
+        self.require_fence("vm1", self.host, "a cutover from a paused source", resume_agent)
+
+    def finish_with_dead_source(self) -> None:
+        epoch = self.cluster.call_api("POST", "vms/vm1/migration", {"target": self.other_host.id})["epoch"]
+        self.host.kill_agent()
+        self.cluster.call_api("POST", "vms/vm1/migration/cutover", {"epoch": epoch})
+
+        def restart_agent() -> None:
+            self.start_agent()
+            self.wait_for_flows(self.select_frames("", "vm2", self.host))
+
+        self.require_fence("vm1", self.host, "a cutover from a dead source", restart_agent)
+
+    def finish_with_empty_disk(self) -> None:
+        self.host.kill_agent()
+        shutil.rmtree(self.host.data_directory)
+        self.start_agent()
+        self.check_revocation("add a denial", self.wait_for_gates)
+
 
 def main() -> None:
-    steps = ["changes", "migration", "takeover", "crash", "short_pause", "long_pause", "long_crash"]
+    steps = ["changes", "migration", "abort", "takeover", "failed_takeover", "crash", "port_detachment"]
+    steps += ["short_pause", "long_pause", "long_crash"]
+    last_steps = ["deletion", "paused_source", "dead_source", "empty_disk"]
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
     parser.add_argument("--steps", nargs="+", choices=steps, default=steps, help="may repeat a step")
     parser.add_argument("--flows", type=int, default=16, help="for each VM and each of its 8 kinds of flow")
+    parser.add_argument("--last-step", choices=last_steps, default="dead_source", help="one that may lose connections")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     with open_testbed() as testbed:
@@ -301,9 +383,13 @@ def main() -> None:
             check.wait_for_caches()
             check.counts[step] += 1
             print(f"passed: {step}, at {time.monotonic() - start_time:.0f} s", flush=True)
+        getattr(check, f"finish_with_{arguments.last_step}")()
+        print(f"passed: {arguments.last_step}")
         indexes = check.select_frames("", "")
-        sent_count, delivered_count = (sum(check.flood.read_field(field, indexes)) for field in (SENT_COUNT, DELIVERED_COUNT))
-        print(f"{sent_count} frames sent, {delivered_count} delivered, {check.count_hits()} hits of the last agent")
+        sent_count, delivered_count = (
+            sum(check.flood.read_field(field, indexes)) for field in (SENT_COUNT, DELIVERED_COUNT)
+        )
+        print(f"{sent_count} frames sent, {delivered_count} delivered")
         print(dict(check.counts))
 
 

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Counts the permitted frames that a flooded port loses during changes that revoke nothing, and during takeovers.
+"""Counts the permitted frames that a flooded port loses during changes that revoke nothing.
 
 The agent's worker has the last CPU to itself, and the others flood. Needs root, and at least two CPUs.
 """
 
 import argparse
 import os
+import statistics
 import time
 from collections.abc import Callable
 
@@ -60,13 +61,16 @@ def main() -> None:
         }
         lost_counts = []
         for name, action in actions.items():
-            start_time, before = time.monotonic(), read_counts()
+            start_time, before, durations = time.monotonic(), read_counts(), list[float]()
             for index in range(arguments.repeats):
+                call_time = time.monotonic()
                 action(index)
+                durations.append(time.monotonic() - call_time)
                 time.sleep(0.15)
             sent, delivered, hit, lost = (later - earlier for later, earlier in zip(read_counts(), before, strict=True))
             rate = sent / (time.monotonic() - start_time)
             print(f"{name}: {rate:.0f} frames/s, {sent} sent, {delivered} delivered, {hit} hits, {lost} receive errors")
+            print(f"  the median call took {statistics.median(durations) * 1000:.1f} ms")
             lost_counts.append(lost)
         check_condition(not any(lost_counts), "the port has lost permitted frames")
 

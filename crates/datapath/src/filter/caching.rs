@@ -26,8 +26,8 @@ const MAX_REVIEW_COUNT: usize = 256;
 const RESTART_REVIEW_TURNS: usize = 2;
 
 impl VmState {
-    /// Makes `gate` the one under which entries are judged, and suspends the slots of those that it may revoke. Returns the
-    /// longest batch to filter, or `None` if the gate lacks a set.
+    /// Makes `gate` the one under which entries are judged, and suspends or reviews the slots of those that it may revoke.
+    /// Returns the longest batch to filter, or `None` if the gate lacks a set.
     #[inline]
     pub(super) fn adopt_gate(&mut self, gate: &Gate, now: u64) -> Option<usize> {
         if self.connections.has_flow_caches() {
@@ -38,14 +38,31 @@ impl VmState {
         Some(batch_limit)
     }
 
-    /// Afterwards, no slot permits what `gate` does not. Running programs may still use the earlier permissions.
+    /// Call [`Self::review_stale_slots`] afterwards.
     pub fn revoke_slots(&mut self, gate: &Gate, has_new_identity: bool, now: u64) {
         if self.connections.has_cached_flows() {
             self.adopt_gate(gate, now);
             if has_new_identity {
-                self.connections.suspend_slots();
+                self.connections.require_review();
             }
         }
+    }
+
+    /// Runs one turn of the review that a large change requires, or with `is_overdue` suspends the slots instead. Returns false
+    /// once no slot of the NIC permits what `gate` does not. Running programs may still use the earlier permissions.
+    pub fn review_stale_slots(&mut self, gate: &Gate, nic: Option<&str>, is_overdue: bool, now: u64) -> bool {
+        let position = self.connections.find_flow_cache(compute_nic_tag(nic));
+        let Some(position) = position.filter(|&position| self.connections.has_stale_permissions(position)) else {
+            return false;
+        };
+        if is_overdue {
+            self.connections.suspend_slots();
+            return false;
+        }
+        self.connections.collect_records(now);
+        self.review_slots(gate, nic, position, now);
+        self.connections.wake_exporter();
+        true
     }
 
     /// As [`Self::revoke_slots`], for the slots that an earlier process has left in `cache`.

@@ -227,8 +227,10 @@ impl PolicyTracker {
         self.plan_searches(gate);
         let is_unchanged =
             |position| self.policies.get(position).is_some_and(|state: &PolicyState| state.valid_since < generation);
-        if !self.has_all_sets || !(0..previous_count).all(is_unchanged) {
+        if !self.has_all_sets {
             connections.suspend_slots();
+        } else if !(0..previous_count).all(is_unchanged) {
+            connections.require_review();
         }
     }
 

@@ -1,15 +1,21 @@
 //! Keeps each port's cache in step with the published gates and the lease.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::{Id, VmIdentity};
+use parking_lot::MappedMutexGuard;
 
 use super::FlowCache;
 use crate::clock::read_table_time;
 use crate::gate::Gates;
 use crate::{ConnectionTable, Gate, PortId};
+
+/// In milliseconds. A publication judges the slots that a large change may revoke for this long, and suspends the others.
+/// A suspended port's worker gets all its frames, which can be more than it forwards.
+const MAX_REVIEW_TIME: u64 = 50;
 
 /// What a cache uses of its VM's open gate.
 struct Binding {
@@ -28,7 +34,7 @@ impl PortCache {
     /// Returns when the kernel forwards nothing that `gate` and `lease_deadline` do not permit.
     ///
     /// No worker may use an earlier gate any more, because it could fill a slot under that gate's rules.
-    fn follow_gate(&mut self, id: &PortId, lease_deadline: Duration, gate: Option<&Gate>) {
+    fn follow_gate(&mut self, id: &PortId, lease_deadline: Duration, gate: Option<&Gate>, start_time: u64) {
         let is_current = |binding: &Binding| {
             gate.is_some_and(|gate| Arc::ptr_eq(&binding.table, &gate.connections) && binding.epoch == gate.epoch)
         };
@@ -36,10 +42,14 @@ impl PortCache {
             self.unbind();
         }
         let Some(gate) = gate else { return self.cache.stop_forwarding() };
-        let (mut state, now) = (gate.connections.lock(), read_table_time());
+        let (mut state, mut now, nic) = (gate.connections.lock(), read_table_time(), id.nic.as_ref().map(Id::as_str));
         match &self.binding {
             Some(binding) => state.revoke_slots(gate, binding.identity != gate.identity, now),
-            None => state.attach_flow_cache(gate, id.nic.as_ref().map(Id::as_str), self.cache.clone(), now),
+            None => state.attach_flow_cache(gate, nic, self.cache.clone(), now),
+        }
+        while state.review_stale_slots(gate, nic, now >= start_time + MAX_REVIEW_TIME, now) {
+            MappedMutexGuard::unlock_fair(state);
+            (state, now) = (gate.connections.lock(), read_table_time());
         }
         drop(state);
         self.binding =
@@ -88,7 +98,7 @@ impl CacheBindings {
     pub fn add_cache(&mut self, id: PortId, cache: Arc<FlowCache>, lease_deadline: Duration, gates: &Gates) {
         self.follow_lease(lease_deadline);
         let mut port = PortCache { cache, binding: None };
-        port.follow_gate(&id, lease_deadline, gates.find(id.vm.as_str()));
+        port.follow_gate(&id, lease_deadline, gates.find(id.vm.as_str()), read_table_time());
         port.cache.set_active(true);
         self.ports.insert(id, port);
     }
@@ -107,9 +117,10 @@ impl CacheBindings {
         gates: &Gates,
         changed_vms: impl IntoIterator<Item = &'a Id>,
     ) {
+        let start_time = LazyCell::new(read_table_time);
         for vm in changed_vms {
             let ports = self.ports.range_mut(PortId::from(vm.clone())..).take_while(|(id, _)| id.vm == *vm);
-            ports.for_each(|(id, port)| port.follow_gate(id, lease_deadline, gates.find(vm.as_str())));
+            ports.for_each(|(id, port)| port.follow_gate(id, lease_deadline, gates.find(vm.as_str()), *start_time));
         }
         self.follow_lease(lease_deadline);
     }

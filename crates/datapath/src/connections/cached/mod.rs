@@ -44,6 +44,8 @@ pub(super) struct CachedPort {
     changed_slots: Vec<u32>,
     /// The next slot of the review in progress.
     review_cursor: Option<usize>,
+    /// Whether the slots from `review_cursor` on may have permissions that the adopted gate does not give.
+    has_stale_permissions: bool,
     next_review_time: u64,
     /// Those that the cache had when the table got it, by direction.
     initial_hit_counts: [u64; 2],
@@ -119,7 +121,7 @@ impl CachedPort {
         memory.ring.tail.0.store(memory.ring.head.0.load(Relaxed), Release);
         memory.dirty_words.iter().chain(&memory.used_words).for_each(|word| word.store(0, Relaxed));
         (self.entry_indexes, self.slot_numbers, self.changed_slots) = Default::default();
-        (self.used_count, self.review_cursor) = (0, None);
+        (self.used_count, self.review_cursor, self.has_stale_permissions) = (0, None, false);
     }
 }
 
@@ -163,6 +165,7 @@ impl ConnectionStore {
             used_count: 0,
             changed_slots: Vec::new(),
             review_cursor: Some(0),
+            has_stale_permissions: false,
             next_review_time: 0,
             initial_hit_counts: cache.count_hits(),
             clock_readings: (0, 0),
@@ -225,6 +228,17 @@ impl ConnectionStore {
         self.cached_ports[position].forget_slots();
     }
 
+    /// Restarts the review, and leaves the permissions. Before the change is reported, it must end or the slots be suspended.
+    pub fn require_review(&mut self) {
+        for port in self.cached_ports.iter_mut().filter(|port| port.used_count > 0) {
+            (port.review_cursor, port.has_stale_permissions) = (Some(0), true);
+        }
+    }
+
+    pub fn has_stale_permissions(&self, position: usize) -> bool {
+        self.cached_ports[position].has_stale_permissions && self.cached_ports[position].used_count > 0
+    }
+
     /// Takes the permissions of every slot until its review. Running programs may still use them.
     pub fn suspend_slots(&mut self) {
         for position in 0..self.cached_ports.len() {
@@ -234,7 +248,7 @@ impl ConnectionStore {
                 self.flush_port(position);
             } else if port.used_count > 0 {
                 generation.fetch_add(1, SeqCst);
-                port.review_cursor = Some(0);
+                (port.review_cursor, port.has_stale_permissions) = (Some(0), false);
             }
         }
     }
@@ -378,6 +392,7 @@ impl ConnectionStore {
         let words = words.map(|(word, slot_index)| word.load(Relaxed) & u64::MAX << start.saturating_sub(slot_index));
         let link = iter_slots(words).find_map(|offset| port.get_link(position, first_slot + offset));
         (port.review_cursor, port.next_review_time) = (link.map(|link| link.slot_index + 1), now + review_interval);
+        port.has_stale_permissions &= link.is_some();
         link
     }
 }

@@ -122,7 +122,7 @@ fn only_the_syn_of_a_short_connection_reaches_the_worker() {
 }
 
 #[test]
-fn a_small_change_clears_only_its_flows_and_a_review_restores_those_of_a_large_one() {
+fn a_change_clears_only_the_flows_that_it_revokes() {
     let mut vm = CachedVm::new(&[allow_port(Egress, 1), allow_port(Egress, 2), allow_port(Egress, 3)]);
     let flows = [1, 2, 3].map(|port| vm.open_flow([9, port]));
     let send_replies = |vm: &mut CachedVm| flows.each_ref().map(|[_, reply]| vm.send_packet(reply));
@@ -130,9 +130,46 @@ fn a_small_change_clears_only_its_flows_and_a_review_restores_those_of_a_large_o
     vm.change_gate(|plain| plain.apply_delta(0, &[], &[denial]));
     assert_eq!(send_replies(&mut vm), [Dropped, Hit, Hit]);
     vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, 3)]));
-    assert!(flows.iter().all(|[request, _]| !vm.port.send_to_kernel(Egress, &create_message(request))));
-    vm.run_maintenance();
     assert_eq!(send_replies(&mut vm), [Dropped, Dropped, Hit]);
+}
+
+#[test]
+fn a_large_change_sends_no_permitted_flow_to_the_worker() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
+    let replies = Vec::from_iter((0..2000).map(|index| vm.open_flow([1000 + index, 80 + index % 2])[1].clone()));
+    let count_hits = |vm: &CachedVm, first_index| {
+        let replies = replies[first_index..].iter().step_by(2);
+        replies.filter(|reply| vm.port.send_to_kernel(Ingress, &create_message(reply))).count()
+    };
+    let mut identity = create_identity();
+    identity.addresses.push("203.0.113.77/32".parse().unwrap());
+    vm.change_gate(|plain| plain.set_identity(identity));
+    assert_eq!([0, 1].map(|first_index| count_hits(&vm, first_index)), [1000, 1000]);
+    vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, 80)]));
+    assert_eq!([0, 1].map(|first_index| count_hits(&vm, first_index)), [1000, 0]);
+}
+
+/// Returns whether a revoked and a permitted flow hit after a large change whose publication has no time left for a review.
+fn run_overdue_review() -> [bool; 2] {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
+    let flows = [80, 81].map(|port| vm.open_flow([9, port]));
+    vm.plain.set_rules(&[allow_port(Egress, 81)]);
+    let (gate, now) = (vm.get_gate(), crate::clock::read_table_time());
+    vm.table.lock().revoke_slots(&gate, false, now);
+    assert!(!vm.table.lock().review_stale_slots(&gate, None, true, now));
+    flows.map(|[_, reply]| vm.port.send_to_kernel(Ingress, &create_message(&reply)))
+}
+
+#[test]
+fn an_overdue_review_leaves_no_revoked_slot() {
+    assert!(!run_overdue_review()[0]);
+}
+
+/// A known issue: the worker then gets all of the port's frames, and its socket can overflow.
+#[test]
+#[should_panic(expected = "a permitted flow missed")]
+fn an_overdue_review_keeps_permitted_flows_in_the_kernel() {
+    assert!(run_overdue_review()[1], "a permitted flow missed");
 }
 
 #[test]
