@@ -25,8 +25,21 @@ Turning the cache on or off under traffic is one `setsockopt` for each socket, b
 So the SYN's slot already permits the answer, and the same function restores slots after a large change, a takeover and a crash. A SYN always misses, and frees its slot before it is judged, because it alone can reverse an origin or meet a pin.
 
 **Revocation** is the protocol of [datapath-snapshot.md](datapath-snapshot.md), with CPUs as readers. A publication drains the workers, so that none can fill a slot under old rules. The publishing thread then adopts the gate for each
-changed VM that has slots, stores the deadline, and waits for every odd CPU sequence. The existing marker clears the slots of the entries that it marks. Any other change increments the generation, which costs the acknowledgement
-nothing, and the port's worker judges the slots again in turns of 256. Judging them all before the report was rejected: it is milliseconds for each full port.
+changed VM that has slots, stores the deadline, and waits for every odd CPU sequence. The existing marker clears the slots of the entries that it marks. After any other change, the publishing thread judges the slots
+in turns of 256, and they keep their permissions until then.
+
+The first version incremented the generation instead, and left the review to the worker, which cost the acknowledgement nothing. That broke P6: the worker got the kernel's whole rate, and its socket overflowed.
+`scripts/check_flow_cache_loss.py` floods 20,000 flows at 0.7M frames/s. These are three alternating runs of ten changes that revoke nothing, with the development profile on a busy shared machine:
+
+| Change | Frames lost for each, before | After | Median call, ms, before | After |
+|---|---|---|---|---|
+| One rule | 0 | 0 | 54 to 58 | 54 to 57 |
+| A replacement | 11,000 to 13,500 | 0 | 56 to 59 | 74 to 82 |
+| A fleet policy | 8,000 to 9,500 | 0 | 40 to 57 | 74 to 76 |
+| A second address | 3,100 to 4,400 | 0 | 56 to 59 | 61 to 64 |
+
+Each call includes a TLS handshake on a flooded CPU. The review blocks the thread that renews the lease, so after 50 ms a publication still increments the remaining generations, which is a known issue.
+Reviewing on the workers and delaying only the report would remove that limit, and was not built.
 
 **The lease.** eBPF has no raw clock, so the deadline is `CLOCK_BOOTTIME` plus three quarters of the remaining time, which covers the kernel's 22.5% of slewing. A live agent forwards the misses of the last quarter itself.
 

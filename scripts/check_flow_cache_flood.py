@@ -11,6 +11,7 @@ import os
 import random
 import shutil
 import signal
+import statistics
 import threading
 import time
 from collections import Counter
@@ -96,6 +97,8 @@ class FloodCheck:
     def __init__(self, cluster: Cluster, flow_count: int, seed: int) -> None:
         self.cluster, self.flood, self.random = cluster, FrameFlood(cluster.testbed), random.Random(seed)
         self.changes, self.counts = list_changes(), Counter[str]()
+        # From the last frame that passed to each acknowledgement or fence.
+        self.margins_ms = list[float]()
         self.host, self.other_host = cluster.add_host(), cluster.add_host()
         self.create_objects()
         for vm in VMS:
@@ -188,6 +191,7 @@ class FloodCheck:
         late = [self.flood.templates[index] for index, time in zip(indexes, times, strict=True) if time > start_ns]
         delay_ms = (max(times) - start_ns) / 1e6
         check_condition(not late, f"{len(late)} frames passed until {delay_ms:.3f} ms after {description}: {late[:2]}")
+        self.margins_ms.append(-delay_ms)
 
     def observe_frames(self, indexes: list[int], duration_s: float = OBSERVATION_S) -> None:
         sent_count = sum(self.flood.read_field(SENT_COUNT, indexes))
@@ -391,6 +395,7 @@ def main() -> None:
         )
         print(f"{sent_count} frames sent, {delivered_count} delivered")
         print(dict(check.counts))
+        print(f"margins: at least {min(check.margins_ms):.2f} ms, median {statistics.median(check.margins_ms):.2f} ms")
 
 
 if __name__ == "__main__":
