@@ -45,6 +45,7 @@ Two scenarios that recover in the middle of a change of slots now make that atte
 The new entry shifted the simulation's phases, and `host_that_loses_every_relay_delays_changes_by_one_lease_in_all` failed with 2.77 s against its limit of 2.5 s. The slots play no part in that.
 A host that hears its relays but cannot send renewed just before its first floor, and got a full lease. It met the next floor by closing its gates, and the leader forgot it. A third change then waited
 200 ms until the leader had learned its claim again, 200 ms for the floor, and 500 ms for the provisional lease. The leader now remembers a host whose reports have not reached its floor, and raises the next one at once.
+That first version dropped all traffic of a distant host beside a near witness (`distant_host_with_near_witness_loses_lease`), whose reports always trail its claims. The rule now also needs a quarter of a lease without a newer report.
 Letting the set's installation confirm the machines, to save the entry, was tried first and changed nothing: the witnesses register before any installation is planned.
 
 ## Void commands

@@ -1,5 +1,6 @@
 """Builds a small Linux guest, and unpacks QEMU 10, from Debian's packages. Nothing is installed on the machine."""
 
+import fcntl
 import hashlib
 import shutil
 import subprocess
@@ -112,6 +113,14 @@ def build_initramfs(packages: Path, root: Path, output_file: Path) -> None:
 def build_guest_image() -> GuestImage:
     """Returns the image in `target/guest`, which is rebuilt when this file or the guest's init script changes."""
     image = GuestImage(REPOSITORY / "target/guest")
+    image.directory.parent.mkdir(exist_ok=True)
+    # Cases run in parallel.
+    with image.directory.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        return update_guest_image(image)
+
+
+def update_guest_image(image: GuestImage) -> GuestImage:
     stamp_file = image.directory / "stamp"
     stamp = hashlib.sha256(Path(__file__).read_bytes() + INIT_SCRIPT.read_bytes()).hexdigest()
     if stamp_file.exists() and stamp_file.read_text() == stamp:

@@ -79,6 +79,8 @@ struct HostTracker {
     is_at_fault: bool,
     /// When it was last late, its reports had not reached its floor.
     is_floor_unreported: bool,
+    /// Its reported revision when it was last late, and when that was first seen.
+    reported: Option<(Revision, Time)>,
     is_forced: bool,
     /// When the last floor or expiry was proposed.
     proposed_at: Option<Time>,
@@ -230,7 +232,9 @@ impl HostTracker {
             return Some((floor, false));
         }
         // No report is to be expected, and each delay of its floor would add to the lease that the host has already cost.
-        if self.is_provisional() && !awaited.has_received() && !is_congested {
+        // A distant host's reports trail its claims too, but they advance, and each early floor would end its lease.
+        let have_reports_stopped = self.reported.is_some_and(|(_, seen_at)| now >= seen_at + lease / 4);
+        if self.is_provisional() && have_reports_stopped && !awaited.has_received() && !is_congested {
             return Some((floor, true));
         }
         // A receipt shows that the host has replaced the revoked certificate.
@@ -278,6 +282,8 @@ impl Floors {
             tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
             tracker.is_floor_unreported =
                 context.table.get_floor(late.host) > Floor { session: late.session, revision: late.reported_revision };
+            tracker.reported.take_if(|(revision, _)| *revision != late.reported_revision);
+            tracker.reported.get_or_insert((late.reported_revision, context.now));
             tracker.record_progress(late.reported_revision);
             if let Some(awaited) = late.awaited.filter(|awaited| awaited.received > tracker.received.0) {
                 tracker.received = (awaited.received, context.now);
