@@ -32,6 +32,8 @@ impl KeptTable {
             return if has_source(view, own) { Staleness::Outdated } else { Staleness::OutdatedWithLoss };
         }
         match *view.arrival {
+            // The backup's host may have run the guest. A placement causes no gap, with or without a table.
+            Some(Arrival::Placement) if self.is_from_other_history => Staleness::Outdated,
             // The restored store does not know where the VM went after this host.
             _ if self.is_from_other_history && !self.is_permitted => Staleness::OutdatedWithLoss,
             // This host has missed the staging, or the source has forwarded since.
@@ -39,8 +41,6 @@ impl KeptTable {
             Some(Arrival::Return(arrival_epoch)) if self.epoch < arrival_epoch => Staleness::OutdatedWithLoss,
             // No other host forwards at a later epoch while the table's own grant exists.
             None if view.find_own_grant(self.epoch).is_none() => Staleness::OutdatedWithLoss,
-            // The backup's host may have run the guest.
-            Some(Arrival::Placement) if self.is_from_other_history => Staleness::Outdated,
             Some(Arrival::Placement | Arrival::Restore | Arrival::Reconciliation) if !self.is_permitted => {
                 Staleness::Outdated
             }
