@@ -65,6 +65,25 @@ A test runs the program's logic in user space beside a port without a cache, and
 - An import resets the time of a UDP flow's first reply. Hits from before a crash then no longer made the flow a stream. The slot now keeps that time.
 - A successor replayed the ring before it had judged the entries, and freed the slots of exactly the busiest connections.
 
+## The order of hits and misses
+
+A hit could overtake a queued miss of its flow, and two cases failed. In `reconnect_from_same_port_stays_reset`, the VM's RST for the previous connection waited in the socket while the new handshake completed
+in the kernel. The agent then applied the RST to the established entry, which expired. In `fragmentation_offload_keeps_order`, cached datagrams passed the offloaded ones; none was lost.
+
+A miss now leaves a marker for its flow and direction, with the number of the worker's last receive call. The flow misses until a later call finds the queue empty. The marker is written again on the miss's
+second pass, when the socket has it, so a worker that polls between the passes does not end the wait.
+
+| Option | Result |
+|---|---|
+| Clear the slot's permissions on a miss | The worker would restore them with later misses still queued, and a new flow has no slot. Not built |
+| Count each slot's queued misses | A frame that the backlog or the socket drops would never be subtracted. Not built |
+| **4,096 tagged markers for each direction** | Chosen. A collision loses a marker, and never delays another flow |
+
+A SYN leaves no marker, because the handshake's ACK often arrives before the worker reads again, and would miss too. A flow that is faster than the worker never empties the queue, so every 1,024 frames without
+an empty queue invalidate all markers. On such a port a RST can still be overtaken. The measurements below precede the markers.
+
+With four copies of the first case on two CPUs of a busy shared machine, 12 of 16 runs failed before, and none of 16 after. Linux 6.12 verifies the program in 20,350 steps.
+
 ## The migration's pause
 
 Reading 32,768 slots takes milliseconds. The kernel sets a dirty bit only for a packet after the time that the entry's expiry covers, or for new sequence numbers. An exported entry has 1 s of slack, so the

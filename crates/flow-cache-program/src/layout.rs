@@ -10,6 +10,8 @@ pub const SLOT_COUNT: usize = 1 << 16;
 /// A key has two buckets.
 pub const BUCKET_SIZE: usize = 4;
 pub const RECORD_COUNT: usize = 1 << 12;
+/// For each direction.
+pub const MISS_MARKER_COUNT: usize = 1 << 12;
 pub const MAX_CPU_COUNT: usize = 1024;
 
 /// The bits of [`Slot::stamp`].
@@ -35,6 +37,8 @@ pub struct Memory {
     /// A bit for each slot with activity that its entry lacks. The kernel sets it, and the agent clears it.
     pub dirty_words: [AtomicU64; SLOT_COUNT / 64],
     pub ring: Ring,
+    /// By direction.
+    pub miss_queues: [MissQueue; 2],
     pub slots: [Slot; SLOT_COUNT],
     /// For the agent's next process: a bit for each slot in use. The agent sets it before any permission.
     pub used_words: [AtomicU64; SLOT_COUNT / 64],
@@ -111,6 +115,18 @@ pub struct Slot {
     pub state: AtomicU64,
 }
 
+/// The flows with a frame in the worker's socket. Only the agent writes the numbers, and only the kernel the markers.
+#[repr(C, align(64))]
+pub struct MissQueue {
+    /// That of the worker's last receive call.
+    pub(crate) receive_number: AtomicU32,
+    /// A marker with a lower number is obsolete.
+    pub(crate) drained_number: AtomicU32,
+    padding: [AtomicU64; 7],
+    /// By the flow's hash: a tag of the flow in the low half, and the `receive_number` at its last miss.
+    pub(crate) markers: [AtomicU64; MISS_MARKER_COUNT],
+}
+
 /// The TCP segments that may change their connection's state. The agent replays them in order.
 #[repr(C)]
 pub struct Ring {
@@ -173,16 +189,21 @@ impl Slot {
 }
 
 impl Memory {
-    /// Returns the index of the first slot of each bucket of `key`.
     #[inline(always)]
-    pub fn find_buckets(&self, key: &Key) -> [usize; 2] {
+    pub(crate) fn hash_key(&self, key: &Key) -> u64 {
         let mix_word = |hash: u64, word: u64| {
             let product = (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             product ^ product >> 32
         };
         let [first, second, third, fourth] = key.addresses;
         let hash = mix_word(self.settings.hash_seed.load(Ordering::Relaxed), key.ports.into());
-        let hash = mix_word(mix_word(mix_word(mix_word(mix_word(hash, first), second), third), fourth), 0);
+        mix_word(mix_word(mix_word(mix_word(mix_word(hash, first), second), third), fourth), 0)
+    }
+
+    /// Returns the index of the first slot of each bucket of `key`.
+    #[inline(always)]
+    pub fn find_buckets(&self, key: &Key) -> [usize; 2] {
+        let hash = self.hash_key(key);
         [(hash >> 48) as usize & (SLOT_COUNT - BUCKET_SIZE), (hash >> 32) as usize & (SLOT_COUNT - BUCKET_SIZE)]
     }
 }

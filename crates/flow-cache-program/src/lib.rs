@@ -12,6 +12,7 @@
 
 pub mod layout;
 mod lookup;
+mod order;
 mod parser;
 mod sequence;
 

@@ -7,6 +7,7 @@
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::layout::{BUCKET_SIZE, Memory, RECORD_COUNT, SLOT_COUNT, Slot, keep_order, stamp};
+use crate::order::MissMarker;
 use crate::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::{EGRESS, Headers, Key, Packet, SequenceNumbers, TCP, UDP, parse_packet};
 
@@ -35,6 +36,8 @@ pub struct Offloads {
 /// What a run gets from the kernel.
 pub trait Environment {
     fn get_cpu_index(&self) -> u32;
+    /// Whether the frame has already missed, and the worker's socket has just queued it.
+    fn is_queued_miss(&self) -> bool;
     /// Returns the nanoseconds of `CLOCK_BOOTTIME`.
     fn read_clock(&self) -> u64;
     /// Returns `None` if they cannot be read.
@@ -50,11 +53,30 @@ pub fn match_frame(
     frame_length: u32,
     direction: usize,
 ) -> bool {
+    let Some(packet) = parse_packet(headers, frame_length, direction) else { return false };
+    let marker = MissMarker::find(memory, &packet.key, direction);
+    let is_hit = !environment.is_queued_miss()
+        && !marker.has_queued_miss()
+        && match_packet(memory, environment, &packet, frame_length, direction);
+    // A connection's other segments wait for the answer to its SYN, so they need no marker to follow it.
+    if !is_hit && packet.tcp_flags & (SYN | ACK) != SYN {
+        marker.record_miss();
+    }
+    is_hit
+}
+
+#[inline(always)]
+fn match_packet(
+    memory: &Memory,
+    environment: &impl Environment,
+    packet: &Packet,
+    frame_length: u32,
+    direction: usize,
+) -> bool {
     let cpu_index = environment.get_cpu_index();
     let Some(cpu) = memory.cpus.get(cpu_index as usize) else { return false };
-    let Some(packet) = parse_packet(headers, frame_length, direction) else { return false };
     if cpu_index >= memory.settings.cpu_count.load(Relaxed)
-        || !environment.read_offloads().is_some_and(|offloads| are_offloads_safe(&offloads, &packet, frame_length))
+        || !environment.read_offloads().is_some_and(|offloads| are_offloads_safe(&offloads, packet, frame_length))
     {
         return false;
     }
@@ -63,7 +85,7 @@ pub fn match_frame(
     if cpu.sequence.compare_exchange(sequence, sequence + 1, SeqCst, SeqCst).is_err() {
         return false;
     }
-    let is_hit = use_slot(memory, environment, &packet, direction).is_some();
+    let is_hit = use_slot(memory, environment, packet, direction).is_some();
     if is_hit {
         let hit_count = &cpu.hit_counts[direction & 1];
         hit_count.store(hit_count.load(Relaxed) + 1, Relaxed);

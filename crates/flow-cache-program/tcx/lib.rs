@@ -121,6 +121,11 @@ impl Environment for SocketBuffer {
     }
 
     #[inline(always)]
+    fn is_queued_miss(&self) -> bool {
+        self.read_field(Field::Mark) == MISS_MARK
+    }
+
+    #[inline(always)]
     fn read_clock(&self) -> u64 {
         call_helper!(helper::KTIME_GET_BOOT_NS)
     }
@@ -148,7 +153,7 @@ impl Environment for SocketBuffer {
 #[unsafe(no_mangle)]
 pub extern "C" fn filter_frame(buffer: SocketBuffer) -> u64 {
     // The interface's `tc` filter drops these frames.
-    if MEMORY.control.is_active.load(Relaxed) == 0 || buffer.read_field(Field::Mark) == MISS_MARK {
+    if MEMORY.control.is_active.load(Relaxed) == 0 {
         return TCX_NEXT;
     }
     let (interface_index, interfaces) = (buffer.read_field(Field::InterfaceIndex), &MEMORY.settings.interface_indexes);
@@ -157,6 +162,9 @@ pub extern "C" fn filter_frame(buffer: SocketBuffer) -> u64 {
         buffer.redirect_frame(0, uplink_index, 0)
     } else if interface_index == uplink_index && buffer.is_hit(INGRESS) {
         buffer.redirect_frame(AGENT_MARK, guest_index, 0)
+    } else if buffer.is_queued_miss() {
+        // It has only renewed its marker, and is dropped likewise.
+        TCX_NEXT
     } else {
         buffer.redirect_frame(MISS_MARK, interface_index, BPF_F_INGRESS)
     }

@@ -31,6 +31,10 @@ impl<C: Fn() -> Duration> Environment for SimulatedKernel<'_, C> {
         0
     }
 
+    fn is_queued_miss(&self) -> bool {
+        false
+    }
+
     fn read_clock(&self) -> u64 {
         (self.read_clock)().as_nanos().saturating_as()
     }
@@ -114,9 +118,19 @@ impl SimulatedPort {
         self.cache.simulate_frame(direction, message, || self.pipeline.now)
     }
 
-    /// Returns whether the worker forwards `message`.
+    /// Tells the kernel that no miss is queued.
+    pub fn drain_queues(&self) {
+        for queue in &self.cache.get_memory().miss_queues {
+            queue.start_receive();
+            queue.mark_drained();
+        }
+    }
+
+    /// Returns whether the worker forwards `message`, which is the last queued miss.
     pub fn send_to_worker(&mut self, direction: Direction, message: &[u8]) -> bool {
         let batch = Batch { direction, frames: &[message], port_kind: PortKind::Real, nic: None, can_hold: false };
-        self.pipeline.process_batch(self.id.vm.as_str(), &batch).forwarded == 1
+        let is_forwarded = self.pipeline.process_batch(self.id.vm.as_str(), &batch).forwarded == 1;
+        self.drain_queues();
+        is_forwarded
     }
 }

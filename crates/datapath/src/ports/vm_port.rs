@@ -264,10 +264,12 @@ impl Port for VmPort {
                 }
                 frames.truncate(deferred.defer_excess(&frames));
                 frames
-            } else if self.is_receiving
-                && let Some(mut frames) =
-                    input.receive_frames(buffers, receive_limit, pipeline.now, &mut counters.receive_errors)
-            {
+            } else if self.is_receiving {
+                self.flow_cache.iter_mut().for_each(|cache| cache.start_receive(direction));
+                let frames = input.receive_frames(buffers, receive_limit, pipeline.now, &mut counters.receive_errors);
+                let frame_count = frames.as_ref().map(ArrayVec::len);
+                self.flow_cache.iter_mut().for_each(|cache| cache.finish_receive(direction, frame_count));
+                let Some(mut frames) = frames else { continue };
                 frames.truncate(deferred.defer_excess(&frames));
                 frames
             } else {

@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod handovers;
+mod order;
 
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -71,6 +72,7 @@ impl CachedVm {
     }
 
     fn run_maintenance(&mut self) {
+        self.port.drain_queues();
         while self.port.pipeline.maintain_flow_cache(&self.port.id) == CacheActivity::Reviewing {}
     }
 
@@ -109,6 +111,7 @@ fn only_the_syn_of_a_short_connection_reaches_the_worker() {
         for _ in 0..3 {
             assert_eq!(vm.send_packet(&segment.with_flags(SYN)), Miss);
             assert!(!vm.port.send_to_kernel(origin, &create_message(&segment.with_flags(SYN | ACK))));
+            vm.port.drain_queues();
             for (packet, flags) in
                 [(&reply, SYN), (&segment, 0), (&reply, 0), (&segment, FIN), (&reply, FIN), (&segment, 0)]
             {
