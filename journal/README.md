@@ -5,7 +5,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ## Start here
 
-- [Where the time goes](where-the-time-goes.md)
+- [Where the time goes](where-the-time-goes.md), and [after the redesign](where-the-time-goes-0.4.md)
 - [The baseline](baseline.md)
 - [What the fixes of release 0.3 cost](cost-of-the-fixes.md)
 - [Code reviews](code-review.md)

@@ -37,7 +37,7 @@ Its capacity varied between 2,300 and 3,800/s with the machine's other load, so 
 
 ## Results
 
-Pinned, in one session on four cores, with 8 s for each rate, before fix 5. The old build is the start of this work, so it lacks the leader's other changes too. Its swarm was the bottleneck all the same.
+Pinned, one after the other on four cores, with 8 s for each rate, before fix 5. The old build is the start of this work, so it lacks the leader's other changes too. Its swarm was the bottleneck all the same.
 
 | Offered/s | Old: accepted/s; swarm busy | Narrow p99, ms | Idle after, s | New: accepted/s; swarm busy | Narrow p99, ms | Idle after, s |
 |---|---|---|---|---|---|---|
