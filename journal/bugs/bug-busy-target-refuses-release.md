@@ -8,5 +8,5 @@
   6,000 random seeds passed with every VM deferred, one VM in a turn and a queue for each incoming VM: 3,000 each with a turn in every event and in every 4th.
   With a turn in every 8th or 16th event, 10 of about 530 seeds exceeded the simulator's limit of 100 timer events at one instant. The one that was traced had over 12 VMs to build, and all ten pass with every 4th.
 - **Cost.** An event can build two turns of 8,192 dependencies in place of one.
-- **Later.** A VM still waited for the incoming VMs of its own tenant. With [shared policies](../shared-policies.md), a staged VM's new version no longer costs work for each set:
+- **Later.** A VM still waited for the incoming VMs of its own tenant. With [shared policies](../../journal/shared-policies.md), a staged VM's new version no longer costs work for each set:
   `incoming_vm_does_not_wait_for_the_incoming_vms_that_share_its_policy`. The rotation stays for VMs whose own policies have thousands of sets.
