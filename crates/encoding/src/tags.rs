@@ -51,4 +51,16 @@ define_tags! {
     CHANGE_HOST_PREREQUISITES = 111,
     EXPECTED_SPEC_VERSION = 112,
     DELIVERY_SUPPLEMENTS = 113,
+
+    // Bodies and delivery, from 120.
+
+    // Whole states and leadership, from 150.
+
+    // Zones, from 170.
+
+    // NICs and modes, from 190.
+
+    // Flow logs and host queries, from 210.
+
+    // Fleet policies, transactions and shared sets, from 230.
 }

@@ -33,6 +33,7 @@ pub mod reconciliation;
 mod records;
 mod references;
 mod refusal_code;
+mod refusal_reason;
 mod refusals;
 pub mod released;
 mod request_clock;
