@@ -65,9 +65,18 @@ and run A must serve the token after one lease. In both runs the operator needs 
 | Suspend every token at a recovery, and write a new one to the leader's disk | Every power loss needs an operator |
 | Keep the revoked digests on the witnesses, or beside the certificates | Lost in the same rollback, and nothing shows that the list is complete |
 | Refuse the status of a stopped store | Programs that follow the manual of 0.3 read `suspension` there |
-| **Serve only the status for one maximum lease, and after a proof** | Chosen. The token then gets the rest no sooner than a recovery without any evidence would give it everything |
+| **Serve only the status for one maximum lease, and after a proof** | Chosen at first. The token then gets the rest no sooner than a recovery without any evidence would give it everything |
 
-A stopped store's status has only what a node without a leader tells anyway. The metrics stay too, because the alert for a suspension needs them.
+That left the status and the metrics readable: a stopped store gave them to a revoked token for good, with live host names, and each 503 named the node with the proof. They are now refused too.
+
+| Option | Verdict |
+|---|---|
+| A status with only `leader` and `suspension` | The other fields would be absent or false, so the programs of 0.3 need a change anyway, and the token still gets a 200 |
+| Publish the diagnosis on `/readyz` | The token then adds nothing, but every tenant learns the nodes' ids |
+| **One 503 with a constant text on every route; the details only in the leader's log** | Chosen. The text names the next command, and whoever runs that has the machine. A test sends every operation of the OpenAPI document |
+
+One answer remains: the status of a node without a leader, which an operator needs after a power loss to learn which voter is missing. That node has the same inputs with an intact disk and with an old one, so it
+cannot refuse only the revoked token. It shows the state of its own log, which that token could read while it was valid, and the awaited voters. It refuses once that log shows a recovery or a stop.
 
 `/healthz` gave the number of relays to whoever sent the header with which a leader compares its successors. The header now holds a digest under the cluster's secret.
 During an upgrade, a leader of 0.3 whose API nobody reaches hands over only to another node of 0.3.

@@ -63,7 +63,7 @@ def check_promise(is_control):
             return is_stopped() or status.get("live_host_count") == 1
 
         require(wait_until(has_outcome, OUTCOME_TIMEOUT_SECONDS) is not None, f"no session and no stop: {status}")
-        return is_stopped(), f"live hosts: {status['live_host_count']}; suspension: {status['suspension']}"
+        return is_stopped(), f"live hosts: {status.get('live_host_count')}; suspension: {status['suspension']}"
 
 
 run_script(check_promise)

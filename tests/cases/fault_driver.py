@@ -396,6 +396,9 @@ class Cluster:
             status, reply = self.send_request("GET", "/v1/cluster?timeout_ms=500", store=store, timeout=1)
             if status == 200 and reply.get("leader"):
                 return reply
+            # While the log may lack the revocation of a token, the status is this refusal.
+            if reply.get("type", "").endswith(("history-unverified", "history-stopped")):
+                return {"suspension": reply["detail"]}
         return {}
 
     def create_vm(self, vm, host, rules):

@@ -613,7 +613,7 @@ class Load(asyncio.DatagramProtocol):
             _, reply = await self.send_request(
                 "GET", "/v1/cluster", b"", self.cluster.token, timeout=1, store=next(stores)
             )
-            self.record["suspensions"] += [sent] * bool(reply.get("suspension"))
+            self.record["suspensions"] += [sent] * bool(reply.get("suspension") or ":history-" in reply.get("type", ""))
             await asyncio.sleep(0.25)
 
     def inject_fault(self, kind, generator, blocked_links, track):

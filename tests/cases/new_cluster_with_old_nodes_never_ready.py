@@ -47,7 +47,7 @@ def list_violations():
         status = cluster.get_status()
         print({name: status.get(name) for name in ("revision", "host_count", "live_host_count", "suspension")})
         print("/readyz:", cluster.send_request("GET", "/readyz")[0], "host-0:", cluster.get_agent_status("host-0"))
-        for node in ("host-0", status["leader"]):
+        for node in ("host-0", *cluster.stores):
             print(f"end of the log of {node}:", *cluster.read_log(node).splitlines()[-3:], sep="\n  ")
         cluster.send_request("PUT", "/v1/vms/new?timeout_ms=3000", {"tenant": "acme", "policies": []})
         place_status, reply = cluster.send_request("POST", "/v1/vms/new/place?timeout_ms=10000", {"host": "host-0"})

@@ -49,7 +49,6 @@ def check_reconciliation(is_control):
         if wait_until(lambda: "has stopped" in (cluster.get_status().get("suspension") or ""), 40) is None:
             raise RuntimeError(f"the store did not stop: {cluster.get_status()}")
         time.sleep(2)
-        print("revision of the stopped store:", cluster.get_status()["revision"])
 
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         old_directory = shutil.move(cluster.get_data_directory("store-0"), cluster.directory / "old")

@@ -90,6 +90,8 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
         };
         let may_have_effect = failure.0.state.is_some();
         failure = match error.0.status {
+            // The leader's refusal is the status, and the local state must not replace it.
+            503 if error.0.is_suspension() && call.uri.path() == routes::CLUSTER_PATH => return error.into_response(),
             503 => error.with_state_of(&failure),
             // A refusal must not be the answer to a write that may already have taken effect.
             429 if may_have_effect => failure,

@@ -92,6 +92,7 @@ pub struct Client {
     authorization: HeaderValue,
     timeout: Duration,
     connect_timeout: Duration,
+    reports_suspensions: bool,
 }
 
 struct Call {
@@ -145,6 +146,7 @@ impl Client {
             authorization: encode_token(token)?,
             timeout,
             connect_timeout: Duration::MAX,
+            reports_suspensions: false,
         })
     }
 
@@ -162,6 +164,11 @@ impl Client {
     /// A write that may have taken effect is still repeated until its timeout.
     pub fn with_connect_timeout(&self, connect_timeout: Duration) -> Self {
         Self { connect_timeout, ..self.clone() }
+    }
+
+    /// Returns a client whose calls fail with the first refusal of a suspended store, instead of waiting for its service.
+    pub fn with_suspension_errors(&self) -> Self {
+        Self { reports_suspensions: true, ..self.clone() }
     }
 
     /// Opens the connection to the leader that writes share, so that the first of them needs no TLS handshake.
@@ -386,7 +393,8 @@ impl Client {
             return Ok(reply);
         }
         let error = reply.decode_json().map_or_else(|error| error, ClientError::Problem);
-        Err(Failure { error, is_retryable: status == StatusCode::SERVICE_UNAVAILABLE, was_sent: true })
+        let is_answer = self.reports_suspensions && error.get_problem().is_some_and(Problem::is_suspension);
+        Err(Failure { error, is_retryable: status == StatusCode::SERVICE_UNAVAILABLE && !is_answer, was_sent: true })
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) struct LoggedAccess {
     revoked_digests: HashSet<[u8; 32]>,
     /// Each with the position of its entry. If that was refused or not committed, nobody was given the secret.
     pub created_tokens: HashMap<[u8; 32], (usize, Token)>,
+    /// The position of the last entry that stops the history. The lost entries may have revoked any token.
+    stop_position: Option<usize>,
     /// The number of entries that the node has applied since its start.
     pub applied_count: usize,
 }
@@ -36,6 +38,7 @@ impl LoggedAccess {
                 let revoked = tokens.chain(created_tokens).filter(|(_, token)| token.id == id);
                 self.revoked_digests.extend(revoked.map(|(digest, _)| *digest));
             }
+            Command::StopHistory { .. } => self.stop_position = Some(position),
             _ => {}
         }
     }
@@ -43,7 +46,8 @@ impl LoggedAccess {
     pub fn find_token<'a>(&'a self, tokens: &'a OrdMap<[u8; 32], Token>, digest: &[u8; 32]) -> Option<&'a Token> {
         let unapplied = self.created_tokens.get(digest).filter(|(position, _)| *position >= self.applied_count);
         let token = tokens.get(digest).or(unapplied.map(|(_, token)| token));
-        token.filter(|_| !self.revoked_digests.contains(digest))
+        let has_unapplied_stop = self.stop_position.is_some_and(|position| position >= self.applied_count);
+        token.filter(|_| !has_unapplied_stop && !self.revoked_digests.contains(digest))
     }
 }
 

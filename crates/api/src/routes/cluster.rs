@@ -11,19 +11,19 @@ use bytes::Bytes;
 use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
 use epochwall_state::State;
-use epochwall_store_core::leader::Suspension;
 use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::timeout_at;
 
 use super::certificates::summarize_certificates;
 use super::hosts::scan_hosts;
 use super::leases::describe_leases;
+use super::suspension::check_local_continuity;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::gateway::find_local_caller;
 use crate::parameters::{Paging, PathId};
 
-pub(super) const CLUSTER_PATH: &str = "/v1/cluster";
+pub const CLUSTER_PATH: &str = "/v1/cluster";
 /// The number of chunks that a backup may run ahead of its reader.
 const BACKUP_QUEUE_LENGTH: usize = 4;
 
@@ -34,15 +34,6 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
     let (store, status) = (call.api.store.clone(), get_status(&call));
     call.run_blocking(move || {
-        // The revocation of the caller's token may be lost, so it gets no more than a node without a leader tells.
-        let stopped_cluster = store.read_leader(|leader, state, _| {
-            let stop = leader.get_suspension().filter(|suspension| matches!(suspension, Suspension::Stopped(_)))?;
-            let (leader, suspension) = (Some(store.get_id().clone()), Some(stop.to_string()));
-            Some(Cluster { leader, suspension, ..describe_cluster(status.clone(), state) })
-        })?;
-        if let Some(cluster) = stopped_cluster {
-            return Ok(encode_json(&cluster));
-        }
         let mut cluster = store.read_leader(|leader, state, now| {
             let relays = leader.list_relays(now).into_iter().map(|relay| Relay {
                 id: relay.id,
@@ -79,6 +70,9 @@ pub fn answer_without_leader(call: &Call) -> Option<Response> {
     let (store, status) = (&call.api.store, get_status(call));
     if call.uri.path() != CLUSTER_PATH || find_local_caller(&call.api, call.caller.digest)?.get_tenant().is_some() {
         return None;
+    }
+    if let Err(error) = check_local_continuity(&call.api) {
+        return Some(error.into_response());
     }
     // A node that is rejoining or removed has no leader although the cluster may have one.
     let is_voter = status.members.iter().any(|member| member.is_voter && member.id == *store.get_id());

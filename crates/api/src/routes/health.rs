@@ -12,6 +12,7 @@ use epochwall_client::types::Problem;
 use epochwall_protocol::compute_digest;
 use tokio::time::Instant;
 
+use super::suspension::check_local_tokens;
 use crate::Api;
 use crate::access::read_token_digest;
 use crate::dispatch::{check_addressee, get_election_allowance};
@@ -56,12 +57,13 @@ pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> 
     (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
     (status = "4XX", description = "The token is invalid, or a tenant's.", body = Problem,
         content_type = "application/problem+json"),
-    (status = 503, description = "This node does not know the token, and reaches no leader.", body = Problem,
+    (status = 503, description = "This node does not know the token and reaches no leader, or its log may lack a revocation.", body = Problem,
         content_type = "application/problem+json")))]
 pub async fn get_metrics(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
     let deadline = Instant::now() + get_election_allowance(&headers);
     let (caller, _) = authenticate(&api, read_token_digest(&headers)?, deadline).await?;
     caller.require_operator_or_orchestrator()?;
+    check_local_tokens(&api)?;
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &api.store.get_registry().lock())
         .expect("writing to a string cannot fail");

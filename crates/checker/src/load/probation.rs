@@ -15,9 +15,10 @@ pub async fn record_probations(load: Arc<Load>) {
         load.recorder.append(Record::Probation(Probation { host, from, until: load.recorder.read_clock() }));
     };
     let mut random = load.create_random("probation", 0);
+    let client = load.client.with_suspension_errors();
     while load.pause(POLL_INTERVAL, &mut random).await {
         let sent = load.recorder.read_clock();
-        let Some(status) = load.client.get_cluster().await.ok().filter(|status| status.leader.is_some()) else {
+        let Some(status) = client.get_cluster().await.ok().filter(|status| status.leader.is_some()) else {
             continue;
         };
         let hosts = status.lease.probation_hosts;

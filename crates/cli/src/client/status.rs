@@ -36,7 +36,7 @@ struct Status {
 }
 
 async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
-    let cluster = client.get_cluster().await?;
+    let cluster = client.with_suspension_errors().get_cluster().await?;
     if cluster.leader.is_none() || cluster.suspension.is_some() {
         let (silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes) = Default::default();
         return Ok(Status { cluster, silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes });

@@ -1,5 +1,6 @@
 //! Recoveries that do or do not lose entries, restores beside running nodes, and the answer to a fence.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -29,14 +30,27 @@ pub fn power_off(cluster: &TestCluster, stores: &[&str]) {
 
 /// Returns the suspension, once it contains `text`.
 pub fn wait_for_suspension(cluster: &TestCluster, text: &str) -> String {
-    let client = cluster.create_client().unwrap();
+    let client = cluster.create_client().unwrap().with_suspension_errors();
     let mut suspension = String::new();
     wait_until(&format!("the status says {text:?}"), || {
-        let status = RUNTIME.block_on(client.get_cluster());
-        suspension = status.ok().and_then(|status| status.suspension).unwrap_or_default();
+        suspension = match RUNTIME.block_on(client.get_cluster()) {
+            Ok(status) => status.suspension,
+            Err(error) => error.get_problem().filter(|problem| problem.is_suspension()).map(|it| it.detail.clone()),
+        }
+        .unwrap_or_default();
         suspension.contains(text)
     });
     suspension
+}
+
+/// Waits until the status reports a stop, and the log of `store-0` has `count` lines that name one of `nodes` as its proof.
+fn wait_for_proof(cluster: &TestCluster, nodes: &[&str], count: usize) {
+    wait_for_suspension(cluster, "the store has stopped");
+    wait_until(&format!("{count} log lines name one of {nodes:?}"), || {
+        let log = fs::read_to_string(&cluster.get_manifest().find_node("store-0").unwrap().log_file).unwrap();
+        let count_proofs = |node| log.matches(&format!("has stopped, because {node} holds revision")).count();
+        nodes.iter().map(count_proofs).sum::<usize>() >= count
+    });
 }
 
 /// Waits until a restored store has outlasted the old history's leases, which takes 30 s after the attestation.
@@ -121,12 +135,12 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
     cluster.restart_node("relay-0", RestartDisk::Current).unwrap();
     cluster.kill_node("host-1").unwrap();
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
-    wait_for_suspension(&cluster, "host-0 holds revision");
+    wait_for_proof(&cluster, &["host-0"], 1);
 
     cluster.pause_node("host-0").unwrap();
     power_off(&cluster, &["store-0"]);
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
-    wait_for_suspension(&cluster, "host-0 holds revision");
+    wait_for_proof(&cluster, &["host-0"], 2);
     cluster.resume_node("host-0").unwrap();
 
     cluster.kill_node("store-0").unwrap();
@@ -164,9 +178,7 @@ fn a_restarted_host_proves_a_loss() {
     }
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
     // A later effect may have reached host-1 too. Only the two hosts have kept a position.
-    let suspension = wait_for_suspension(&cluster, " holds revision");
-    let names_host = ["host-0", "host-1"].iter().any(|host| suspension.contains(&format!("{host} holds revision")));
-    assert!(names_host, "expected host-0 or host-1 in: {suspension}");
+    wait_for_proof(&cluster, &["host-0", "host-1"], 1);
 }
 
 #[test]
@@ -180,7 +192,7 @@ fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
     std::thread::sleep(Duration::from_millis(LEASE_MS));
     power_off(&cluster, &["store-0"]);
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
-    wait_for_suspension(&cluster, "relay-0 holds revision");
+    wait_for_proof(&cluster, &["relay-0"], 1);
 }
 
 #[test]
@@ -503,12 +515,27 @@ fn a_token_whose_revocation_is_lost_reaches_no_host_and_no_setting_before_or_aft
     ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
     wait_for_suspension(&cluster, "after a recovery");
-    revoked.send("GET /v1/hosts?timeout_ms=2000", Value::Null).expect_problem(503, "recovery");
+    check_that_every_route_refuses(&revoked, "after a recovery");
 
     ["host-0", "host-1"].iter().for_each(|host| cluster.resume_node(host).unwrap());
     wait_for_suspension(&cluster, "the store has stopped");
-    for (request, body) in [("GET /v1/hosts", Value::Null), ("PUT /v1/cluster/lease", json!({"duration_ms": 1000}))] {
-        revoked.send(request, body).expect_problem(503, "the store has stopped");
+    check_that_every_route_refuses(&revoked, "the store has stopped");
+}
+
+/// Sends each operation of the OpenAPI document that takes a token. All must get one 503, which names no node.
+fn check_that_every_route_refuses(user: &User, text: &str) {
+    let (document, mut requests) = (user.get("/openapi.json"), Vec::new());
+    let paths = document["paths"].as_object().unwrap().iter();
+    for (path, item) in paths.filter(|(path, _)| path.starts_with("/v1/") || *path == "/metrics") {
+        let path = Vec::from_iter(path.split('/').map(|segment| if segment.starts_with('{') { "1" } else { segment }));
+        let methods = item.as_object().unwrap().keys();
+        requests.extend(methods.map(|method| format!("{} {}?timeout_ms=5000", method.to_uppercase(), path.join("/"))));
     }
-    assert_eq!(revoked.get("/v1/cluster")["relays"], json!([]));
+    let read_detail = |request| user.send(request, Value::Null).expect(503)["detail"].as_str().unwrap().to_owned();
+    let details: BTreeSet<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(requests.iter().map(|request| scope.spawn(move || read_detail(request))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    let [detail] = Vec::from_iter(&details)[..] else { panic!("the refusals differ: {details:?}") };
+    assert!(detail.contains(text) && !detail.contains(char::is_numeric), "{detail}");
 }

@@ -94,6 +94,11 @@ impl Problem {
         self.kind.strip_prefix(Self::KIND_PREFIX).unwrap_or(&self.kind)
     }
 
+    /// Returns whether the store refused the request because of a recovery or a restore.
+    pub fn is_suspension(&self) -> bool {
+        self.status == 503 && matches!(self.get_code(), "history-unverified" | "history-stopped")
+    }
+
     /// Returns the answer to a write whose last attempt got `self`, and whose earlier ones may have had the effect that
     /// `earlier` describes. Only a final refusal rules that effect out.
     pub fn with_earlier_attempt(self, earlier: &Self) -> Self {
