@@ -97,9 +97,9 @@ impl DependencyGraph {
         self.released_ids.extend(tenants.map(|tenant| DependencyId::resolve(reference, tenant)));
     }
 
-    /// Returns each policy that applies to a VM with `view`, with the VM's tenant.
-    pub fn list_uses(&self, view: &VmView) -> BTreeSet<(Id, Id)> {
-        self.list_policies(view).map(|policy| (policy.clone(), view.tenant.clone())).collect()
+    /// Returns each policy that applies to `vm`, with its tenant.
+    pub fn list_uses(&self, vm: &Id, view: &VmView) -> BTreeSet<(Id, Id)> {
+        self.list_policies(vm, view).map(|policy| (policy.clone(), view.tenant.clone())).collect()
     }
 
     /// Both sets are results of [`Self::list_uses`] for `vm`, or empty.
@@ -156,16 +156,16 @@ impl DependencyGraph {
 
     /// Returns an upper bound of the number of dependencies of `view`, without visiting its references.
     pub fn estimate_dependency_count(&self, view: &VmView) -> usize {
-        self.list_policies(view).map(|policy| 1 + self.count_references(policy)).sum()
+        self.fleet.policies.iter().chain(&view.policies).map(|policy| 1 + self.count_references(policy)).sum()
     }
 
     pub fn count_references(&self, policy: &Id) -> usize {
         self.references.get(policy).map_or(0, Vec::len)
     }
 
-    /// Returns the policies of a VM with `view`, in evaluation order.
-    pub fn list_policies<'a>(&'a self, view: &'a VmView) -> impl Iterator<Item = &'a Id> {
-        self.fleet.policies.iter().chain(&view.policies)
+    /// Returns the policies of `vm`, in evaluation order.
+    pub fn list_policies<'a>(&'a self, vm: &'a Id, view: &'a VmView) -> impl Iterator<Item = &'a Id> {
+        self.fleet.list_vm_policies(vm, &view.tenant).chain(&view.policies)
     }
 
     fn create_key(&self, policy: &Id, view: &VmView) -> PolicyKey {
@@ -175,8 +175,8 @@ impl DependencyGraph {
     }
 
     /// Returns the keys of the policies of `view` that have references.
-    pub fn list_referring_keys(&self, view: &VmView) -> Vec<PolicyKey> {
-        let policies = self.list_policies(view).filter(|policy| self.references.contains_key(*policy));
+    pub fn list_referring_keys(&self, vm: &Id, view: &VmView) -> Vec<PolicyKey> {
+        let policies = self.list_policies(vm, view).filter(|policy| self.references.contains_key(*policy));
         policies.map(|policy| self.create_key(policy, view)).collect()
     }
 
@@ -189,10 +189,12 @@ impl DependencyGraph {
         [DependencyId::Policy(policy.clone())].into_iter().chain(sets)
     }
 
-    pub fn resolve_lists(&self, view: &VmView) -> PolicyLists {
+    pub fn resolve_lists(&self, vm: &Id, view: &VmView) -> PolicyLists {
+        let keys = Vec::from_iter(self.list_policies(vm, view).map(|policy| self.create_key(policy, view)));
+        let fleet_count = keys.len() - view.policies.len();
         PolicyLists {
-            keys: self.list_policies(view).map(|policy| self.create_key(policy, view)).collect(),
-            tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
+            keys,
+            tiers: Tiers { fleet_count, operator_count: view.operator_policy_count },
             list_version: view.spec_version.max(self.fleet.version),
             list_records: [
                 self.fleet.get_record(),

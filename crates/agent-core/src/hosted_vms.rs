@@ -153,8 +153,8 @@ impl<I: RuleIndex> HostedVms<I> {
     /// Adds the VM, or replaces its view. `previous_revision`, here and below, is that of the agent's view before the effect.
     pub fn set_view(&mut self, id: &Id, mut view: VmView, previous_revision: Revision) -> &mut HostedVm {
         self.mark_outdated(id, previous_revision);
-        let old_uses = self.vms.get(id).map(|vm| self.graph.list_uses(&vm.view)).unwrap_or_default();
-        self.graph.replace_uses(id, &old_uses, &self.graph.list_uses(&view));
+        let old_uses = self.vms.get(id).map(|vm| self.graph.list_uses(id, &vm.view)).unwrap_or_default();
+        self.graph.replace_uses(id, &old_uses, &self.graph.list_uses(id, &view));
         match self.vms.entry(id.clone()) {
             std::collections::btree_map::Entry::Occupied(entry) => {
                 let vm = entry.into_mut();
@@ -186,7 +186,7 @@ impl<I: RuleIndex> HostedVms<I> {
         self.outdated_revisions.remove(id);
         self.open_count -= usize::from(vm.open_epoch.is_some());
         self.has_new_status = true;
-        self.graph.replace_uses(id, &self.graph.list_uses(&vm.view), &BTreeSet::new());
+        self.graph.replace_uses(id, &self.graph.list_uses(id, &vm.view), &BTreeSet::new());
         vm.versions.discard_versions(id, &mut self.shared);
         Some(vm)
     }
@@ -195,10 +195,11 @@ impl<I: RuleIndex> HostedVms<I> {
     pub fn update_graph(&mut self, changes: &RuleChanges, previous_revision: Revision) {
         let fleet = changes.fleet.as_ref().map(|fleet| self.graph.complete_fleet(fleet));
         if let Some(fleet) = fleet.filter(|fleet| *fleet != self.graph.fleet) {
-            let old_uses = Vec::from_iter(self.vms.iter().map(|(id, vm)| (id.clone(), self.graph.list_uses(&vm.view))));
+            let old_uses =
+                Vec::from_iter(self.vms.iter().map(|(id, vm)| (id.clone(), self.graph.list_uses(id, &vm.view))));
             self.graph.fleet = fleet;
             for (id, old_uses) in old_uses {
-                self.graph.replace_uses(&id, &old_uses, &self.graph.list_uses(&self.vms[&id].view));
+                self.graph.replace_uses(&id, &old_uses, &self.graph.list_uses(&id, &self.vms[&id].view));
                 self.mark_outdated(&id, previous_revision);
             }
         }
@@ -320,13 +321,13 @@ impl<I: RuleIndex> HostedVms<I> {
         // Only the first VM pays for what several share: a new object for a policy, and the union of a gate's sets.
         let mut compute_cost = |id: &Id| {
             let (vm, policies) = (&self.vms[id], &self.shared.policies);
-            let keys = self.graph.list_referring_keys(&vm.view);
+            let keys = self.graph.list_referring_keys(id, &vm.view);
             let new_keys = keys.iter().filter(|key| !policies.is_current(key) && charged_keys.insert((*key).clone()));
             let policy_cost: usize = new_keys.map(|key| self.graph.count_references(&key.policy)).sum();
             let old_handles = vm.versions.get_current_policies().iter().filter(|&&handle| policies[handle].has_sets());
             match vm.grants.permitted_epoch.is_some() && charged_bindings.insert((Vec::from_iter(old_handles), keys)) {
                 true => vm.count_dependencies(&self.graph),
-                false => policy_cost + self.graph.list_policies(&vm.view).count(),
+                false => policy_cost + self.graph.list_policies(id, &vm.view).count(),
             }
         };
         selected_ids.extend(self.incoming_scheduler.select_vms(&incoming_queues, &mut compute_cost));

@@ -85,7 +85,7 @@ impl RuleVersions {
         shared: &mut SharedRules<I>,
         previous_revision: Revision,
     ) {
-        let PolicyLists { keys, tiers, list_version, list_records } = graph.resolve_lists(view);
+        let PolicyLists { keys, tiers, list_version, list_records } = graph.resolve_lists(id, view);
         let policies = Vec::from_iter(keys.into_iter().map(|key| shared.policies.find_or_create(key, graph, cache)));
         let last = self.versions.back_mut();
         if last

@@ -6,7 +6,7 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
-use epochwall_client::types::{Page, PageQuery};
+use epochwall_client::types::{Page, PageQuery, RevertQuery};
 use epochwall_client::{
     DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS, PREDECESSOR_HEADER, REPLACEMENT_HEADER,
     UNKNOWN_STATE_HEADER,
@@ -89,6 +89,8 @@ pub struct CommonParameters {
     pub expected_version: Option<ExpectedVersion>,
     /// See [`SpecVersionQuery`].
     pub expected_spec_version: Option<u64>,
+    /// See [`RevertQuery`].
+    pub revert_after_ms: Option<u64>,
     /// See [`REPLACEMENT_HEADER`].
     pub is_replacement: bool,
     /// See [`UNKNOWN_STATE_HEADER`].
@@ -144,6 +146,7 @@ impl CommonParameters {
             accepts_unknown_state: request.headers.get(UNKNOWN_STATE_HEADER).is_some_and(|value| value == "true"),
             expected_version,
             expected_spec_version: parse_query::<SpecVersionQuery>(query)?.if_spec_version,
+            revert_after_ms: parse_query::<RevertQuery>(query)?.revert_after_ms,
             idempotency_key,
             predecessor_key,
         })

@@ -291,15 +291,16 @@ impl Call {
             return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
         if self.has_long_id.load(Ordering::Relaxed) {
-            attempt.run_until_deadline(Box::pin(self.require_level_for_long_ids())).await??;
+            let reason = format!("the request has an id of over {} characters", Id::MAX_SHORT_LENGTH);
+            attempt.run_until_deadline(Box::pin(self.require_level_4(&reason))).await??;
         }
         attempt.wait_for_predecessor().await?;
         Ok(attempt)
     }
 
-    /// A node of release 0.3 cannot decode a long id. Uploads and staging reach the log and the hosts before their write
-    /// does, so an entry that changes nothing else first bars such nodes.
-    async fn require_level_for_long_ids(&self) -> Result<()> {
+    /// For a write that a node of release 0.3 could not decode, or would misread, as `reason` says. Uploads and staging reach
+    /// the log and the hosts before their write does, so an entry that changes nothing else first bars such nodes.
+    pub async fn require_level_4(&self, reason: &str) -> Result<()> {
         if self.read_local_state(|state| Ok(state.get_required_level()))? >= LEVEL_4 {
             return Ok(());
         }
@@ -312,7 +313,7 @@ impl Call {
         {
             Err(StoreError::Refused(refusal)) => {
                 let mut error = ApiError::from(refusal);
-                error.0.detail += &format!("; the request has an id of over {} characters", Id::MAX_SHORT_LENGTH);
+                error.0.detail += &format!("; {reason}");
                 Err(error)
             }
             result => Ok(result.map(drop)?),
@@ -363,6 +364,7 @@ impl Call {
         let version = version.as_ref().map_or(&[][..], |bytes| bytes);
         let spec_version =
             self.parameters.expected_spec_version.map_or(String::new(), |version| format!("?{version:020}"));
+        let revert_after_ms = self.parameters.revert_after_ms.map_or(String::new(), |ms| format!("&{ms:020}"));
         let request = [
             &body_digest,
             self.method.as_str().as_bytes(),
@@ -370,6 +372,7 @@ impl Call {
             b" ",
             version,
             spec_version.as_bytes(),
+            revert_after_ms.as_bytes(),
         ];
         Ok(Some(Idempotency { key: self.hash_key(&key.0), fingerprint: u64::from_le_bytes(hash_parts(&request)) }))
     }

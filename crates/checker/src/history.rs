@@ -13,6 +13,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Rule};
 use serde::{Deserialize, Serialize};
 
+pub use crate::fleet_list::FleetList;
 use crate::packet::Packet;
 use crate::rules::{Padding, SetContent};
 
@@ -80,7 +81,7 @@ pub enum Operation {
         add: Vec<IpNet>,
         remove: Vec<IpNet>,
     },
-    PutFleetPolicies(Vec<Id>),
+    PutFleetPolicies(FleetList),
     PutVm(VmSpecification),
     DeleteVm,
     Place {

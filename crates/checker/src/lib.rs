@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod faults;
+mod fleet_list;
 mod history;
 mod judge;
 mod load;

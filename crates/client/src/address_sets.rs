@@ -1,6 +1,7 @@
 //! The operations on address sets and the fleet policies.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use epochwall_policy::{AddressSet, Id};
 use http::Method;
@@ -64,9 +65,28 @@ impl Client {
         self.read("/v1/fleet-policies", NO_QUERY).await
     }
 
-    /// Makes every present and future VM try `policies` first.
+    /// Makes every present and future VM try `policies` first. Those that have a scope keep it.
     pub async fn put_fleet_policies(&self, policies: &[Id], options: &WriteOptions) -> Result<Change> {
-        let body = FleetPolicyList { policies: policies.to_vec() };
-        self.write(Method::PUT, "/v1/fleet-policies", Some(&body), options).await
+        self.put_fleet_list(&FleetPolicyList { policies: policies.to_vec(), scopes: None }, None, options).await
+    }
+
+    /// With `revert_after`, the previous list returns unless [`Self::confirm_fleet_policies`] is called in time.
+    pub async fn put_fleet_list(
+        &self,
+        list: &FleetPolicyList,
+        revert_after: Option<Duration>,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        let query = revert_after.map_or(String::new(), |timeout| format!("?revert_after_ms={}", timeout.as_millis()));
+        self.write(Method::PUT, &format!("/v1/fleet-policies{query}"), Some(list), options).await
+    }
+
+    pub async fn confirm_fleet_policies(&self, revision: u64, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::POST, "/v1/fleet-policies/confirm", Some(&FleetConfirmation { revision }), options).await
+    }
+
+    /// Counts the VMs that a write of `list` would affect, and changes nothing.
+    pub async fn preview_fleet_policies(&self, list: &FleetPolicyList) -> Result<FleetPreview> {
+        self.write(Method::POST, "/v1/fleet-policies/preview", Some(list), &WriteOptions::default()).await
     }
 }

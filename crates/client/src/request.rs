@@ -239,7 +239,8 @@ impl Client {
         }
         let body = body.map(serde_json::to_vec).transpose().map_err(describe_configuration_error)?;
         let condition = options.if_spec_version.map_or(String::new(), |version| format!("if_spec_version={version}&"));
-        let target = format!("{path}?{condition}{}", if options.wait { "" } else { "wait=false&" });
+        let separator = if path.contains('?') { '&' } else { '?' };
+        let target = format!("{path}{separator}{condition}{}", if options.wait { "" } else { "wait=false&" });
         let call = Call::new(method, target, options.timeout.unwrap_or(self.timeout));
         let reply = self.send(Call { headers, body: body.unwrap_or_default().into(), ..call }).await?;
         let header = reply.response.headers().get(SERVER_TIMING_HEADER).and_then(|value| value.to_str().ok());

@@ -63,4 +63,5 @@ define_tags! {
     // Flow logs and host queries, from 210.
 
     // Fleet policies, transactions and shared sets, from 230.
+    FLEET_SCOPES = 230,
 }

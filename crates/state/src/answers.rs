@@ -134,7 +134,7 @@ impl State {
             | Command::DeletePolicy { .. }
             | Command::PutAddressSet { .. }
             | Command::DeleteAddressSet { .. } => Vec::from_iter(command.get_dependency_id().map(Subject::Dependency)),
-            Command::SetFleetPolicies { .. } => vec![Subject::Fleet],
+            Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => vec![Subject::Fleet],
             _ => Vec::new(),
         }
     }

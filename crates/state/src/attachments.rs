@@ -170,9 +170,10 @@ impl State {
         self.indexes.attachments.get(policy).map_or(0, |counts| counts.vm_count - counts.operator_vm_count)
     }
 
-    /// Returns whether the policy is a fleet policy, or in any VM's `operator_policies`.
+    /// Returns whether the policy is a fleet policy, may become one again by a revert, or is in any VM's `operator_policies`.
     pub fn is_operator_policy(&self, policy: &Id) -> bool {
         self.is_fleet_policy(policy.as_str())
+            || self.is_pinned_by_revert(policy)
             || self.indexes.attachments.get(policy).is_some_and(|attachments| attachments.operator_vm_count > 0)
     }
 
@@ -194,7 +195,8 @@ impl State {
         self.indexes.attachments.get(policy).map_or(&NO_HOSTS, |entry| &entry.grant_counts.hosts)
     }
 
-    /// Returns the hosts that hold a grant on a VM that the policy applies to.
+    /// Returns the hosts that hold a grant on a VM that the policy applies to. For a fleet policy, those are all that hold any
+    /// grant, whatever its scope.
     pub fn get_policy_hosts(&self, policy: &str) -> &HostSet {
         if self.is_fleet_policy(policy) { self.get_occupied_hosts() } else { self.get_attachment_hosts(policy) }
     }
@@ -204,8 +206,12 @@ impl State {
         self.get_policy_hosts(policy).iter()
     }
 
+    /// May return false for a host that has the policy only through its scope.
     pub fn is_policy_on_host(&self, policy: &Id, host: HostIndex) -> bool {
-        self.get_policy_hosts(policy.as_str()).contains(host)
+        match self.fleet.get_scope(policy) {
+            Some(_) => self.get_attachment_hosts(policy.as_str()).contains(host),
+            None => self.get_policy_hosts(policy.as_str()).contains(host),
+        }
     }
 
     /// Returns, in order, the tenants that may have a placed VM which the policy applies to.

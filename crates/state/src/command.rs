@@ -76,6 +76,12 @@ pub struct ClockReading {
 }
 
 impl Request {
+    /// Returns whether a store node of release 0.3 could not decode the request, or would drop a part of it.
+    pub fn needs_level_4(&self) -> bool {
+        self.expected_spec_version.is_some()
+            || matches!(self.command, Command::WriteFleetPolicies(_) | Command::ConfirmFleetPolicies { .. })
+    }
+
     pub fn encode(&self) -> Bytes {
         self.encode_at_level(FEATURE_LEVEL)
     }
@@ -432,6 +438,16 @@ pub enum Command {
     ConfirmStrides,
     /// A batch, which takes one revision for each item. Its items' results are in [`Effects`](crate::Effects).
     WriteVms(Vec<BatchItem>),
+    /// Like `SetFleetPolicies`, with scopes or a revert.
+    WriteFleetPolicies(Box<crate::FleetWrite>),
+    /// Cancels the pending revert. Refused unless the list has `version`.
+    ConfirmFleetPolicies {
+        version: Revision,
+    },
+    /// Void unless the list has `version`, and its revert is pending and not suspended.
+    RevertFleetPolicies {
+        version: Revision,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

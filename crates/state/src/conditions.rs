@@ -35,7 +35,7 @@ impl State {
         }
         let Some((id, tenant)) = request.command.find_subject_vm() else {
             let actual = match &request.command {
-                Command::SetFleetPolicies { .. } => Some(self.fleet.version),
+                Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => Some(self.fleet.version),
                 command => command.get_dependency_id().map(|id| self.get_version(&id)),
             };
             return match request.expected_version.zip(actual) {
@@ -53,7 +53,7 @@ impl State {
             return Err(Refusal::SpecVersionMismatch { expected, actual });
         }
         let Some(expected) = request.expected_version else { return Ok(()) };
-        match vm.map_or(Revision::ZERO, |vm| self.get_vm_version(vm).max(self.get_pending_group_version(vm))) {
+        match vm.map_or(Revision::ZERO, |vm| self.get_vm_version(id, vm).max(self.get_pending_group_version(id, vm))) {
             actual if actual != expected => Err(Refusal::VersionMismatch { expected, actual }),
             _ => Ok(()),
         }

@@ -50,6 +50,7 @@ impl State {
         if self.lineage.continuity == Continuity::Recovered {
             self.tables.leases.announce_slots(self.tables.revision);
         }
+        self.tables.fleet_rollout.suspend_revert();
         self.effects.has_new_era = true;
         self.record_change();
     }

@@ -194,9 +194,9 @@ impl State {
     }
 
     /// Returns the revision of the last earlier item of the current batch that has changed a group which `vm` names, or 0.
-    pub(super) fn get_pending_group_version(&self, vm: &Vm) -> Revision {
+    pub(super) fn get_pending_group_version(&self, id: &Id, vm: &Vm) -> Revision {
         let is_named = |(group, tenant): &GroupKey| {
-            let mut policies = self.fleet.policies.iter().chain(vm.spec.list_policies());
+            let mut policies = self.list_vm_policies(id, &vm.spec);
             *tenant == vm.spec.tenant
                 && policies.any(|policy| self.is_referrer(policy, &Reference::Group(group.clone())))
         };

@@ -15,6 +15,7 @@ mod conditions;
 mod content;
 mod continuity;
 mod evicted_keys;
+mod fleet_policies;
 mod groups;
 mod history;
 mod host_levels;
@@ -71,6 +72,7 @@ pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::batches::{BatchItem, ItemResults};
 pub use self::content::{Collection, Table};
+pub use self::fleet_policies::{FleetRollout, FleetWrite, PendingRevert};
 pub use self::host_set::HostSet;
 pub use self::nic_edits::{NicAnswers, NicEdit};
 pub use self::parallel::process_in_chunks;
@@ -113,6 +115,8 @@ pub struct Tables {
     #[serde(skip)]
     pub address_sets: Table<AddressSet>,
     pub fleet: FleetPolicies,
+    #[serde(skip)]
+    pub fleet_rollout: FleetRollout,
     /// Every change through this revision was acknowledged longer ago than revocation records are kept.
     expired_revision: Extension<Revision, { tags::EXPIRED_REVISION }>,
     /// The policies whose groups are tracked, each with the revision since which they are.
@@ -210,6 +214,7 @@ impl Tables {
             policies: OrdMap::new(),
             address_sets: OrdMap::new(),
             fleet: FleetPolicies::default(),
+            fleet_rollout: FleetRollout::default(),
             expired_revision: Extension::NONE,
             tracked_groups: OrdMap::new(),
             groups: OrdMap::new(),
@@ -413,7 +418,12 @@ impl State {
             Command::PutAddressSet { id, addresses } => self.put_address_set(id, addresses, author),
             Command::PatchAddressSet { id, patch } => self.patch_address_set(id, &patch, author),
             Command::DeleteAddressSet { id } => self.delete_address_set(id, author),
-            Command::SetFleetPolicies { policies } => self.set_fleet_policies(policies),
+            Command::SetFleetPolicies { policies } => {
+                self.write_fleet_policies(FleetWrite { policies, ..FleetWrite::default() }, author)
+            }
+            Command::WriteFleetPolicies(write) => self.write_fleet_policies(*write, author),
+            Command::ConfirmFleetPolicies { version } => self.confirm_fleet_policies(version),
+            Command::RevertFleetPolicies { version } => self.revert_fleet_policies(version),
             Command::PutVm { id, spec } => self.put_vm(id, spec),
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),

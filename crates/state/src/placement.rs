@@ -266,7 +266,7 @@ impl State {
 
     pub(super) fn cut_over_at_version(&mut self, id: Id, epoch: Epoch, version: Revision) -> Result<Outcome, Refusal> {
         let vm = self.get_vm(id.as_str()).filter(|vm| vm.get_open_migration().is_some());
-        match vm.is_some_and(|vm| self.get_vm_version(vm) != version) {
+        match vm.is_some_and(|vm| self.get_vm_version(&id, vm) != version) {
             true => Err(Refusal::RulesChanged(id)),
             false => self.finish_migration(id, epoch, Decision::Cutover),
         }

@@ -1,13 +1,12 @@
-//! Policy commands, and the list of fleet policies.
+//! Policy commands.
 
 use std::sync::Arc;
 
-use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleDelta, RulePatch, RuleSet};
+use epochwall_policy::{Id, Reference, RuleDelta, RulePatch, RuleSet};
 use epochwall_protocol::Revision;
-use epochwall_protocol::messages::FleetPolicies;
 
 use super::validation::Proposal;
-use super::{Detachment, Policy, State};
+use super::{Policy, State};
 use crate::command::{Author, Outcome, Refusal};
 
 impl State {
@@ -81,41 +80,13 @@ impl State {
         if self.fleet.policies.contains(&id) {
             return Err(Refusal::FleetPolicy(id));
         }
+        if self.is_pinned_by_revert(&id) {
+            return Err(Refusal::PinnedByRevert(id));
+        }
         self.check_unreferenced(&Reference::Group(id.clone()), author)?;
         self.index_rules(&id, &RuleDelta { removed, added: RuleSet::default() }, &RuleSet::default());
         self.stop_tracking_groups(&id);
         self.remove_record::<RuleSet>(&id)
-    }
-
-    pub(super) fn set_fleet_policies(&mut self, policies: Vec<Id>) -> Result<Outcome, Refusal> {
-        let refuse = |reason: String| Err(Refusal::InvalidFleetPolicies(reason));
-        if policies.len() > MAX_POLICIES_PER_VM {
-            return refuse(format!("the list has {} policies; the limit is {MAX_POLICIES_PER_VM}", policies.len()));
-        }
-        for (position, policy) in policies.iter().enumerate() {
-            if !self.policies.contains_key(policy) {
-                return refuse(format!("policy {policy} does not exist"));
-            }
-            if policies[..position].contains(policy) {
-                return refuse(format!("the list names policy {policy} more than once"));
-            }
-        }
-        if policies == self.fleet.policies {
-            return Ok(Outcome { revision: self.fleet.version, epoch: None });
-        }
-        let version = self.revision;
-        let old = std::mem::replace(
-            &mut self.tables.fleet,
-            FleetPolicies { version, policies, revocations: Default::default() },
-        );
-        self.tables.record_fleet_change(&old);
-        let new = &self.tables.fleet.policies;
-        self.effects.added_fleet_policies = Some(new.iter().filter(|id| !old.policies.contains(id)).cloned().collect());
-        self.effects
-            .detachments
-            .extend(old.policies.into_iter().filter(|id| !new.contains(id)).map(Detachment::Policy));
-        self.effects.detachments.push(Detachment::Fleet);
-        self.accept()
     }
 
     fn require_policy(&self, id: &Id) -> Result<&Arc<Policy>, Refusal> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, Tier};
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{HostIndex, Revision};
 
 use super::{Detachment, HostSet, State, Tables, Versioned, Vm};
@@ -15,24 +16,38 @@ use super::{Detachment, HostSet, State, Tables, Versioned, Vm};
 pub struct VersionCache<'a>(BTreeMap<(&'a Id, &'a Id), Revision>);
 
 impl Tables {
+    /// Returns the fleet policies in whose scope the VM `id` is, and its own.
+    pub fn list_vm_policies<'a, 'b>(
+        &'a self,
+        id: &'b Id,
+        spec: &'a VmSpec,
+    ) -> impl Iterator<Item = &'a Id> + use<'a, 'b>
+    where
+        'a: 'b,
+    {
+        self.fleet.list_vm_policies(id, &spec.tenant).chain(spec.list_policies())
+    }
+
     /// Returns the VM's policies in evaluation order.
-    pub fn list_tiered_policies<'a>(&'a self, vm: &'a Vm) -> impl Iterator<Item = (Tier, &'a Id, &'a RuleSet)> {
-        let tiers = [
-            (Tier::Fleet, &self.fleet.policies),
-            (Tier::Operator, &vm.spec.operator_policies),
-            (Tier::Tenant, &vm.spec.policies),
-        ];
-        tiers.into_iter().flat_map(move |(tier, ids)| ids.iter().map(move |id| (tier, id, &self.policies[id].content)))
+    pub fn list_tiered_policies<'a>(
+        &'a self,
+        id: &'a Id,
+        vm: &'a Vm,
+    ) -> impl Iterator<Item = (Tier, &'a Id, &'a RuleSet)> {
+        let fleet_policies = self.fleet.list_vm_policies(id, &vm.spec.tenant).map(|id| (Tier::Fleet, id));
+        let tiers = [(Tier::Operator, &vm.spec.operator_policies), (Tier::Tenant, &vm.spec.policies)];
+        let own_policies = tiers.into_iter().flat_map(|(tier, ids)| ids.iter().map(move |id| (tier, id)));
+        fleet_policies.chain(own_policies).map(|(tier, id)| (tier, id, &self.policies[id].content))
     }
 
     /// Returns the revision of the last change to the VM's specification, to the fleet's list, or to a dependency. It takes
     /// time in proportion to [`Self::count_references`].
-    pub fn get_vm_version(&self, vm: &Vm) -> Revision {
-        self.get_cached_vm_version(vm, &mut VersionCache::default())
+    pub fn get_vm_version(&self, id: &Id, vm: &Vm) -> Revision {
+        self.get_cached_vm_version(id, vm, &mut VersionCache::default())
     }
 
     /// `cache` must only be used with these tables, unchanged.
-    pub fn get_cached_vm_version<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
+    pub fn get_cached_vm_version<'a>(&'a self, id: &Id, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
         let get_version = |id: &'a Id| {
             let (policy, tenant) = (&self.policies[id], &vm.spec.tenant);
             let references = policy.content.get_references();
@@ -44,7 +59,7 @@ impl Tables {
                 dependencies.map(|id| self.get_version(&id)).fold(policy.get_version(), Revision::max)
             })
         };
-        let policies = self.fleet.policies.iter().chain(vm.spec.list_policies());
+        let policies = self.list_vm_policies(id, &vm.spec);
         policies.map(get_version).fold(vm.spec_version.max(self.fleet.version), Revision::max)
     }
 
@@ -54,7 +69,7 @@ impl Tables {
         policies.map(|policy| policy.content.get_references().len()).sum()
     }
 
-    /// Returns [`Self::count_references`] of the VM's policies and the fleet's.
+    /// Returns [`Self::count_references`] of the VM's policies and the fleet's, whatever their scopes.
     pub fn count_vm_references(&self, vm: &Vm) -> usize {
         self.count_references(self.fleet.policies.iter().chain(vm.spec.list_policies()))
     }

@@ -157,4 +157,8 @@ pub enum Refusal {
     TooManyAuditRecords { count: u32, limit: u32 },
     #[error("{0}")]
     WitnessSlots(SlotCommandError),
+    #[error("a pending revert would make {0} a fleet policy again; confirm the fleet policies first")]
+    PinnedByRevert(Id),
+    #[error("the fleet policies have version {current}, not {version}: they were reverted or written since")]
+    FleetListSuperseded { version: Revision, current: Revision },
 }

@@ -66,6 +66,7 @@ impl Tables {
         self.start_rollback_tracking(FEATURE_LEVEL);
         self.feature_level = FEATURE_LEVEL;
         self.begin_restore_review();
+        self.fleet_rollout.suspend_revert();
         self.inherited_skipped_revisions.append(std::mem::take(&mut self.skipped_revisions));
         (self.skip_start, self.strides) = Default::default();
         self.restore = Some(Restore { backup_revision: self.revision, deleted_vms: OrdSet::new() });

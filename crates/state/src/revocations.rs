@@ -75,8 +75,8 @@ impl Tables {
 
     /// Call this when the current entry has replaced the list `old`.
     pub(super) fn record_fleet_change(&mut self, old: &FleetPolicies) {
-        let detached = old.policies.iter().filter(|id| !self.fleet.policies.contains(id));
-        *self.fleet.revocations = self.record_list_change(old.get_record(), detached);
+        let record = self.record_list_change(old.get_record(), old.list_excess_policies(&self.fleet));
+        *self.fleet.revocations = record;
     }
 
     /// Returns the record of `new`, whose specification the current entry has written.

@@ -7,14 +7,14 @@ use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::VmSpec;
 
-use super::{Tables, Vm, VmEdit};
+use super::{Tables, VmEdit};
 use crate::command::Command;
 
 impl Tables {
     /// Returns false only if `command` leaves the version of the VM `id` as it is. Reconciliation is not covered.
     pub fn may_change_vm_version(&self, id: &Id, command: &Command) -> bool {
         let Some(vm) = self.get_vm(id.as_str()) else { return false };
-        let policies = BTreeSet::from_iter(self.list_vm_policies(vm));
+        let policies = BTreeSet::from_iter(self.list_vm_policies(id, &vm.spec));
         let references = LazyCell::new(|| {
             let references = policies.iter().flat_map(|policy| self.policies[*policy].content.get_references().iter());
             HashSet::<&Reference>::from_iter(references.map(|(_, reference)| reference))
@@ -37,7 +37,7 @@ impl Tables {
             affects_vm(id, edit.tenant.as_ref(), [edit.operator_policies.as_ref(), edit.policies.as_ref()])
         };
         match command {
-            Command::SetFleetPolicies { .. } => true,
+            Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => true,
             Command::PutVm { id, spec } => is_relevant_spec(id, spec),
             Command::EditVm { id, edit, .. } => is_relevant_edit(id, edit),
             Command::EditNics { id, edit } => is_relevant_edit(id, &edit.fields),
@@ -62,9 +62,5 @@ impl Tables {
                 Some(DependencyId::Group { .. }) | None => false,
             },
         }
-    }
-
-    fn list_vm_policies<'a>(&'a self, vm: &'a Vm) -> impl Iterator<Item = &'a Id> {
-        self.fleet.policies.iter().chain(vm.spec.list_policies())
     }
 }

@@ -75,6 +75,7 @@ pub(crate) enum Record {
     SkipStart(super::skipped_revisions::SkipStart),
     LastRollbacks(DependencyId, imbl::OrdMap<Id, Vec<Revision>>),
     RollbackTrackingStart(Revision),
+    FleetRollout(Box<super::FleetRollout>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +98,7 @@ impl Tables {
         writer.write_all(MAGIC)?;
         writer.write_all(&FORMAT_VERSION.to_le_bytes())?;
         let placements = self.placement_outcomes.pending.iter().chain(&self.placement_outcomes.failed);
+        let rollout = Some(&self.fleet_rollout).filter(|rollout| **rollout != Default::default());
         let records = std::iter::once(Record::Header(Box::new(self.clone())))
             .chain(self.policies.iter().map(|(id, policy)| Record::Policy(id.clone(), policy.clone())))
             .chain(self.vms.iter().map(|(id, vm)| Record::Vm(id.clone(), vm.clone())))
@@ -134,6 +136,7 @@ impl Tables {
             .chain(self.skip_start.map(Record::SkipStart))
             .chain(self.last_rollbacks.iter().map(|(id, versions)| Record::LastRollbacks(id.clone(), versions.clone())))
             .chain(self.rollback_tracking_start.map(Record::RollbackTrackingStart))
+            .chain(rollout.map(|rollout| Record::FleetRollout(Box::new(rollout.clone()))))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -227,6 +230,7 @@ impl Tables {
                 Record::SkipStart(start) => self.skip_start = Some(start),
                 Record::LastRollbacks(id, versions) => _ = self.last_rollbacks.insert(id, versions),
                 Record::RollbackTrackingStart(revision) => self.rollback_tracking_start = Some(revision),
+                Record::FleetRollout(rollout) => self.fleet_rollout = *rollout,
                 Record::Header(_) | Record::End => {}
             }
         }

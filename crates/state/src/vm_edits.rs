@@ -130,8 +130,9 @@ impl State {
         }
         let mut cache = VersionCache::default();
         for item in &bulk.expected_vm_versions {
-            let version =
-                self.get_vm(item.0.as_str()).map_or(Revision::ZERO, |vm| self.get_cached_vm_version(vm, &mut cache));
+            let version = self
+                .get_vm(item.0.as_str())
+                .map_or(Revision::ZERO, |vm| self.get_cached_vm_version(&item.0, vm, &mut cache));
             check_version("VM", item, version)?;
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });

@@ -81,9 +81,9 @@ impl HostStateBuilder {
     /// Returns the cost in bytes.
     fn add_vm(&mut self, tables: &Tables, id: Id) -> usize {
         let view = build_vm_view(tables, self.host, &id, &tables.vms[&id]);
-        let policies = tables.fleet.policies.iter().chain(&view.policies);
-        self.pending_policies.extend(policies.clone().map(|policy| (policy.clone(), view.tenant.clone())));
-        let cost_bytes = ITEM_BYTES * (1 + policies.count()) + estimate_identity_bytes(&view.identity);
+        let policies = Vec::from_iter(tables.list_vm_policies(&id, &tables.vms[&id].spec));
+        self.pending_policies.extend(policies.iter().map(|&policy| (policy.clone(), view.tenant.clone())));
+        let cost_bytes = ITEM_BYTES * (1 + policies.len()) + estimate_identity_bytes(&view.identity);
         self.state.rules.vms.push((id, view));
         cost_bytes
     }

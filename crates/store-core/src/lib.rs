@@ -14,6 +14,7 @@ pub mod leader;
 mod reach;
 mod relay_links;
 mod relay_queues;
+mod revert_timer;
 pub mod shard;
 mod sharded_node;
 mod views;
@@ -53,6 +54,7 @@ pub struct Replica {
     pub state: State,
     pub effects: EffectLog,
     acknowledged: acknowledged_revisions::AcknowledgedRevisions,
+    revert_timer: revert_timer::RevertTimer,
 }
 
 impl Replica {
@@ -265,7 +267,8 @@ impl StoreNode {
             self.committed_revision = state.revision;
         }
         let effects = EffectLog::new(&state, self.effect_log_limit_bytes);
-        let previous = self.replica.replace(Replica { state, effects, acknowledged: Default::default() });
+        let (acknowledged, revert_timer) = Default::default();
+        let previous = self.replica.replace(Replica { state, effects, acknowledged, revert_timer });
         self.feed_witnesses();
         previous
     }
@@ -298,6 +301,7 @@ impl StoreNode {
         };
         let is_expiry = matches!(request, Some(Request { command: Command::ExpireRevocations { .. }, .. }));
         let (result, changed) = replica.state.apply(term, request);
+        replica.revert_timer.record_entry(&replica.state, now);
         if !is_expiry {
             replica.acknowledged.record_entry(&replica.state, now);
         }

@@ -42,15 +42,14 @@ pub fn build_rule_changes<'a>(
     mut changes: RuleChanges,
 ) -> RuleChanges {
     let is_held = |vm: &&Arc<Vm>| vm.grants.iter().any(|grant| grant.host == host);
-    let list_policies = |vm: &'a Arc<Vm>| {
-        state.fleet.policies.iter().chain(vm.spec.list_policies()).map(|policy| (policy, &vm.spec.tenant))
-    };
+    let list_policies =
+        |id: &'a Id, vm: &'a Arc<Vm>| state.list_vm_policies(id, &vm.spec).map(|policy| (policy, &vm.spec.tenant));
     let (mut policies, mut known_policies) = (BTreeSet::new(), BTreeSet::new());
     for id in vms {
-        known_policies.extend(previous_vms.get(id).filter(is_held).into_iter().flat_map(list_policies));
+        known_policies.extend(previous_vms.get(id).filter(is_held).into_iter().flat_map(|vm| list_policies(id, vm)));
         match state.vms.get(id).filter(is_held) {
             Some(vm) => {
-                policies.extend(list_policies(vm));
+                policies.extend(list_policies(id, vm));
                 changes.vms.push((id.clone(), build_vm_view(state, host, id, vm)));
             }
             None => changes.removed_vms.push(id.clone()),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleSet};
 use epochwall_protocol::content::{DependencyId, Difference, get_policy_owner};
 use epochwall_state::command::Command;
-use epochwall_state::{Dependent, State, Upload, UploadId, VmEdit, may_reference};
+use epochwall_state::{Dependent, FleetWrite, State, Upload, UploadId, VmEdit, may_reference};
 use epochwall_store_core::leader::Condition;
 
 use crate::{Store, StoreError};
@@ -39,14 +39,22 @@ impl Store {
         match command {
             Command::PutPolicy { id, rules } => self.plan_reference_staging(id, rules),
             Command::PatchPolicy { id, patch } => self.plan_reference_staging(id, &patch.add),
-            Command::SetFleetPolicies { policies } => self.read_state(|state| {
-                let added = policies.iter().take(MAX_POLICIES_PER_VM).filter(|id| !state.fleet.policies.contains(id));
-                plan_preparation(state, Dependent::Fleet, added.flat_map(|id| list_dependencies(state, id, None)))
-            })?,
+            Command::SetFleetPolicies { policies } => {
+                self.plan_fleet_staging(FleetWrite { policies: policies.clone(), ..FleetWrite::default() })
+            }
+            Command::WriteFleetPolicies(write) => self.plan_fleet_staging(FleetWrite::clone(write)),
             Command::EditVm { id, edit, tenant } => self.plan_vm_staging(id, edit, tenant.as_ref()),
             Command::EditNics { id, edit } => self.plan_vm_staging(id, &edit.fields, None),
             _ => None,
         }
+    }
+
+    fn plan_fleet_staging(&self, write: FleetWrite) -> Option<Command> {
+        self.read_state(|state| {
+            let list = state.resolve_fleet_write(write).ok()?;
+            let added = list.list_excess_policies(&state.fleet);
+            plan_preparation(state, Dependent::Fleet, added.flat_map(|id| list_dependencies(state, id, None)))
+        })?
     }
 
     fn plan_vm_staging(&self, id: &Id, edit: &VmEdit, tenant: Option<&Id>) -> Option<Command> {

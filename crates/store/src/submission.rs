@@ -56,9 +56,8 @@ impl Store {
         if let Some(level) = *request.required_level {
             self.read_leader(|_, state, _| state.check_fleet_level(level))?.map_err(StoreError::Refused)?;
         }
-        // Nor could it carry this condition.
         if let actual @ ..LEVEL_4 = self.0.machine.get_feature_level()
-            && request.expected_spec_version.is_some()
+            && request.needs_level_4()
         {
             return Err(Refusal::StoreNotUpgraded { required: LEVEL_4, actual }.into());
         }

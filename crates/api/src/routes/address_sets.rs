@@ -103,7 +103,7 @@ pub async fn list_address_sets(Extension(call): CallExtension) -> Result<Respons
         address_count: set.content.len(),
         policy_count,
     };
-    list_records(&call, count_referrers, summarize).await
+    list_records(&call, |_, _| None, count_referrers, summarize).await
 }
 
 fn count_referrers(state: &State, id: &Id) -> usize {

@@ -57,6 +57,7 @@ pub async fn get_change(
         return get_placement_change(&call, revision, write).await;
     }
     let confirm_change = || {
+        super::fleet_policies::check_not_reverted(&call, revision)?;
         if call.caller.get_tenant().is_none()
             && call.find_placement_outcome(revision)? == Some(PlacementOutcome::Unknown)
         {

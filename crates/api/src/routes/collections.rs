@@ -76,10 +76,11 @@ pub async fn list_versions<C: Collection>(call: &Call, id: &Id) -> Result<(Vec<V
     Ok((rows, rollbacks))
 }
 
-/// Answers with one page of the records that the caller reaches. `count_users` runs under the apply lock, and its result
-/// is the last argument of `summarize`.
+/// Answers with one page of the records that the caller reaches. The last argument of `summarize` is the result of
+/// `count_in_job`, which may be slow, or else of `count_users`, which runs under the apply lock.
 pub async fn list_records<C: Collection, T: Serialize + 'static>(
     call: &Call,
+    count_in_job: fn(&Tables, &Id) -> Option<usize>,
     count_users: impl Fn(&State, &Id) -> usize,
     summarize: fn(Id, &Versioned<C>, usize) -> T,
 ) -> Result<Response> {
@@ -91,19 +92,22 @@ pub async fn list_records<C: Collection, T: Serialize + 'static>(
     let tables = call.read_tables().await?;
     let collect_page = move || {
         let rows =
-            list_by_prefix::<C>(&tables, &prefix, &paging.after).map(|(id, record)| (id.clone(), record.clone(), 0));
-        Ok(paging.collect_page(rows, |(id, ..)| id.to_string()))
+            list_by_prefix::<C>(&tables, &prefix, &paging.after).map(|(id, record)| (id.clone(), record.clone(), None));
+        let mut page = paging.collect_page(rows, |(id, ..)| id.to_string());
+        page.items.iter_mut().for_each(|(id, _, user_count)| *user_count = count_in_job(&tables, id));
+        Ok(page)
     };
     let mut page = call.run_blocking(collect_page).await?;
     // A tenant's job may have a low priority, so it must not take the apply lock.
     for rows in page.items.chunks_mut(ROWS_PER_LOCK) {
-        call.api
-            .store
-            .read_state(|state| rows.iter_mut().for_each(|(id, _, user_count)| *user_count = count_users(state, id)));
+        call.api.store.read_state(|state| {
+            rows.iter_mut().for_each(|(id, _, user_count)| _ = user_count.get_or_insert_with(|| count_users(state, id)))
+        });
         tokio::task::yield_now().await;
     }
     call.run_blocking(move || {
-        let items = page.items.into_iter().map(|(id, record, user_count)| summarize(id, &record, user_count));
+        let items =
+            page.items.into_iter().map(|(id, record, user_count)| summarize(id, &record, user_count.unwrap_or(0)));
         Ok(encode_json(&epochwall_client::types::Page { items: items.collect(), next: page.next }))
     })
     .await

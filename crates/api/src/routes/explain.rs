@@ -43,7 +43,7 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         let identity = vm.spec.identity.find_nic(packet.nic.as_ref().map(Id::as_str));
         let identity =
             identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
-        let matcher = Matcher { tables: &tables, vm, tenant_vms: &tenant_vms, caller: &caller };
+        let matcher = Matcher { tables: &tables, vm_id: &id, vm, tenant_vms: &tenant_vms, caller: &caller };
         let (explanation, opening_header) = explain_untracked_packet(&matcher, identity, packet.direction, &header);
         let tracked = opening_header.zip(vm.get_placement()).map(|(header, grant)| {
             let origin = if packet.direction == Direction::Egress { Direction::Ingress } else { Direction::Egress };
@@ -193,7 +193,7 @@ fn build_explanation(
         rule,
         tier,
         passes: passes.into_iter().map(|(tier, found)| matcher.describe_pass(tier, found, header)).collect(),
-        version: matcher.tables.get_vm_version(matcher.vm).0,
+        version: matcher.tables.get_vm_version(matcher.vm_id, matcher.vm).0,
         epoch: placement.map_or(0, |grant| grant.epoch.0),
         host: placement.map(|grant| matcher.tables.get_host(grant.host).id.clone()),
     }

@@ -1,23 +1,112 @@
-//! The policies that every VM tries first.
+//! The policies that VMs try first.
+
+use std::collections::BTreeMap;
 
 use axum::Extension;
+use axum::http::StatusCode;
 use axum::response::Response;
-use epochwall_client::types::{FleetPolicies, FleetPolicyList};
+use epochwall_client::types::{
+    Change, ChangeState, FleetConfirmation, FleetPolicies, FleetPolicyCounts, FleetPolicyList, FleetPreview,
+    FleetScope, PendingRevert, Percent, REVERT_AFTER_MS, RevertQuery,
+};
+use epochwall_policy::Id;
+use epochwall_protocol::Revision;
+use epochwall_protocol::messages::{self, Scope};
 use epochwall_state::command::Command;
+use epochwall_state::{FleetWrite, Tables};
+use tokio::time::timeout_at;
 
-use crate::call::{CallExtension, encode_versioned_json};
-use crate::error::Result;
+use crate::call::{Call, CallExtension, encode_json, encode_versioned_json};
+use crate::error::{ApiError, Result};
+use crate::jobs::Cancellation;
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, WaitQuery};
 use crate::write::Completion;
 
-/// Replaces the policies that every present and future VM tries first.
-#[utoipa::path(put, path = "/v1/fleet-policies", tag = "policies", params(WaitQuery, ExpectedVersion),
+/// Replaces the policies that present and future VMs try first.
+#[utoipa::path(put, path = "/v1/fleet-policies", tag = "policies", params(WaitQuery, RevertQuery, ExpectedVersion),
     request_body = FleetPolicyList, responses(ChangeResponses))]
 pub async fn put_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let FleetPolicyList { policies } = call.parse_body().await?;
-    call.write(Command::SetFleetPolicies { policies }, Completion::Acknowledged).await
+    let revert_after_ms = call.parameters.revert_after_ms;
+    if let Some(timeout_ms) = revert_after_ms.filter(|timeout_ms| !REVERT_AFTER_MS.contains(timeout_ms)) {
+        let (minimum, maximum) = REVERT_AFTER_MS.into_inner();
+        return Err(ApiError::invalid(format!("revert_after_ms {timeout_ms}: use {minimum} to {maximum}")));
+    }
+    let write = FleetWrite { revert_after_ms, ..parse_list(&call).await? };
+    if write.scopes.as_ref().is_some_and(|scopes| !scopes.is_empty()) {
+        let requirement = timeout_at(call.deadline, call.require_level_4("the request has scopes")).await;
+        requirement.map_err(|_| ApiError::no_leader())??;
+    }
+    let command = match write {
+        FleetWrite { policies, scopes: None, revert_after_ms: None } => Command::SetFleetPolicies { policies },
+        write => Command::WriteFleetPolicies(Box::new(write)),
+    };
+    let outcome = call.commit(command).await?;
+    let response = call.await_completion(outcome, Completion::Acknowledged).await;
+    // A repeat has the stored outcome of its first attempt, and a wait can outlast the timer.
+    check_not_reverted(&call, outcome.revision)?;
+    response
+}
+
+/// Refuses to report the write at `revision` as enforced if it is a list of fleet policies that has been reverted.
+pub fn check_not_reverted(call: &Call, revision: Revision) -> Result<()> {
+    if !call.read_local_state(|state| Ok(state.fleet_rollout.is_reverted(revision)))? {
+        return Ok(());
+    }
+    let detail =
+        format!("the fleet policies of revision {revision} were not confirmed in time, and have been reverted");
+    let change = Change::new(revision.0, ChangeState::Committed);
+    Err(ApiError::new(StatusCode::CONFLICT, "superseded", detail).with_change(change))
+}
+
+/// Keeps a list that was written with `revert_after_ms`. The answer is 409 if it has been reverted or replaced.
+#[utoipa::path(post, path = "/v1/fleet-policies/confirm", tag = "policies", params(WaitQuery),
+    request_body = FleetConfirmation, responses(ChangeResponses))]
+pub async fn confirm_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let FleetConfirmation { revision } = call.parse_body().await?;
+    call.write(Command::ConfirmFleetPolicies { version: Revision(revision) }, Completion::Acknowledged).await
+}
+
+/// Counts the VMs that a write of this list would affect. It changes nothing.
+#[utoipa::path(post, path = "/v1/fleet-policies/preview", tag = "policies", request_body = FleetPolicyList,
+    responses((status = 200, description = "The counts.", body = FleetPreview)))]
+pub async fn preview_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let (write, tables) = (parse_list(&call).await?, call.read_tables().await?);
+    call.run_cancellable_job(move |cancellation| {
+        Ok(encode_json(&count_affected_vms(&tables, &tables.resolve_fleet_write(write)?, cancellation)?))
+    })
+    .await
+}
+
+fn count_affected_vms(
+    tables: &Tables,
+    list: &messages::FleetPolicies,
+    cancellation: &Cancellation,
+) -> Result<FleetPreview> {
+    let removed_ids = tables.fleet.policies.iter().filter(|id| !list.policies.contains(id));
+    let create_counts =
+        |id: &Id| FleetPolicyCounts { id: id.clone(), vm_count: 0, added_vm_count: 0, removed_vm_count: 0 };
+    let mut policies = Vec::from_iter(list.policies.iter().chain(removed_ids).map(create_counts));
+    let (mut vm_count, mut affected_vm_count, mut old_ids, mut new_ids) = (0, 0, Vec::new(), Vec::new());
+    for (id, vm) in tables.vms.iter().filter(|(_, vm)| !vm.is_deleted) {
+        cancellation.require_active_request()?;
+        for (ids, list) in [(&mut old_ids, &tables.fleet), (&mut new_ids, list)] {
+            ids.clear();
+            ids.extend(list.list_vm_policies(id, &vm.spec.tenant));
+        }
+        vm_count += 1;
+        affected_vm_count += usize::from(old_ids != new_ids);
+        for counts in &mut policies {
+            let [is_old, is_new] = [&old_ids, &new_ids].map(|ids| ids.contains(&&counts.id));
+            counts.vm_count += usize::from(is_new);
+            counts.added_vm_count += usize::from(is_new && !is_old);
+            counts.removed_vm_count += usize::from(is_old && !is_new);
+        }
+    }
+    Ok(FleetPreview { version: list.version.0, salt: tables.get_scope_salt(), vm_count, affected_vm_count, policies })
 }
 
 /// Returns the fleet policies in evaluation order.
@@ -25,9 +114,31 @@ pub async fn put_fleet_policies(Extension(call): CallExtension) -> Result<Respon
     responses((status = 200, description = "The fleet policies.", body = FleetPolicies)))]
 pub async fn get_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let fleet = call.read_state(|state| {
-        Ok(FleetPolicies { policies: state.fleet.policies.clone(), version: state.fleet.version.0 })
+    let tables = call.read_tables().await?;
+    let pending_revert = tables.fleet_rollout.pending_revert.as_ref().map(|pending| PendingRevert {
+        policies: pending.previous.policies.clone(),
+        scopes: describe_scopes(&pending.previous),
+        revert_after_ms: pending.timeout_ms,
     });
-    let fleet = fleet.await?;
-    Ok(encode_versioned_json(&fleet, fleet.version))
+    let (policies, scopes, version) =
+        (tables.fleet.policies.clone(), describe_scopes(&tables.fleet), tables.fleet.version.0);
+    Ok(encode_versioned_json(&FleetPolicies { policies, scopes, version, pending_revert }, version))
+}
+
+async fn parse_list(call: &Call) -> Result<FleetWrite> {
+    let FleetPolicyList { policies, scopes } = call.parse_body().await?;
+    let convert_scope = |(policy, scope)| match scope {
+        FleetScope::Tenants(tenants) => (policy, Scope::Tenants(tenants.into_iter().collect())),
+        FleetScope::Percent(Percent(basis_points)) => (policy, Scope::Fraction { basis_points }),
+    };
+    let scopes = scopes.map(|scopes| scopes.into_iter().map(convert_scope).collect());
+    Ok(FleetWrite { policies, scopes, revert_after_ms: None })
+}
+
+fn describe_scopes(list: &messages::FleetPolicies) -> BTreeMap<Id, FleetScope> {
+    let describe_scope = |scope: &Scope| match scope {
+        Scope::Tenants(tenants) => FleetScope::Tenants(tenants.iter().cloned().collect()),
+        &Scope::Fraction { basis_points } => FleetScope::Percent(Percent(basis_points)),
+    };
+    list.list_scopes().map(|(policy, scope)| (policy.clone(), describe_scope(scope))).collect()
 }

@@ -97,7 +97,7 @@ pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): Path
 async fn commit_cutover(call: &Call, id: &Id, epoch: Epoch) -> Result<Outcome> {
     let attempt_cutover = || async {
         let read_version =
-            |state: &State| Ok(state.get_vm(id.as_str()).map_or(Revision::ZERO, |vm| state.get_vm_version(vm)));
+            |state: &State| Ok(state.get_vm(id.as_str()).map_or(Revision::ZERO, |vm| state.get_vm_version(id, vm)));
         let version = call.read_local_state(read_version)?;
         wait_for_target_version(call, id, epoch, version).await?;
         call.commit(Command::CutOverAtVersion { id: id.clone(), epoch, version }).await

@@ -45,6 +45,8 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(policies::get_policy_history))
         .routes(routes!(policies::roll_back_policy))
         .routes(routes!(fleet_policies::get_fleet_policies, fleet_policies::put_fleet_policies))
+        .routes(routes!(fleet_policies::confirm_fleet_policies))
+        .routes(routes!(fleet_policies::preview_fleet_policies))
         .routes(routes!(address_sets::list_address_sets))
         .routes(routes!(address_sets::get_address_set, address_sets::put_address_set))
         .routes(routes!(address_sets::patch_address_set, address_sets::delete_address_set))

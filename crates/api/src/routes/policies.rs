@@ -9,7 +9,7 @@ use epochwall_client::types::{
 use epochwall_policy::{Id, RulePatch, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_state::command::Command;
-use epochwall_state::{PolicyWrite, State, Versioned};
+use epochwall_state::{PolicyWrite, State, Tables, Versioned};
 
 use super::collections::{delete_record, list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};
@@ -66,8 +66,15 @@ async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Respon
 #[utoipa::path(get, path = "/v1/policies/{id}", tag = "policies", params(PathId, PolicyQuery),
     responses((status = 200, description = "The policy.", body = Policy)))]
 pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let count_users = |state: &State| (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count());
-    let (version, rules, (vm_count, host_count)) = read_version(&call, &id, count_users).await?;
+    let count_users = |state: &State| {
+        let scoped_tables = state.fleet.get_scope(&id).map(|_| Tables::clone(state));
+        (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count(), scoped_tables)
+    };
+    let (version, rules, (mut vm_count, host_count, scoped_tables)) = read_version(&call, &id, count_users).await?;
+    if let Some(tables) = scoped_tables {
+        let id = id.clone();
+        vm_count = call.run_blocking(move || Ok(tables.count_scoped_vms(&id))).await?.unwrap_or(vm_count);
+    }
     encode_with_items(call, version.0, rules, move |rules| Policy {
         id,
         version: version.0,
@@ -107,7 +114,7 @@ pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
         rule_count: policy.content.len(),
         vm_count,
     };
-    list_records(&call, count_affected_vms, summarize).await
+    list_records(&call, Tables::count_scoped_vms, count_affected_vms, summarize).await
 }
 
 fn count_affected_vms(state: &State, policy: &Id) -> usize {

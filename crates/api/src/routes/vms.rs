@@ -178,7 +178,7 @@ pub async fn get_vm(Extension(call): CallExtension, PathId(id): PathId) -> Resul
     let (tables, vm) =
         call.read_state(|state| Ok((Tables::clone(state), call.caller.find_vm(state, &id)?.clone()))).await?;
     let needs_job = tables.count_vm_references(&vm) > INLINE_REFERENCE_LIMIT;
-    let describe = move || describe_vm(&tables, &id, &vm, tables.get_vm_version(&vm));
+    let describe = move || describe_vm(&tables, &id, &vm, tables.get_vm_version(&id, &vm));
     let vm = if needs_job { call.run_blocking(move || Ok(describe())).await? } else { describe() };
     Ok(encode_versioned_json(&vm, vm.version))
 }
@@ -216,7 +216,7 @@ fn describe_vms<'a>(
 ) -> Result<Vec<Vm>> {
     let describe_row = |(id, vm)| {
         cancellation.require_active_request()?;
-        Ok(describe_vm(tables, id, vm, tables.get_cached_vm_version(vm, cache)))
+        Ok(describe_vm(tables, id, vm, tables.get_cached_vm_version(id, vm, cache)))
     };
     vms.into_iter().map(describe_row).collect()
 }
@@ -385,7 +385,7 @@ mod tests {
         let vms = Vec::from_iter(state.vms.iter().map(|(id, vm)| (id, &**vm)));
         let (cancellation, guard) = Cancellation::new(Instant::now() + Duration::from_secs(3600));
         let rows = describe_vms(&state, vms.clone(), &mut cache, &cancellation).unwrap();
-        assert_eq!(rows[0].version, state.get_vm_version(vms[0].1).0);
+        assert_eq!(rows[0].version, state.get_vm_version(vms[0].0, vms[0].1).0);
         assert!(format!("{cache:?}").contains("acme.web"));
         drop(guard);
         let (expired_cancellation, _guard) = Cancellation::new(Instant::now());

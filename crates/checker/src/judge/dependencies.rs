@@ -102,7 +102,7 @@ impl Model {
             let state_index = states.len() - 1;
             let specification = states[state_index].specification.clone();
             if states[state_index].incarnation.is_some()
-                && let Ok((_, dependencies)) = self.resolve_rules(&specification)
+                && let Ok((_, dependencies)) = self.resolve_rules(&vm_id, &specification)
             {
                 self.add_dependencies(dependencies, &vm_id, state_index);
             }
@@ -166,7 +166,7 @@ impl Model {
         cause: &'static str,
     ) -> WriteResult {
         let (rules, dependencies) =
-            incarnation.map(|_| self.resolve_rules(&specification)).transpose()?.unwrap_or_default();
+            incarnation.map(|_| self.resolve_rules(vm_id, &specification)).transpose()?.unwrap_or_default();
         let states = &mut self.vms.entry(vm_id.clone()).or_default().states;
         if let Some(previous) = states.last_mut() {
             previous.obsolete_from = previous.obsolete_from.min(write.acknowledged.unwrap_or(NEVER));
@@ -187,16 +187,20 @@ impl Model {
         }
     }
 
-    fn resolve_rules(&self, specification: &VmSpecification) -> Result<(VmRules, Vec<Dependency>), Rejection> {
+    fn resolve_rules(
+        &self,
+        vm_id: &Id,
+        specification: &VmSpecification,
+    ) -> Result<(VmRules, Vec<Dependency>), Rejection> {
         let list_id = create_id(FLEET_POLICIES_ID);
         let fleet_ids = match self.find_content(&list_id) {
-            Some(Content::FleetPolicies(ids)) => &**ids,
-            _ => &[],
+            Some(Content::FleetPolicies(list)) => list.list_vm_policies(vm_id),
+            _ => Vec::new(),
         };
         let (operator_ids, own_ids) = (specification.policies.split_at_checked(specification.operator_count))
             .ok_or((Promise::Linearizability, "operator_count exceeds the number of policies"))?;
         let (mut rules, mut dependencies) = (VmRules::default(), vec![Dependency::Object(list_id)]);
-        for (tier, ids) in rules.tiers.iter_mut().zip([fleet_ids, operator_ids, own_ids]) {
+        for (tier, ids) in rules.tiers.iter_mut().zip([&fleet_ids, operator_ids, own_ids]) {
             *tier = ids.iter().map(|id| self.find_policy(id)).collect::<Result<_, _>>()?;
             dependencies.extend(ids.iter().cloned().map(Dependency::Object));
         }

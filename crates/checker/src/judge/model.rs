@@ -10,14 +10,16 @@ use epochwall_policy::Id;
 
 use super::dependencies::Dependency;
 use super::shards::Shard;
-use crate::history::{Commit, History, NEVER, Operation, Promise, ReadValue, Restore, Time, VmSpecification, Write};
+use crate::history::{
+    Commit, FleetList, History, NEVER, Operation, Promise, ReadValue, Restore, Time, VmSpecification, Write,
+};
 use crate::rules::{PolicyContent, SetContent, VmRules};
 
 #[derive(Clone)]
 pub enum Content {
     Policy(Arc<PolicyContent>),
     Set(Arc<SetContent>),
-    FleetPolicies(Arc<[Id]>),
+    FleetPolicies(Arc<FleetList>),
 }
 
 #[derive(Clone)]
@@ -188,8 +190,8 @@ impl Model {
                 Arc::make_mut(&mut content).apply_patch(add, remove);
                 self.add_object_state(write, commit, Content::Set(content))?;
             }
-            Operation::PutFleetPolicies(ids) => {
-                self.add_object_state(write, commit, Content::FleetPolicies(ids.as_slice().into()))?
+            Operation::PutFleetPolicies(list) => {
+                self.add_object_state(write, commit, Content::FleetPolicies(Arc::new(list.clone())))?
             }
             Operation::PutVm(specification) => {
                 let incarnation = self.vms.get(&write.object).and_then(VmModel::get_incarnation);

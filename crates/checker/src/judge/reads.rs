@@ -49,7 +49,7 @@ impl PaddingDigests {
                 let digest = self.sets.entry(set.padding.clone()).or_insert_with(|| compute_digest(set.iter_padding()));
                 digest.wrapping_add(compute_digest(&set.prefixes))
             }
-            Content::FleetPolicies(ids) => compute_digest([&**ids]),
+            Content::FleetPolicies(list) => list.compute_digest(),
         }
     }
 }

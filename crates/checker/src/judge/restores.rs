@@ -28,8 +28,8 @@ impl Model {
                     let state = self.vms.get(&write.object).and_then(|vm| vm.states.last());
                     state.is_some_and(|state| *state.specification == *specification)
                 }
-                Operation::PutFleetPolicies(ids) => {
-                    matches!(self.find_content(&write.object), Some(Content::FleetPolicies(restored_ids)) if **restored_ids == **ids)
+                Operation::PutFleetPolicies(list) => {
+                    matches!(self.find_content(&write.object), Some(Content::FleetPolicies(restored)) if restored.compute_digest() == list.compute_digest())
                 }
                 _ => false,
             }

@@ -187,11 +187,9 @@ impl Load {
         let create_objects = async {
             join_all((0..self.sets.len()).map(|index| sets::create_set(self, index))).await;
             join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
-            if self.settings.has_fleet_policies {
-                fleet::create_fleet_policies(self).await;
-            }
+            if self.settings.has_fleet_policies { Some(fleet::create_fleet_policies(self).await) } else { None }
         };
-        self.run_phase("creating the policies and sets", create_objects).await?;
+        let scope_salt = self.run_phase("creating the policies and sets", create_objects).await?;
         self.recorder.print_progress("starting the load");
         let start_load = async {
             let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
@@ -199,8 +197,8 @@ impl Load {
             for index in 0..self.sets.len() {
                 writers.spawn(sets::change_set(self.clone(), index));
             }
-            if self.settings.has_fleet_policies {
-                writers.spawn(fleet::change_fleet_policies(self.clone()));
+            if let Some(salt) = scope_salt {
+                writers.spawn(fleet::change_fleet_policies(self.clone(), salt));
             }
             for index in 0..self.vms.len() {
                 writers.spawn(vms::drive_vm(self.clone(), index));

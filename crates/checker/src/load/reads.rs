@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_client::ClientError;
-use epochwall_client::types::Vm;
+use epochwall_client::types::{FleetPolicies, Vm};
 use epochwall_policy::Id;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
 use super::{Load, RETRY_DELAY, call_for_each};
-use crate::history::{FLEET_POLICIES_ID, Promise, Read, ReadValue, Record, VmValue};
+use crate::history::{FLEET_POLICIES_ID, FleetList, Promise, Read, ReadValue, Record, VmValue};
 use crate::rules::{compute_digest, create_id};
 
 const READ_INTERVAL: Duration = Duration::from_millis(25);
@@ -53,10 +53,11 @@ impl Load {
                 (id.clone(), received, value)
             }
             Object::FleetPolicies => {
-                let list = client.get_fleet_policies().await?;
-                let value = match list.version {
+                let FleetPolicies { policies, scopes, version, .. } = client.get_fleet_policies().await?;
+                let list = FleetList { policies, scopes, ..FleetList::default() };
+                let value = match version {
                     0 => ReadValue::NoPolicy,
-                    version => ReadValue::Policy { version, digest: compute_digest([list.policies]) },
+                    version => ReadValue::Policy { version, digest: list.compute_digest() },
                 };
                 (create_id(FLEET_POLICIES_ID), self.recorder.read_clock(), value)
             }

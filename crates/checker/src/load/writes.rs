@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use epochwall_client::types::{AddressSetPatch, Change, ChangeState, Placement, PolicyPatch, VmSpec};
+use epochwall_client::types::{AddressSetPatch, Change, ChangeState, FleetPolicyList, Placement, PolicyPatch, VmSpec};
 use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Id, Rule, RuleSet};
 
@@ -24,6 +24,13 @@ pub struct PendingWrite {
     rollback_count: u32,
 }
 
+impl PendingWrite {
+    /// For an entry that the store has written by itself.
+    pub fn from_committed(write: Write, rollback_count: u32) -> Self {
+        Self { write, idempotency_key: String::new(), is_superseded: false, rollback_count }
+    }
+}
+
 impl Load {
     /// Returns when the write is committed or refused, or recovery is overdue. With `wait` it may be acknowledged too.
     pub(super) async fn commit_write(&self, object: &Id, operation: Operation, wait: bool) -> PendingWrite {
@@ -41,7 +48,7 @@ impl Load {
         }
     }
 
-    async fn send_until_decided(
+    pub(super) async fn send_until_decided(
         &self,
         object: &Id,
         operation: Operation,
@@ -84,6 +91,9 @@ impl Load {
             };
             self.handle_response(&mut pending, result).await;
         }
+        // A reverted list is never reported as enforced.
+        pending.write.is_abandoned |= pending.is_superseded
+            && matches!(&pending.write.operation, Operation::PutFleetPolicies(list) if list.revert_after_ms.is_some());
         self.recorder.append(Record::Write(pending.write.clone()));
         pending.write
     }
@@ -111,7 +121,10 @@ impl Load {
                     .patch_address_set(id, &AddressSetPatch { add: add.clone(), remove: remove.clone() }, options)
                     .await
             }
-            Operation::PutFleetPolicies(policies) => client.put_fleet_policies(policies, options).await,
+            Operation::PutFleetPolicies(list) => {
+                let body = FleetPolicyList { policies: list.policies.clone(), scopes: Some(list.scopes.clone()) };
+                client.put_fleet_list(&body, list.revert_after_ms.map(Duration::from_millis), options).await
+            }
             Operation::PutVm(VmSpecification { policies, operator_count, address }) => {
                 let (operator_policies, policies) = policies.split_at(*operator_count);
                 let spec = VmSpec {

@@ -1,11 +1,9 @@
-//! Address sets and the fleet policies.
+//! Address sets.
 
-use epochwall_policy::{AddressSet, Id, MAX_POLICIES_PER_VM, address_array};
+use epochwall_policy::{AddressSet, Id, address_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use super::bounded::deserialize_list;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -82,20 +80,4 @@ pub struct BulkAddressSet {
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     #[serde(with = "address_array")]
     pub addresses: AddressSet,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct FleetPolicyList {
-    /// Tried in this order on every VM, before its own policies.
-    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
-    #[schema(max_items = 16)]
-    pub policies: Vec<Id>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct FleetPolicies {
-    pub policies: Vec<Id>,
-    /// The revision that wrote the list, or 0. It is also the `ETag`.
-    pub version: u64,
 }

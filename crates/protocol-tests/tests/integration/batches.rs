@@ -53,7 +53,7 @@ fn apply_batch(fixture: &mut Fixture, requests: impl IntoIterator<Item = impl In
 
 fn describe_state(state: &State) -> String {
     let group = state.find_addresses(&get_group_id()).unwrap();
-    let versions = Vec::from_iter(state.vms.values().map(|vm| state.get_vm_version(vm)));
+    let versions = Vec::from_iter(state.vms.iter().map(|(id, vm)| state.get_vm_version(id, vm)));
     let results = Vec::from_iter((0..20).map(|key| state.find_repeated_result(Idempotency { key, fingerprint: 0 })));
     let (members, records) = (Vec::from_iter(group.content.iter()), Vec::from_iter(state.audit.list_records(None, 0)));
     format!("{:#?}", (state.revision, &state.vms, versions, group.get_version(), members, results, records))
@@ -180,7 +180,7 @@ fn edit_at_spec_version(version: Revision) -> Request {
 #[test]
 fn condition_on_the_version_sees_the_earlier_items_of_its_batch() {
     let mut fixture = create_fixture();
-    let expected = fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+    let expected = fixture.state.get_vm_version(&parse_id("vm"), &fixture.state.vms["vm"]);
     let effects = apply_batch(&mut fixture, [put_member("shared-address", 1).into(), edit_at_version(expected)]);
     assert!(effects.item_results[1].is_ok());
     let effects = apply_batch(&mut fixture, [put_member("new", 9).into(), edit_at_version(expected)]);

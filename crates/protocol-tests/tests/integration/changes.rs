@@ -53,7 +53,7 @@ fn no_op_returns_the_revision_that_it_depends_on() {
 #[test]
 fn vm_version_follows_its_policies_and_never_decreases() {
     let mut fixture = Fixture::new();
-    let get_version = |fixture: &Fixture| fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+    let get_version = |fixture: &Fixture| fixture.state.get_vm_version(&parse_id("vm"), &fixture.state.vms["vm"]);
     let changed = fixture.accept(put_policy("acme.web", [10])).revision;
     fixture.accept(put_policy("acme.db", [10]));
     fixture.stage(1);

@@ -9,6 +9,7 @@ mod deltas;
 mod directories;
 mod fetches;
 mod fixture;
+mod fleet_policies;
 mod formats;
 mod host_levels;
 mod leader;

@@ -148,7 +148,7 @@ impl Generator {
         FleetPolicies {
             version: Revision(self.pick_number()),
             policies: self.generate_list(Self::pick_id),
-            revocations: Default::default(),
+            ..FleetPolicies::default()
         }
     }
 

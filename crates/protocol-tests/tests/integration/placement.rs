@@ -122,7 +122,10 @@ fn new_history_ends_sessions_and_outranks_every_old_epoch_and_version() {
     assert_eq!((state.history, state.revision, state.unacknowledged.len()), (HISTORY, Revision(HISTORY), 0));
     assert!((0..3).all(|host| state.get_session_id(host).is_none()));
     assert!(
-        state.vms.values().all(|vm| state.get_vm_version(vm) == Revision(HISTORY) && vm.latest_epoch == Epoch(HISTORY))
+        state
+            .vms
+            .iter()
+            .all(|(id, vm)| state.get_vm_version(id, vm) == Revision(HISTORY) && vm.latest_epoch == Epoch(HISTORY))
     );
     assert_eq!(state.vms["idle"].get_placement().map(|grant| (grant.host, grant.epoch)), Some((2, Epoch(HISTORY))));
     assert_eq!(fixture.list_grants(), [(1, Epoch(HISTORY), Staged)]);

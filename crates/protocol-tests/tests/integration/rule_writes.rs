@@ -61,7 +61,7 @@ fn write_is_predicted_to_change_a_vm_exactly_if_it_does() {
         (put_vm("vm", &[]), true),
         (prepare_migration("vm", 1), false),
     ] {
-        let get_version = |fixture: &Fixture| fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+        let get_version = |fixture: &Fixture| fixture.state.get_vm_version(&parse_id("vm"), &fixture.state.vms["vm"]);
         let (predicted, version) =
             (fixture.state.may_change_vm_version(&parse_id("vm"), &command), get_version(&fixture));
         fixture.accept(command.clone());

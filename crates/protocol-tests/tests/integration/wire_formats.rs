@@ -124,7 +124,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
         fleet: Some(FleetPolicies {
             version: Revision(15),
             policies: vec![parse_id("fleet")],
-            revocations: Default::default(),
+            ..FleetPolicies::default()
         }),
         references: vec![(parse_id(POLICY), references)],
         dependencies,

@@ -3,6 +3,7 @@
 mod agent;
 mod directory_delta;
 mod effects;
+mod fleet;
 mod queries;
 mod sessions;
 mod sizes;
@@ -14,6 +15,7 @@ mod witness_sets;
 pub use self::agent::*;
 pub use self::directory_delta::*;
 pub use self::effects::*;
+pub use self::fleet::*;
 pub use self::queries::*;
 pub use self::sessions::*;
 pub use self::sizes::*;

@@ -2,7 +2,7 @@
 
 use epochwall_policy::{Id, NicIdentity, RevocationRecord, VmIdentity};
 
-use super::{Announcement, BodyKey, ContentSource, Effect, EffectKind, RuleChanges};
+use super::{Announcement, BodyKey, ContentSource, Effect, EffectKind, FleetPolicies, RuleChanges, Scope};
 use crate::content::Difference;
 
 /// No link carries a larger effect. A message may also hold a few smaller ones.
@@ -53,6 +53,9 @@ fn estimate_changes_bytes(changes: &RuleChanges) -> usize {
         size_bytes += peers.map(|peer| estimate_ids_bytes([&peer.host]) + peer.handoff_address.len()).sum::<usize>();
     }
     size_bytes += estimate_ids_bytes(removed_vms.iter().chain(fleet.iter().flat_map(|fleet| &fleet.policies)));
+    for (_, scope) in fleet.iter().flat_map(FleetPolicies::list_scopes) {
+        size_bytes += if let Scope::Tenants(tenants) = scope { estimate_ids_bytes(tenants) } else { ITEM_BYTES };
+    }
     for (policy, references) in references {
         size_bytes += estimate_ids_bytes(references.iter().map(|reference| reference.get_id()).chain([policy]));
     }

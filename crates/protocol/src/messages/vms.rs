@@ -1,11 +1,10 @@
 //! What the replicated state and the hosts both know of a VM.
 
-use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, RevocationRecord, VmIdentity};
+use epochwall_policy::{Id, VmIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Revision};
+use crate::Epoch;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmSpec {
@@ -24,22 +23,6 @@ impl VmSpec {
     /// Returns what the VM contributes to its groups.
     pub fn list_addresses(&self) -> impl Iterator<Item = IpNet> {
         self.identity.iter_addresses().map(IpNet::trunc)
-    }
-}
-
-/// The policies that are tried first on every VM.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FleetPolicies {
-    /// The revision of the last change to the list, or 0.
-    pub version: Revision,
-    pub policies: Vec<Id>,
-    /// Every gate has it, so it also covers the entries that a restore has lost.
-    pub revocations: Extension<RevocationRecord, { tags::FLEET_RECORD }>,
-}
-
-impl FleetPolicies {
-    pub fn get_record(&self) -> RevocationRecord {
-        self.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(self.version.0))
     }
 }
 

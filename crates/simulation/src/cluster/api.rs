@@ -210,6 +210,14 @@ impl Cluster {
                 self.count("fleet policy lists");
                 vec![acknowledged]
             }
+            (Command::WriteFleetPolicies(_) | Command::ConfirmFleetPolicies { .. }, _) => {
+                self.count("fleet rollouts");
+                vec![acknowledged]
+            }
+            (Command::RevertFleetPolicies { .. }, _) => {
+                self.count("fleet reverts");
+                vec![acknowledged]
+            }
             (Command::CommitUpload { .. }, _) => {
                 self.count("committed uploads");
                 vec![acknowledged]

@@ -66,15 +66,15 @@ impl Ledger {
         if let Some(id) = specs.flat_map(|spec| &spec.policies).find(|id| self.policies[*id].1.has_pass()) {
             return Err(format!("policy {id} has a pass rule and is in a VM's policies"));
         }
-        if let Some(id) = self.fleet.1.iter().find(|id| !self.policies.contains_key(*id)) {
+        if let Some(id) = self.fleet.get_policies().iter().find(|id| !self.policies.contains_key(*id)) {
             return Err(format!("the fleet policy {id} is missing"));
         }
         self.derive_groups(revision);
         for id in self.vms.keys().cloned().collect::<Vec<_>>() {
             let vm = &self.vms[&id];
-            let contents = vm.spec.as_ref().map(|spec| self.derive_contents(spec));
+            let contents = vm.spec.as_ref().map(|spec| self.derive_contents(&id, spec));
             let dependency_versions = contents.iter().flat_map(|contents| &contents.versions);
-            let fleet_version = contents.as_ref().map(|_| self.fleet.0);
+            let fleet_version = contents.as_ref().map(|_| self.fleet.version);
             let mut versions = dependency_versions.map(|(_, version)| *version).chain(fleet_version);
             if vm.spec_version == revision || versions.any(|version| version == revision) {
                 self.get_vm(&id).versions.insert(revision, contents);
@@ -101,10 +101,11 @@ impl Ledger {
         }
     }
 
-    fn derive_contents(&self, spec: &VmSpec) -> GateContents {
-        let tiers = Tiers { fleet_count: self.fleet.1.len(), operator_count: spec.operator_policies.len() };
+    fn derive_contents(&self, vm: &Id, spec: &VmSpec) -> GateContents {
+        let fleet_policies = self.fleet.list_vm_policies(vm, &spec.tenant);
+        let tiers = Tiers { fleet_count: fleet_policies.len(), operator_count: spec.operator_policies.len() };
         let mut contents = GateContents { policies: Vec::new(), tiers, sets: BTreeMap::new(), versions: Vec::new() };
-        for id in self.fleet.1.iter().chain(&spec.operator_policies).chain(&spec.policies) {
+        for id in fleet_policies.iter().chain(&spec.operator_policies).chain(&spec.policies) {
             let (version, rules) = &self.policies[id];
             contents.policies.push((id.clone(), rules.clone()));
             contents.versions.push((Subject::PolicyVersion(id.clone()), *version));

@@ -72,7 +72,7 @@ pub struct Ledger {
     pub(super) address_removals: BTreeMap<(GroupKey, IpNet), Revision>,
     /// The last revision at which a set had too many members for its record to keep them after their removal.
     pub(super) large_removal_revision: Revision,
-    pub(super) fleet: (Revision, Vec<Id>),
+    pub(super) fleet: super::fleet::Fleet,
     pub vms: BTreeMap<Id, VmRecord>,
     pub sessions: BTreeMap<Id, SessionId>,
     /// What the acknowledgement of the request at each revision promises.
@@ -118,7 +118,13 @@ impl Ledger {
     }
 
     /// Records a request that was accepted at `revision`. Fails if it should have been refused.
-    pub(super) fn record(&mut self, revision: Revision, request: &Request, outcome: Outcome) -> Result<(), String> {
+    pub(super) fn record(
+        &mut self,
+        revision: Revision,
+        request: &Request,
+        outcome: Outcome,
+        now: epochwall_protocol::Time,
+    ) -> Result<(), String> {
         if let Some(idempotency) = request.idempotency {
             if self.refused_keys.contains(&idempotency.key) {
                 return Err(format!("a late attempt at the refused {:?} was accepted", request.command));
@@ -164,10 +170,15 @@ impl Ledger {
                 self.sets.remove(id);
                 self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
             }
-            Command::SetFleetPolicies { policies } if *policies == self.fleet.1 => {
-                self.repeat_obligations(revision, self.fleet.0);
+            Command::SetFleetPolicies { .. }
+            | Command::WriteFleetPolicies(_)
+            | Command::ConfirmFleetPolicies { .. }
+            | Command::RevertFleetPolicies { .. } => {
+                self.fleet.record(&request.command, revision, self.history, now)?;
+                if self.fleet.version != revision {
+                    self.repeat_obligations(revision, self.fleet.version);
+                }
             }
-            Command::SetFleetPolicies { policies } => self.fleet = (revision, policies.clone()),
             Command::DeletePolicy { id } => {
                 self.policies.remove(id);
                 self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision.0);
@@ -273,7 +284,7 @@ impl Ledger {
     /// Call this for the entry that has skipped revisions. Only the skipped range is read from `tables`.
     pub fn renumber_versions(&mut self, tables: &Tables) {
         let live_vms = self.vms.values_mut().filter(|vm| vm.spec.is_some());
-        let versions = live_vms.map(|vm| &mut vm.spec_version).chain([&mut self.fleet.0]);
+        let versions = live_vms.map(|vm| &mut vm.spec_version).chain([&mut self.fleet.version]);
         let versions = versions.chain(self.policies.values_mut().map(|(version, _)| version));
         let versions =
             versions.chain(self.sets.values_mut().chain(self.groups.values_mut()).map(|(version, _)| version));
@@ -288,6 +299,7 @@ impl Ledger {
     pub(super) fn start_history(&mut self, tables: &Tables) {
         self.history = tables.history;
         self.sessions.clear();
+        self.fleet.suspend_revert();
         for (id, restored) in &tables.vms {
             let vm = self.get_vm(id);
             vm.spec_version = tables.revision;

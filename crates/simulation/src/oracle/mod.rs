@@ -4,6 +4,7 @@
 //! Time alone can only stop a gate from forwarding, so checking at each of those events checks every instant.
 
 mod dependencies;
+mod fleet;
 mod ledger;
 pub(crate) mod revisions;
 mod revocations;
@@ -99,7 +100,7 @@ impl Oracle {
         if matches!(request.command, Command::OpenSession { .. } | Command::VerifyHistory { .. }) {
             self.truncations.record_service();
         }
-        let result = self.ledger.record(revision, request, outcome);
+        let result = self.ledger.record(revision, request, outcome, now);
         self.record_result(result.map_err(|error| format!("P3: {error}")));
         self.check_gates(now);
     }

@@ -1,8 +1,9 @@
 //! Operations on address sets, groups and fleet policies. Few addresses and tenants make VMs share and reuse addresses.
 
-use epochwall_policy::{Action, AddressDelta, Reference};
+use epochwall_policy::{Action, AddressDelta, Id, Reference};
+use epochwall_protocol::messages::Scope;
 use epochwall_state::command::{Command, Idempotency, Request};
-use epochwall_state::{BatchItem, BulkEdit, NicEdit, VmEdit};
+use epochwall_state::{BatchItem, BulkEdit, FleetWrite, NicEdit, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -94,6 +95,30 @@ impl Run {
         write_batch(requests)
     }
 
+    fn choose_fleet_command(&mut self) -> Command {
+        let fleet = self.cluster.get_state().fleet.clone();
+        let is_pending = self.cluster.get_state().fleet_rollout.pending_revert.is_some();
+        let random = &mut self.cluster.random;
+        let mut policies = Vec::from_iter(choose_some(random, &POLICIES).into_iter().map(parse_id));
+        match random.random_range(0..10) {
+            0..4 if is_pending => return Command::ConfirmFleetPolicies { version: fleet.version },
+            0..4 => return Command::SetFleetPolicies { policies },
+            4..7 if !fleet.policies.is_empty() => policies = fleet.policies,
+            _ => {}
+        }
+        let choose_scope = |policy: &Id| {
+            let scope = match random.random_range(0..4) {
+                0 => return None,
+                1 => Scope::Tenants([parse_id(choose(random, &["tenant", "other"]))].into()),
+                _ => Scope::Fraction { basis_points: choose(random, &[0, 3_000, 5_000, 7_000]) },
+            };
+            Some((policy.clone(), scope))
+        };
+        let scopes = Some(policies.iter().filter_map(choose_scope).collect());
+        let revert_after_ms = choose(random, &[None, Some(100), Some(1_000)]);
+        Command::WriteFleetPolicies(Box::new(FleetWrite { policies, scopes, revert_after_ms }))
+    }
+
     /// Returns `None` for an upload, which it starts.
     pub(super) fn choose_dependency_command(&mut self, author: Author) -> Option<Command> {
         let random = &mut self.cluster.random;
@@ -112,10 +137,7 @@ impl Run {
                 return None;
             }
             38..43 => Command::DeleteAddressSet { id: parse_id(set) },
-            43..55 => {
-                let policies = choose_some(random, &POLICIES).into_iter().map(parse_id).collect();
-                Command::SetFleetPolicies { policies }
-            }
+            43..55 => self.choose_fleet_command(),
             55..59 => {
                 let policy = choose(random, &POLICIES);
                 let version = self.cluster.get_state().policies.get(policy)?.get_last_edit()?.base;

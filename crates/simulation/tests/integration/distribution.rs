@@ -1,6 +1,7 @@
 //! The paths from the leader to a host: two relays, retransmission, whole states and rule bodies.
 
 mod deltas;
+mod fleet_policies;
 mod sets;
 
 use std::time::Duration;

@@ -19,6 +19,8 @@ fn random_runs_keep_every_promise_and_recover() {
         "cutovers at a version",
         "expiries",
         "fleet policy lists",
+        "fleet reverts",
+        "fleet rollouts",
         "handovers",
         "late attempts at refused requests",
         "NIC edits",

@@ -111,6 +111,7 @@ pub struct Leader {
     secret_timer: ProposalTimer,
     skip_timer: ProposalTimer,
     expiry_timer: ProposalTimer,
+    revert_timer: ProposalTimer,
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
@@ -150,6 +151,7 @@ impl Leader {
             secret_timer: ProposalTimer::default(),
             skip_timer: ProposalTimer::default(),
             expiry_timer: ProposalTimer::default(),
+            revert_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
             backlog_limit: BacklogLimit::new(now),
@@ -295,6 +297,8 @@ impl Leader {
             self.make_proposals(&replica.state, now);
             let expiry = replica.acknowledged.plan_expiry(replica, now);
             self.actions.extend(expiry.filter(|_| self.expiry_timer.claim_proposal(now)).map(StoreAction::Propose));
+            let revert = replica.revert_timer.plan_revert(replica, now);
+            self.actions.extend(revert.filter(|_| self.revert_timer.claim_proposal(now)).map(StoreAction::Propose));
             let Self { probes, shards, fencing, .. } = self;
             let lacks_answers = probes.handle_tick(replica, shards, || fencing.list_watched_hosts(replica, now), now);
             // The witnesses are managed, and silent hosts fenced, without a silent shard.

@@ -14,6 +14,7 @@ use crate::access::Caller;
 
 pub struct Matcher<'a> {
     pub tables: &'a Tables,
+    pub vm_id: &'a Id,
     pub vm: &'a Vm,
     /// The VMs of the tenant of `vm`.
     pub tenant_vms: &'a OrdSet<Id>,
@@ -23,7 +24,7 @@ pub struct Matcher<'a> {
 impl Matcher<'_> {
     pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> TieredMatch {
         let is_member = |reference: &_, address| self.is_member(reference, address);
-        find_tiered_match(self.tables.list_tiered_policies(self.vm), direction, header, is_member)
+        find_tiered_match(self.tables.list_tiered_policies(self.vm_id, self.vm), direction, header, is_member)
     }
 
     /// Returns the fleet's or the operator's denial of the remote address, which also stops an exempt message that
@@ -31,7 +32,7 @@ impl Matcher<'_> {
     pub fn find_named_denial(&self, direction: Direction, header: &PacketHeader) -> Option<TieredMatch> {
         let is_member = |reference: &_, address| self.is_member(reference, address);
         let denies_any_address = |rule: Rule| rule.action == Action::Deny && !rule.names_remote_address();
-        let policies = self.tables.list_tiered_policies(self.vm).filter(|(tier, _, rules)| {
+        let policies = self.tables.list_tiered_policies(self.vm_id, self.vm).filter(|(tier, _, rules)| {
             *tier != Tier::Tenant
                 && !rules.find_match_with(direction, header, is_member).is_some_and(denies_any_address)
         });

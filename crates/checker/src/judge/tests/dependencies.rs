@@ -74,9 +74,10 @@ fn reuse_of_an_address_must_wait_for_its_removal() {
 fn only_an_unchanged_fleet_list_may_return_the_revision_of_a_restore() {
     for (ids, expected) in [(vec![create_id("web")], &[][..]), (vec![], &[Durability])] {
         let (mut history, list_id) = (create_set_history(), create_id(FLEET_POLICIES_ID));
-        history.add_write(3000, 13, Operation::PutFleetPolicies(vec![create_id("web")])).object = list_id.clone();
+        history.add_write(3000, 13, Operation::PutFleetPolicies(vec![create_id("web")].into())).object =
+            list_id.clone();
         history.restores.push(Restore { source_revision: 13, revision: 100, sent: 4000 });
-        history.add_write(5000, 100, Operation::PutFleetPolicies(ids)).object = list_id;
+        history.add_write(5000, 100, Operation::PutFleetPolicies(ids.into())).object = list_id;
         history.assert_violations(expected);
     }
 }
@@ -90,7 +91,7 @@ fn fleet_policies_decide_first_and_pass_skips_their_tier() {
             let (rules, padding) = (vec![Rule { action, ..create_web_rule(80) }], Padding::default());
             history.add_write(100 * revision, revision, Operation::PutPolicy { rules, padding }).object = create_id(id);
         }
-        let operation = Operation::PutFleetPolicies(ids.map(create_id).into());
+        let operation = Operation::PutFleetPolicies(Vec::from(ids.map(create_id)).into());
         history.add_write(2000, 14, operation).object = create_id(FLEET_POLICIES_ID);
         assert_verdict(&history, &[], 2049, create_packet(80), FORWARDED, 11);
         assert_verdict(&history, &[P1], 2051, create_packet(80), FORWARDED, 11);

@@ -15,6 +15,7 @@ mod evacuations;
 mod failover;
 mod faults;
 pub mod fixture;
+mod fleet_rollouts;
 mod handovers;
 mod host_states;
 mod large_policies;

@@ -123,7 +123,7 @@ fn version_of_a_lost_write_does_not_match_a_surviving_write() {
     ] {
         let (mut state, outcome) = recover_colliding_write(&common, lost.clone(), surviving.clone());
         let (skip, source) = (state.revision, state.vms["vm"].grants[0].host);
-        assert_eq!(state.get_vm_version(&state.vms["vm"]), skip, "{surviving:?}");
+        assert_eq!(state.get_vm_version(&parse_id("vm"), &state.vms["vm"]), skip, "{surviving:?}");
         let change = &state.unacknowledged[&skip];
         assert!(change.holders.contains(source) && change.prerequisites.contains(&outcome.revision), "{surviving:?}");
         let mut apply = |command: &Command, expected_version| {

@@ -50,7 +50,7 @@ fn entry_of_level_1_may_write_an_operator_policy() {
 #[test]
 fn bulk_edit_is_refused_whole_if_an_item_changed_or_is_missing() {
     let (mut fixture, vm) = (Fixture::new(), parse_id("vm"));
-    let version = fixture.state.get_vm_version(&fixture.state.vms["vm"]);
+    let version = fixture.state.get_vm_version(&parse_id("vm"), &fixture.state.vms["vm"]);
     let build_bulk = |can_create, expected_vm_versions| {
         let edit = VmEdit { can_create, tenant: Some(parse_id("acme")), ..VmEdit::default() };
         let (policies, vms) = (vec![(parse_id("new"), build_rules([1]))], vec![(vm.clone(), edit, None)]);

@@ -144,7 +144,7 @@ fn vm_version_follows_its_sets_groups_and_fleet_policies() {
     ];
     for command in commands {
         let revision = fixture.accept(command).revision;
-        assert_eq!(fixture.state.get_vm_version(&fixture.state.vms["vm"]), revision);
+        assert_eq!(fixture.state.get_vm_version(&parse_id("vm"), &fixture.state.vms["vm"]), revision);
         assert_eq!(fixture.state.unacknowledged[&revision].holders.to_vec(), [0]);
     }
 }
