@@ -75,6 +75,14 @@ its acknowledgement. An API thread blocks while entries are applied, and a write
 
 **The goal of 0.9 times the capacity is met where delivery is the bottleneck, and missed here, at 0.8.** The last read could go too, if the log decided repeats of retained keys and the size of a patch by itself.
 
+## The limit on the backlog
+
+Raising the threshold from 50 to 100 ms doubled the wait under overload, because the limit oscillated around it: a quarter down, an eighth up. It is now multiplied by the square root of
+95 ms over the window's median, between 3/4 and 2. In a queue at twice its capacity, the longest wait is then under 100 ms again, and a fleet that needs up to 95 ms without a queue still gets a growing limit.
+
+The limit is set only after 300 to 400 ms. Where the log is ten times faster than the fleet, the backlog by then takes seconds to drain, and no write started meanwhile: the overload simulation refused
+flows far below their share. That probably explains the two slow recoveries above. A quarter of the completions now goes to new writes while a backlog drains.
+
 ## Limits
 
 - **A refusal still costs its HTTP request,** about 80 µs of the leader's CPU time without link-time optimization, against about 230 µs for an accepted write. If the leader's cores are the bottleneck, the accepted rate falls with the offered one. With the driver and

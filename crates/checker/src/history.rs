@@ -40,6 +40,7 @@ pub enum Record {
     /// The policy changes that a fault had delayed were acknowledged at this time, while it lasted.
     Progress(Time),
     TimerDelay(TimerDelay),
+    Flood(Flood),
     /// A violation that shows during the run, such as a node that exits or does not rejoin.
     Violation(Violation),
     End(Time),
@@ -276,6 +277,34 @@ pub struct ClockStep {
     pub offset_seconds: i64,
 }
 
+/// More writes to one address set than the store could take. Each added a member of its own, and was not repeated after an answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flood {
+    pub object: Id,
+    pub sent: Time,
+    pub writes: Vec<FloodWrite>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FloodWrite {
+    pub outcome: FloodOutcome,
+    /// It named the write before it as its predecessor.
+    pub is_pipelined: bool,
+    /// A read after the flood had its member.
+    pub is_applied: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FloodOutcome {
+    Committed,
+    /// 429 `overloaded`.
+    Overloaded,
+    /// Any other answer which says that the write has changed nothing.
+    Refused,
+    Unknown,
+}
+
 /// The check itself ran late, so the machine was overloaded. This excuses nothing, and helps to explain a drop.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TimerDelay {
@@ -319,6 +348,7 @@ pub struct History {
     pub clock_steps: Vec<ClockStep>,
     pub progress_times: Vec<Time>,
     pub timer_delays: Vec<TimerDelay>,
+    pub floods: Vec<Flood>,
     pub violations: Vec<Violation>,
     pub end: Time,
 }
@@ -344,6 +374,7 @@ impl History {
                 Record::ClockStep(step) => history.clock_steps.push(step),
                 Record::Progress(time) => history.progress_times.push(time),
                 Record::TimerDelay(delay) => history.timer_delays.push(delay),
+                Record::Flood(flood) => history.floods.push(flood),
                 Record::Violation(violation) => history.violations.push(violation),
                 Record::End(end) => return Ok(Self { end, ..history }),
             }

@@ -39,7 +39,7 @@ pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
 /// Writes wait for their turn while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
 pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 /// Above the 60 to 90 ms of a busy but stable fleet whose relays let effects share updates; see journal/admission.md.
-pub const BACKLOG_DELAY: Duration = Duration::from_millis(100);
+pub const BACKLOG_DELAY: Duration = Duration::from_millis(95);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// The same while the relay has yet to send a wide change to some of its hosts.

@@ -7,6 +7,7 @@ pub mod gap_model;
 pub mod grant_model;
 pub mod lease_model;
 pub mod oracle;
+pub mod overload;
 pub mod pin_model;
 pub mod random_run;
 pub mod restore_model;

@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 mod acknowledged_revisions;
+pub mod admission;
 mod audiences;
 mod batch_effects;
 mod bodies;

@@ -27,6 +27,7 @@ mod workers;
 mod write_holds;
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -37,6 +38,7 @@ use epochwall_protocol::Location;
 use epochwall_protocol::lineage::Continuity;
 use epochwall_relay::RelayNode;
 use epochwall_state::{Quota, Token, TokenRole};
+pub use epochwall_store_core::admission::{Flow, WriteClass};
 use epochwall_store_core::leader::LeaderConfig;
 use epochwall_store_core::shard::ShardCount;
 use epochwall_transport::{Endpoint, Link, Service, services};
@@ -45,7 +47,7 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-pub use self::admission::{ActiveWrite, Flow, Turn, WriteClass};
+pub use self::admission::{ActiveWrite, Turn};
 pub use self::history::{RestoreOptions, create_tables, read_stopped_node, read_stopped_nodes, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
@@ -53,11 +55,11 @@ pub use self::write_holds::WriteHold;
 
 /// See journal/leader-pipeline.md.
 const CORES_PER_SHARD: usize = 4;
-const SHARD_LIMIT: usize = 4;
+/// Even a small machine has two, so that development clusters and checks run the code that large ones do.
+const SHARD_COUNT_RANGE: RangeInclusive<usize> = 2..=4;
 
-fn choose_shard_count() -> ShardCount {
-    let core_count = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
-    ShardCount::from_limit((core_count / CORES_PER_SHARD).min(SHARD_LIMIT))
+fn choose_shard_count(core_count: usize) -> ShardCount {
+    ShardCount::from_limit((core_count / CORES_PER_SHARD).clamp(*SHARD_COUNT_RANGE.start(), *SHARD_COUNT_RANGE.end()))
 }
 
 pub struct StoreConfig {
@@ -112,8 +114,9 @@ impl Store {
             record_path: Some(config.consensus.get_runtime_directory().join(record_name)),
         };
         let witness = WitnessNode::start(witness_config, endpoint.clone())?;
+        let shard_count = choose_shard_count(std::thread::available_parallelism().map_or(1, std::num::NonZero::get));
         let machine = Machine::new(
-            LeaderConfig { fencer: config.fencer, secret: rand::random(), shard_count: choose_shard_count() },
+            LeaderConfig { fencer: config.fencer, secret: rand::random(), shard_count },
             endpoint.clone(),
         )?;
         let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
@@ -226,5 +229,15 @@ impl Store {
 
     pub fn get_registry(&self) -> &Mutex<Registry> {
         &self.0.registry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_machine_runs_several_shards() {
+        assert_eq!([1, 4, 15, 16, 64].map(|core_count| choose_shard_count(core_count).get()), [2, 2, 2, 4, 4]);
     }
 }

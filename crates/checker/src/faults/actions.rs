@@ -16,8 +16,8 @@ use super::disk::{choose_file_size_limit, damage_file, limit_file_size};
 use super::nodes::{Majorities, Targets, get_cluster_status};
 use super::stall::DiskStall;
 use super::{Injector, retry_until_recovered, wait_for_progress};
-use crate::history::Effect;
-use crate::load::{ReachedStep, create_prober};
+use crate::history::{Effect, Record};
+use crate::load::{ReachedStep, RunningFlood, create_prober};
 
 /// One fault, ready to start.
 pub struct FaultPlan {
@@ -47,7 +47,8 @@ impl Injector<'_> {
             Action::Kill | Action::PowerLoss | Action::EmptyDisk | Action::OldDisk | Action::DamagedDisk => {
                 self.kill_nodes(plan).await.map(|()| Effect::Outage)
             }
-            Action::StalledDisk => self.stall_disks(plan).await,
+            Action::StalledDisk => self.stall_disks(plan, None).await,
+            Action::StalledDiskAndFlood => self.flood_store(plan).await,
             Action::FullDisk => self.fill_disks(plan).await.map(|()| Effect::Outage),
             Action::Transfer => self.transfer_leadership(plan).await.map(|()| Effect::Transparent),
             Action::RemoveVoter => self.remove_and_add_voter(plan).await.map(|()| Effect::Transparent),
@@ -132,11 +133,24 @@ impl Injector<'_> {
         })
     }
 
-    async fn stall_disks(&self, plan: &mut FaultPlan) -> Result<Effect> {
+    async fn flood_store(&self, plan: &mut FaultPlan) -> Result<Effect> {
+        let mut flood = retry_until_recovered(self.load, async || RunningFlood::create_set(self.load).await).await?;
+        let effect = self.stall_disks(plan, Some(&mut flood)).await?;
+        flood.wait_for_answers().await;
+        let result = retry_until_recovered(self.load, async || flood.read_result().await).await?;
+        self.load.recorder.append(Record::Flood(result));
+        Ok(effect)
+    }
+
+    /// With `flood`, the stall lasts until that has met refusals.
+    async fn stall_disks(&self, plan: &mut FaultPlan, flood: Option<&mut RunningFlood>) -> Result<Effect> {
         let start_stall = |id| DiskStall::start(get_running_pid(self.cluster, id)?);
         let stalls = block_in_place(|| plan.nodes.iter().map(start_stall).collect::<Result<Vec<_>>>())?;
         let from = self.load.recorder.read_clock();
-        self.wait_for_end(plan).await;
+        match flood {
+            Some(flood) => flood.send_until_refused().await,
+            None => self.wait_for_end(plan).await,
+        }
         let until = self.load.recorder.read_clock();
         block_in_place(|| stalls.into_iter().try_for_each(DiskStall::end))?;
         Ok(if plan.majorities.has_stores { Effect::Outage } else { Effect::StalledMajority { from, until } })

@@ -23,6 +23,8 @@ pub enum Action {
     DamagedDisk,
     /// The store's next synchronization of its log does not return.
     StalledDisk,
+    /// The same under a flood of writes, until the store refuses some for overload.
+    StalledDiskAndFlood,
     /// Writes fail, also after a restart halfway through the fault.
     FullDisk,
     /// A planned change of the leader, to the chosen follower.
@@ -157,7 +159,7 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::Follower, store_actions),
         (Scope::Leader, &[RemoveVoter]),
         (Scope::Follower, &[RemoveVoter, Transfer]),
-        (Scope::StoreMajority, &[Kill, Pause, PowerLoss, StalledDisk, FullDisk]),
+        (Scope::StoreMajority, &[Kill, Pause, PowerLoss, StalledDisk, FullDisk, StalledDiskAndFlood]),
         (Scope::AllStores, store_actions),
         (Scope::Relay, without_disks),
         (Scope::AllRelays, basic),

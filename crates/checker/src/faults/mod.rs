@@ -63,7 +63,7 @@ struct SequenceLocks {
 
 /// Where `ptrace` is forbidden, removes the stalled disks from `kinds`, or fails if the user named them.
 pub fn check_stall_support(cluster: &LocalCluster, kinds: &mut Vec<FaultKind>, are_kinds_named: bool) -> Result<()> {
-    let is_stall = |kind: &FaultKind| kind.action == Action::StalledDisk;
+    let is_stall = |kind: &FaultKind| matches!(kind.action, Action::StalledDisk | Action::StalledDiskAndFlood);
     if kinds.iter().any(is_stall)
         && let Err(error) = DiskStall::start(cluster.get_manifest().nodes[0].pid).and_then(DiskStall::end)
     {

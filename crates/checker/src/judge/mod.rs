@@ -4,6 +4,7 @@ mod availability;
 mod connections;
 mod dependencies;
 mod exclusion;
+mod floods;
 mod grants;
 mod maximum;
 mod model;
@@ -36,6 +37,7 @@ pub fn judge_history(history: History) -> Report {
 fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     let mut report = Report::new(&history);
     check_completion(&history, &mut report);
+    floods::check_floods(&history, &mut report);
     merge_unchanged_vm_writes(&mut history);
     // A write of unknown outcome may explain anything that follows it. It is a violation by itself.
     let horizon = history.writes.iter().filter(|write| is_unresolved(write)).map(|write| write.sent).min();

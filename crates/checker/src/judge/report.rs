@@ -41,6 +41,8 @@ pub struct Counts {
     pub isolated_host_probes: u64,
     /// Writes that were sent while a majority of the stores could not synchronize its log.
     pub stalled_majority_writes: u64,
+    /// Writes of floods that got 429 `overloaded`.
+    pub overload_refusals: usize,
     /// Probes that a second agent of a host answered from an open gate.
     pub open_duplicate_probes: u64,
     /// Replies forwarded by another host than the one that opened the connection.
@@ -178,6 +180,7 @@ impl fmt::Display for Report {
             ("drops on probation", counts.probation_drops),
             ("probes of isolated hosts", counts.isolated_host_probes),
             ("writes to a stalled majority", counts.stalled_majority_writes),
+            ("refusals for overload", counts.overload_refusals as u64),
             ("probes at a duplicate agent's open gate", counts.open_duplicate_probes),
         ];
         writeln!(output, "             {}", format_counts(observations))?;

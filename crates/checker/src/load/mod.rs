@@ -1,6 +1,7 @@
 //! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
 
 mod fleet;
+mod floods;
 mod late_attempts;
 mod policies;
 mod probation;
@@ -32,6 +33,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::task::JoinSet;
 
+pub use self::floods::RunningFlood;
 pub use self::probes::create_prober;
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
 use crate::history::{Promise, Record, Recorder, TimerDelay};

@@ -72,6 +72,15 @@ fn a_cluster_keeps_its_promises_under_faults() {
 }
 
 #[test]
+fn writes_that_are_refused_under_overload_change_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--hosts 3 --relays 2 --duration 4 --faults 1 --seed 1 \
+        --fault-kinds stalled-disk-and-flood:store-majority --dir";
+    let report = parse_report(&create_command(arguments, directory.path()).output().unwrap(), 0);
+    assert!(report["counts"]["overload_refusals"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn a_partition_in_the_fault_log_must_end_the_leases_of_the_named_hosts() {
     let cluster = LocalCluster::start(BINARY, &ClusterConfig::new(1, 0, 3).with_lease_ms(2000).with_proxies()).unwrap();
     let directory = tempfile::tempdir().unwrap();

@@ -19,6 +19,7 @@ mod migrations;
 mod new_epochs;
 mod one_way_links;
 mod outages;
+mod overload;
 mod random_runs;
 mod recoveries;
 mod releases;

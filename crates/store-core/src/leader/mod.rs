@@ -10,7 +10,6 @@ mod host_events;
 mod host_levels;
 mod large_states;
 mod liveness;
-mod overload;
 mod placements;
 mod probes;
 mod proposals;
@@ -38,7 +37,6 @@ use self::host_levels::HostLevels;
 pub(crate) use self::large_states::estimate_transfer_time;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
-use self::overload::BacklogLimit;
 use self::placements::Placements;
 use self::probes::{Probes, Waits};
 use self::proposals::{ProposalTimer, ProposalTimers};
@@ -64,6 +62,7 @@ use epochwall_protocol::{Epoch, HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::Command;
 use epochwall_state::{Change, Effects, State};
 
+use crate::admission::BacklogLimit;
 use crate::shard::ShardCount;
 use crate::shard::messages::{Generation, ShardCommand};
 use crate::{Reach, RelayLinks, Replica, StoreAction};
@@ -213,7 +212,7 @@ impl Leader {
 
     /// Returns the number of further changes that would not just lengthen a standing queue.
     pub fn get_backlog_room(&self) -> usize {
-        self.backlog_limit.limit.saturating_sub(self.acknowledgements.list_pending_revisions().len())
+        self.backlog_limit.get_room(self.acknowledgements.list_pending_revisions().len())
     }
 
     /// Expires `session` without the witnesses' confirmation.

@@ -78,3 +78,24 @@ fn a_graceful_restart_excuses_a_drop_and_keeps_the_connections_of_an_epoch() {
         });
     }
 }
+
+#[test]
+fn a_flood_leaves_exactly_its_committed_writes_each_after_its_predecessor() {
+    use crate::history::FloodOutcome::*;
+    use crate::history::{Flood, FloodWrite};
+    for (results, expected) in [
+        ([(Committed, true), (Overloaded, false)], &[][..]),
+        ([(Unknown, true), (Unknown, false)], &[]),
+        ([(Committed, true), (Overloaded, true)], &[Durability]),
+        ([(Refused, true), (Unknown, false)], &[Durability]),
+        ([(Committed, true), (Committed, false)], &[Durability]),
+        ([(Overloaded, false), (Committed, true)], &[Durability]),
+    ] {
+        assert_doctored(expected, |history| {
+            let create_write =
+                |(index, (outcome, is_applied))| FloodWrite { outcome, is_pipelined: index == 1, is_applied };
+            let writes = results.into_iter().enumerate().map(create_write).collect();
+            history.floods.push(Flood { object: crate::rules::create_id("flood"), sent: 1000, writes });
+        });
+    }
+}

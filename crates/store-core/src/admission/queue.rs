@@ -1,4 +1,4 @@
-//! The writes that wait for their turn. No I/O and no clock.
+//! The writes that wait for their turn.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -7,31 +7,14 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 
+use super::{Flow, WriteClass};
+
 /// A write is refused at once if its flow's oldest one has waited this long. A shorter stall therefore refuses nothing.
 const REFUSAL_AGE: Duration = Duration::from_secs(1);
 /// A write that has waited this long is refused too, which bounds the time to recover from any overload.
 const EXPIRY_AGE: Duration = Duration::from_millis(1400);
 
-/// The classes take turns, so that many busy tenants cannot starve the creations or migrations of VMs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WriteClass {
-    Tenant,
-    /// An operator's or orchestrator's write of a VM's specification.
-    Vm,
-    /// A placement, or a step of a migration.
-    Placement,
-    /// Any other write of an operator or orchestrator.
-    Operator,
-}
-
 const CLASS_COUNT: usize = WriteClass::Operator as usize + 1;
-
-/// The writes of one tenant, or of one token without a tenant in one class. The flows of a class take turns.
-#[derive(Clone, Debug)]
-pub struct Flow {
-    pub class: WriteClass,
-    pub owner: Id,
-}
 
 struct ClassQueue<T> {
     /// None is empty. Each item has its time of arrival.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use epochwall_protocol::Time;
 use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW};
 
@@ -9,20 +10,24 @@ use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW};
 const MIN_BACKLOG_LIMIT: usize = 256;
 /// A wide change or a short stall makes one window slow.
 const SLOW_WINDOW_COUNT: u32 = 2;
-/// While most changes take less than this, the backlog is one of changes that wait for a failed host.
-const QUICK_DELAY: Duration = BACKLOG_DELAY.checked_div(4).unwrap();
-/// So it is after this many windows in which none completes. Fewer lie between the bursts of a slow fleet's reports.
+/// After this many windows in which no change completes, the backlog is one of changes that wait for a failed host. Fewer lie
+/// between the bursts of a slow fleet's reports.
 const EMPTY_WINDOW_COUNT: u32 = 3;
+/// The bounds of the factor by which one window changes the limit.
+const MIN_FACTOR: f64 = 0.75;
+const MAX_FACTOR: f64 = 2.0;
 
-/// The number of unacknowledged changes up to which further writes may start. It falls while most changes are slow.
-/// Only completed changes count as slow, so those that wait for a failed host do not lower it.
+/// The number of unacknowledged changes up to which further writes may start. It settles where the median change takes
+/// [`BACKLOG_DELAY`]. Only completed changes count, so those that wait for a failed host do not lower it.
 #[derive(Clone, Debug)]
-pub(super) struct BacklogLimit {
-    pub limit: usize,
+pub struct BacklogLimit {
+    limit: usize,
+    /// While a backlog far above `limit` drains, this gives a quarter of the completions to new writes. Otherwise the flows below
+    /// their share would be refused for as long.
+    draining_limit: usize,
     window_end: Time,
-    completed_count: usize,
-    slow_count: usize,
-    quick_count: usize,
+    /// Of the changes that have completed in this window.
+    durations: Vec<Duration>,
     /// Consecutive, up to the last one, apart from empty ones.
     slow_window_count: u32,
     /// Consecutive, up to the last one.
@@ -33,20 +38,22 @@ impl BacklogLimit {
     pub fn new(now: Time) -> Self {
         Self {
             limit: usize::MAX,
+            draining_limit: 0,
             window_end: now,
-            completed_count: 0,
-            slow_count: 0,
-            quick_count: 0,
+            durations: Vec::new(),
             slow_window_count: 0,
             empty_window_count: 0,
         }
     }
 
+    /// Returns the number of changes that may wait besides `pending_count`.
+    pub fn get_room(&self, pending_count: usize) -> usize {
+        self.limit.max(self.draining_limit).saturating_sub(pending_count)
+    }
+
     /// `duration` runs from a change's commit to its acknowledgement.
     pub fn record_completion(&mut self, duration: Duration) {
-        self.completed_count += 1;
-        self.slow_count += usize::from(duration > BACKLOG_DELAY);
-        self.quick_count += usize::from(duration < QUICK_DELAY);
+        self.durations.push(duration);
     }
 
     pub fn handle_tick(&mut self, pending_count: usize, now: Time) {
@@ -54,19 +61,29 @@ impl BacklogLimit {
             return;
         }
         self.window_end = now + BACKLOG_WINDOW;
-        let completed_count = std::mem::take(&mut self.completed_count);
-        self.empty_window_count = if completed_count == 0 { self.empty_window_count.saturating_add(1) } else { 0 };
+        self.draining_limit = pending_count.saturating_sub((3 * self.durations.len()).div_ceil(4));
+        let median = self.take_median();
+        self.empty_window_count = if median.is_none() { self.empty_window_count.saturating_add(1) } else { 0 };
         if (1..EMPTY_WINDOW_COUNT).contains(&self.empty_window_count) {
             return;
         }
-        let is_slow = 2 * std::mem::take(&mut self.slow_count) > completed_count;
-        let is_quick = 2 * std::mem::take(&mut self.quick_count) >= completed_count;
+        let median = median.unwrap_or_default();
+        // A new limit shows in the durations only one window later, so the whole ratio would make it oscillate.
+        let factor = BACKLOG_DELAY.div_duration_f64(median).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
+        let scale_limit = |limit: usize| (limit as f64 * factor).saturating_as::<usize>();
+        let is_slow = median > BACKLOG_DELAY;
         self.slow_window_count = if is_slow { self.slow_window_count.saturating_add(1) } else { 0 };
         if !is_slow {
-            self.limit = self.limit.saturating_add(if is_quick { self.limit } else { self.limit / 8 });
+            self.limit = scale_limit(self.limit);
         } else if self.slow_window_count >= SLOW_WINDOW_COUNT && pending_count >= MIN_BACKLOG_LIMIT {
-            self.limit = MIN_BACKLOG_LIMIT.max(self.limit.min(pending_count) / 4 * 3);
+            self.limit = MIN_BACKLOG_LIMIT.max(scale_limit(self.limit.min(pending_count)));
         }
+    }
+
+    fn take_median(&mut self) -> Option<Duration> {
+        let mut durations = std::mem::take(&mut self.durations);
+        let index = durations.len().checked_sub(1)? / 2;
+        Some(*durations.select_nth_unstable(index).1)
     }
 }
 
@@ -84,7 +101,7 @@ mod tests {
         for now in (0..3_000).map(Time::from_millis) {
             let is_measured = now >= Time::from_secs(2);
             for index in 0..offered_count {
-                if queue.len() + stuck_total >= backlog.limit {
+                if backlog.get_room(queue.len() + stuck_total) == 0 {
                     refusal_count += usize::from(is_measured);
                 } else if index < stuck_count {
                     stuck_total += 1;
@@ -104,9 +121,10 @@ mod tests {
 
     #[test]
     fn twice_the_capacity_is_halved_and_the_rest_stays_quick() {
-        let (_, completed_count, longest_wait) = simulate_queue(10, 0);
+        let (refusal_count, completed_count, longest_wait) = simulate_queue(10, 0);
+        assert!((4_900..=5_100).contains(&refusal_count), "{refusal_count}");
         assert_eq!(completed_count, 5_000);
-        assert!(longest_wait < 2 * BACKLOG_DELAY, "{longest_wait:?}");
+        assert!(longest_wait < Duration::from_millis(100), "{longest_wait:?}");
     }
 
     #[test]
@@ -146,8 +164,8 @@ mod tests {
             backlog.handle_tick(1_000, now);
             backlog.limit
         };
-        let (quick, slow) = (BACKLOG_DELAY, 2 * BACKLOG_DELAY);
+        let (quick, slow) = (BACKLOG_DELAY * 64 / 81, 2 * BACKLOG_DELAY);
         let limits = [slow, quick, slow, slow, slow, quick].map(&mut run_window);
-        assert_eq!(limits, [usize::MAX, usize::MAX, usize::MAX, 750, 561, 631]);
+        assert_eq!(limits, [usize::MAX, usize::MAX, usize::MAX, 750, 562, 632]);
     }
 }

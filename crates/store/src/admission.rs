@@ -1,47 +1,17 @@
-//! Lets writes start only as fast as the store commits and distributes them. The others wait in a [fair queue](queue), where
-//! they cost no work, and where their age decides which are refused (journal/admission.md).
-
-mod queue;
+//! Runs the [admission of writes](epochwall_store_core::admission) for the API's tasks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
+use epochwall_store_core::admission::{self, Decision, Flow, SAMPLE_INTERVAL};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, oneshot};
 
-use self::queue::FairQueue;
-pub use self::queue::{Flow, WriteClass};
 use crate::Store;
 
-/// The writes that are being prepared or committed. This allows 25,000 per second if a commit takes 20 ms.
-const ACTIVE_WRITE_LIMIT: usize = 512;
-/// A batch or a bulk load counts as its items, up to this many, so that smaller writes can be committed behind it.
-const MAX_PROPOSAL_WEIGHT: usize = ACTIVE_WRITE_LIMIT / 4;
-/// How often the leader's backlog is read while there are writes.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(4);
-
-#[derive(Default)]
-struct State {
-    queue: FairQueue<oneshot::Sender<ActiveWrite>>,
-    active_count: usize,
-    /// The writes that may start until the next sample. `None` while no samples are taken.
-    credit: Option<usize>,
-    has_new_write: bool,
-}
-
-impl State {
-    fn claim_turn(&mut self) -> bool {
-        let has_room = self.active_count < ACTIVE_WRITE_LIMIT && self.credit != Some(0);
-        if has_room {
-            self.active_count += 1;
-            self.credit = self.credit.map(|credit| credit - 1);
-        }
-        has_room
-    }
-}
+type State = admission::Admission<oneshot::Sender<ActiveWrite>>;
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -51,7 +21,7 @@ pub(crate) struct Admission {
     refused_writes: Counter,
 }
 
-/// Counts a write against [`ACTIVE_WRITE_LIMIT`] until it is dropped.
+/// Counts a write against [`ACTIVE_WRITE_LIMIT`](admission::ACTIVE_WRITE_LIMIT) until it is dropped.
 pub struct ActiveWrite {
     admission: Arc<Admission>,
     weight: usize,
@@ -61,7 +31,7 @@ impl Drop for ActiveWrite {
     fn drop(&mut self) {
         if self.weight > 0 {
             let mut state = self.admission.state.lock();
-            state.active_count -= self.weight;
+            state.release_weight(self.weight);
             self.admission.start_waiting_writes(state);
         }
     }
@@ -81,39 +51,41 @@ impl Admission {
     }
 
     /// Counts a proposal, whether or not there is room for it.
-    pub fn count_proposal(self: &Arc<Self>, weight: u32) -> ActiveWrite {
-        let weight = MAX_PROPOSAL_WEIGHT.min(weight as usize);
-        self.state.lock().active_count += weight;
-        ActiveWrite { admission: self.clone(), weight }
+    pub fn count_proposal(self: &Arc<Self>, item_count: u32) -> ActiveWrite {
+        ActiveWrite { admission: self.clone(), weight: self.state.lock().add_proposal(item_count) }
     }
 
     fn request_turn(self: &Arc<Self>, flow: Flow) -> Turn {
-        let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.has_new_write, true) && state.credit.is_none() {
+        let (mut state, mut receiver) = (self.state.lock(), None);
+        if !state.is_sampling() {
             self.first_write.notify_one();
         }
-        if state.queue.is_empty() && state.claim_turn() {
-            return Turn::Now(ActiveWrite { admission: self.clone(), weight: 1 });
-        }
-        let (sender, receiver) = oneshot::channel();
-        if state.queue.push_item(flow, sender, read_authority_clock()) {
-            self.queued_writes.inc();
-            Turn::Later(receiver)
-        } else {
-            self.refused_writes.inc();
-            Turn::Refused
+        let create_waiter = || {
+            let channel = oneshot::channel();
+            receiver = Some(channel.1);
+            channel.0
+        };
+        match state.request_turn(flow, read_authority_clock(), create_waiter) {
+            Decision::Start => Turn::Now(ActiveWrite { admission: self.clone(), weight: 1 }),
+            Decision::Queue => {
+                self.queued_writes.inc();
+                Turn::Later(receiver.expect("a queued write has a waiter"))
+            }
+            Decision::Refuse => {
+                self.refused_writes.inc();
+                Turn::Refused
+            }
         }
     }
 
     fn start_waiting_writes(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        while !state.queue.is_empty() && state.claim_turn() {
-            let sender = state.queue.pop_item().expect("the queue is not empty");
+        while let Some(sender) = state.poll_turn() {
             let result =
                 MutexGuard::unlocked(&mut state, || sender.send(ActiveWrite { admission: self.clone(), weight: 1 }));
             // The caller has stopped waiting.
             if let Err(mut unused) = result {
-                state.active_count -= std::mem::take(&mut unused.weight);
-                state.credit = state.credit.map(|credit| credit.saturating_add(1));
+                unused.weight = 0;
+                state.return_turn();
             }
         }
     }
@@ -121,12 +93,9 @@ impl Admission {
     /// `backlog_room` is the number of further changes that may wait for hosts. Returns whether another sample is needed.
     fn record_sample(self: &Arc<Self>, backlog_room: usize) -> bool {
         let mut state = self.state.lock();
-        let expired = state.queue.take_expired(read_authority_clock());
+        let expired = state.record_sample(backlog_room, read_authority_clock());
         self.refused_writes.inc_by(expired.len() as u64);
-        let credit = backlog_room.saturating_sub(state.active_count);
-        let is_needed =
-            std::mem::take(&mut state.has_new_write) || !state.queue.is_empty() || credit < ACTIVE_WRITE_LIMIT;
-        state.credit = is_needed.then_some(credit);
+        let is_needed = state.is_sampling();
         self.start_waiting_writes(state);
         is_needed
     }
@@ -153,6 +122,8 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_store_core::admission::{ACTIVE_WRITE_LIMIT, WriteClass};
+
     use super::*;
 
     fn request_turn(admission: &Arc<Admission>) -> Turn {
@@ -174,7 +145,7 @@ mod tests {
         assert!(second.try_recv().is_err());
         drop(active);
         drop((second.try_recv().unwrap(), proposals));
-        assert_eq!(admission.state.lock().active_count, 0);
+        assert_eq!(admission.state.lock().get_active_count(), 0);
     }
 
     #[test]
