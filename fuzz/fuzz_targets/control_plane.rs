@@ -65,6 +65,7 @@ impl Cluster {
             cluster.relay.handle_agent_link_opened(link, host.clone(), now);
             let request = SessionRequest {
                 feature_level: Default::default(),
+                description: Default::default(),
                 nonce: [0; 32],
                 abandoned_secrets: Vec::new(),
                 failure_domain: String::new(),

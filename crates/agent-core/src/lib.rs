@@ -50,7 +50,8 @@ pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use epochwall_lease::{Datagram, Renewer, SerialDigest};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, Body, Directory, Handoff, Peer, RelayToAgent, SessionSecret, WitnessView,
+    AbandonedSession, AgentToRelay, Body, DescriptionField, Directory, Handoff, Peer, RelayToAgent, SessionSecret,
+    WitnessView,
 };
 use epochwall_protocol::{Epoch, LinkId, Revision, Time};
 
@@ -197,6 +198,8 @@ pub struct Agent<I> {
     /// When the request to open or end the session is next sent.
     request_at: Time,
     is_stopping: bool,
+    /// For [`Report::description`](epochwall_protocol::messages::Report::description).
+    reported_description: DescriptionField,
     /// A VM's view has changed since the last report.
     has_new_view: bool,
     /// Whether the last report's statuses assume a lease, and the orphans that it lists. `None` if that is unknown.
@@ -249,6 +252,7 @@ impl<I: RuleIndex> Agent<I> {
             serial: None,
             request_at: Time::ZERO,
             is_stopping: false,
+            reported_description: DescriptionField::NONE,
             has_new_view: false,
             status_inputs: None,
             vms: hosted_vms::HostedVms::default(),

@@ -164,6 +164,7 @@ impl<I: RuleIndex> Agent<I> {
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
             && (&old.lagging, &old.preparing) == (&lagging, &preparing)
+            && old.description == self.reported_description
             && new_statuses.as_ref().is_none_or(|statuses| *statuses == old.statuses)
             && (dropped_vm_ms == old.dropped_vm_ms
                 || !old.statuses.is_empty()
@@ -177,6 +178,7 @@ impl<I: RuleIndex> Agent<I> {
         let statuses = new_statuses.or_else(|| Some(session.report.take()?.statuses)).unwrap_or_default();
         session.report = Some(Report {
             feature_level: AgentLevel::new(FEATURE_LEVEL),
+            description: self.reported_description.clone(),
             session: session.key,
             sequence,
             era: encode_era_field(session.era, session.term),

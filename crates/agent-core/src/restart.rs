@@ -7,7 +7,9 @@ use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::lineage::Position;
-use epochwall_protocol::messages::{BodyKey, Directory, RuleChanges, SessionSecret, VmView, WitnessView};
+use epochwall_protocol::messages::{
+    BodyKey, Directory, HostDescription, RuleChanges, SessionSecret, VmView, WitnessView,
+};
 use epochwall_protocol::revocations::VersionedRecord;
 use epochwall_protocol::{Revision, Term, Time};
 use serde::{Deserialize, Serialize};
@@ -137,6 +139,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Each gate reopens as soon as its indexes are rebuilt. The caller restores the connection tables.
     pub fn resume(config: AgentConfig, saved: SavedAgent, now: Time) -> Self {
         let mut agent = Self::create(config, saved.secrets, now);
+        agent.reported_description = HostDescription::from_zone(agent.config.zone.clone());
         (agent.session, agent.table_records, agent.outage) = (saved.session, saved.table_records, saved.outage);
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         let SavedAdditions {

@@ -6,8 +6,8 @@ use epochwall_lease::{Renewer, RenewerAction, SerialDigest};
 use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_protocol::lineage::{Era, Position, get_era};
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer, SessionRequest, SessionSecret,
-    WitnessView,
+    AbandonedSession, AgentToRelay, ChainedEffect, HostDescription, Report, SessionKey, SessionOffer, SessionRequest,
+    SessionSecret, WitnessView,
 };
 use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
 use epochwall_protocol::{HistoryId, Revision, Term, Time, compute_digest};
@@ -299,6 +299,7 @@ impl<I: RuleIndex> Agent<I> {
                 abandoned_secrets: self.secrets.list[..self.secrets.list.len() - 1].to_vec(),
                 failure_domain: self.config.failure_domain.clone(),
                 handoff_address: self.config.handoff_address.clone(),
+                description: HostDescription::from_zone(self.config.zone.clone()),
             }),
         };
         let notice = self.abandoned_session.clone().filter(|_| self.session.is_none()).map(AgentToRelay::Abandoned);

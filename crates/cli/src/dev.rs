@@ -21,12 +21,15 @@ pub enum DevCommand {
         /// Number of store nodes [default: 3]
         #[arg(long)]
         stores: Option<usize>,
-        /// Number of relays, besides the one in each store node [default: 2]
+        /// Number of relays, besides the one in each store node [default: 2 for each zone]
         #[arg(long)]
         relays: Option<u8>,
         /// Number of agents [default: 8]
         #[arg(long)]
         hosts: Option<u16>,
+        /// Number of zones, which the racks and the nodes of each other role take in turn
+        #[arg(long, value_name = "COUNT", conflicts_with = "has_machine_zones", value_parser = clap::value_parser!(u8).range(1..=9))]
+        zones: Option<u8>,
         #[command(flatten)]
         options: NodeOptions,
     },
@@ -85,22 +88,24 @@ pub enum DevCommand {
 pub fn run(command: DevCommand) -> Result<()> {
     let binary = std::env::current_exe()?;
     match command {
-        DevCommand::Up { directory, stores, relays, hosts, options } => {
+        DevCommand::Up { directory, stores, relays, hosts, zones, options } => {
             let counts = [stores, relays.map(usize::from), hosts.map(usize::from)];
             if let Ok(existing) = Manifest::read(&directory) {
                 let has_counts = counts
                     .iter()
                     .zip(existing.count_nodes())
                     .all(|(given, count)| given.is_none_or(|given| given == count));
+                let has_zones = zones.is_none_or(|count| existing.list_zones().len() == usize::from(count));
                 ensure!(
-                    has_counts && [&existing.options, &NodeOptions::default()].contains(&&options),
+                    has_counts && has_zones && [&existing.options, &NodeOptions::default()].contains(&&options),
                     "{} holds a cluster of {} with other settings; omit the options to restart it, or use a new --dir",
                     directory.display(),
                     describe_nodes(&existing)
                 );
             }
-            let config = ClusterConfig::new(counts[0].unwrap_or(3), counts[1].unwrap_or(2), counts[2].unwrap_or(8));
-            let config = ClusterConfig { options, ..config };
+            let relay_count = counts[1].unwrap_or(2 * usize::from(zones.unwrap_or(1)));
+            let config = ClusterConfig::new(counts[0].unwrap_or(3), relay_count, counts[2].unwrap_or(8));
+            let config = ClusterConfig { options, ..config }.with_zones(zones)?;
             let manifest = start_cluster(&binary, &directory, &config)?;
             println!("Ready: {}. See {}.", describe_nodes(&manifest), directory.join("cluster.json").display());
         }

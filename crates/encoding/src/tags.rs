@@ -52,6 +52,9 @@ define_tags! {
     EXPECTED_SPEC_VERSION = 112,
     DELIVERY_SUPPLEMENTS = 113,
 
+    // Zones, from 170.
+    HOST_DESCRIPTION = 170,
+
     // Bodies and delivery, from 120.
 
     // Whole states and leadership, from 150.

@@ -159,6 +159,7 @@ mod tests {
                 failure_domain,
                 handoff_address,
                 feature_level: Default::default(),
+                description: Default::default(),
             };
             for slot in 0..1000 {
                 batcher.add_event(slot, create_notice(Revision(5)), Duration::ZERO, now);

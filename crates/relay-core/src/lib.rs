@@ -258,6 +258,12 @@ impl Relay {
                 }
                 self.change_subscription(slot, now, |fanout| fanout.set_role(slot, link, is_primary));
             }
+            AgentToRelay::Open(SessionRequest { description, .. })
+            | AgentToRelay::Report { report: Some(Report { description, .. }), .. }
+                if description.as_ref().is_some_and(|description| !description.is_valid()) =>
+            {
+                self.close_agent_link(link, now);
+            }
             AgentToRelay::Open(request) if count_request_bytes(&request) > SESSION_REQUEST_LIMIT_BYTES => {
                 self.close_agent_link(link, now);
             }

@@ -10,7 +10,7 @@ use epochwall_policy::{Id, RulePatch, RuleSet};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_2, LEVEL_4};
 use epochwall_protocol::lineage::{Era, Proof};
-use epochwall_protocol::messages::{HandoffResult, Member, SessionRequest, VmSpec};
+use epochwall_protocol::messages::{DescriptionField, HandoffResult, Member, SessionRequest, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -448,6 +448,8 @@ pub enum Command {
     RevertFleetPolicies {
         version: Revision,
     },
+    /// Replaces the description of each of these sessions that is still live.
+    RecordHostDescriptions(Vec<(HostIndex, SessionId, DescriptionField)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

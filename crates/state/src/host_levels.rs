@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_3};
+use epochwall_protocol::messages::DescriptionField;
 use epochwall_protocol::{HostIndex, SessionId};
 
 use crate::command::{Outcome, Refusal};
@@ -63,6 +64,18 @@ impl State {
         for &(host, session, level) in levels {
             if self.get_session_id(host) == Some(session) && level > self.get_host(host).get_feature_level() {
                 Arc::make_mut(&mut self.tables.hosts[host as usize]).feature_level = Extension::new(level);
+            }
+        }
+        self.accept()
+    }
+
+    pub(super) fn record_host_descriptions(
+        &mut self,
+        descriptions: Vec<(HostIndex, SessionId, DescriptionField)>,
+    ) -> Result<Outcome, Refusal> {
+        for (host, session, description) in descriptions {
+            if self.get_session_id(host) == Some(session) {
+                Arc::make_mut(&mut self.tables.hosts[host as usize]).description = description;
             }
         }
         self.accept()

@@ -454,6 +454,7 @@ impl State {
             }
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
             Command::RecordHostLevels(levels) => return self.record_host_levels(&levels),
+            Command::RecordHostDescriptions(descriptions) => return self.record_host_descriptions(descriptions),
             Command::RaiseFeatureLevel => return self.accept(),
             Command::Refuse(code) => return Err(Refusal::Recorded(code)),
             Command::BeginMembershipChange => {

@@ -6,7 +6,7 @@ use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Reference, RevocationRecord};
 use epochwall_protocol::feature_level::AgentLevel;
-use epochwall_protocol::messages::{GrantState, HandoffResult, VmSpec};
+use epochwall_protocol::messages::{DescriptionField, GrantState, HandoffResult, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,18 @@ pub struct Host {
     pub feature_level: AgentLevel,
     /// The revision that ended the host's last ended session, if that was at feature level 4 or above.
     pub session_end: Extension<Revision, { tags::HOST_SESSION_END }>,
+    /// As stated by the agent that holds the host's session, or that held its last one.
+    pub description: DescriptionField,
+}
+
+impl Host {
+    pub fn get_zone(&self) -> Option<&str> {
+        self.description.as_ref()?.zone.as_deref()
+    }
+
+    pub fn get_version(&self) -> Option<&str> {
+        Some(&self.description.as_ref()?.version)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,13 +51,22 @@ impl State {
             self.end_sessions(&[(host, live.id)])?;
         }
         let session = Session { id: SessionId::from_revision(self.revision), nonce: request.nonce };
-        let SessionRequest { failure_domain, handoff_address, feature_level, .. } = request;
+        let SessionRequest { failure_domain, handoff_address, feature_level, description, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         let (session, session_end) =
             (Some(session), known_host.map(|host| self.get_host(host).session_end).unwrap_or_default());
         self.store_host(
             host,
-            Host { id, failure_domain, handoff_address, session, is_removed: false, feature_level, session_end },
+            Host {
+                id,
+                failure_domain,
+                handoff_address,
+                session,
+                is_removed: false,
+                feature_level,
+                session_end,
+                description,
+            },
         );
         self.tables.lineage.record_session(host);
         if known_host.is_none() && (LEVEL_3..LEVEL_4).contains(&self.feature_level) {

@@ -79,9 +79,15 @@ fn create_state(host_count: u32, policy_count: usize, random: &mut impl Rng) -> 
         apply_command(Command::PutPolicy { id, rules: RuleSet::default() });
     }
     for number in 0..host_count {
-        let (abandoned_secrets, failure_domain, handoff_address, feature_level) = Default::default();
-        let request =
-            SessionRequest { nonce: [0; 32], abandoned_secrets, failure_domain, handoff_address, feature_level };
+        let (abandoned_secrets, failure_domain, handoff_address, feature_level, description) = Default::default();
+        let request = SessionRequest {
+            nonce: [0; 32],
+            abandoned_secrets,
+            failure_domain,
+            handoff_address,
+            feature_level,
+            description,
+        };
         let host = create_id("host-", number);
         apply_command(Command::OpenSession { host: host.clone(), request });
         let policies = narrow_policies.choose_multiple(random, 2).cloned().chain([create_id("t.wide", "")]).collect();
@@ -104,10 +110,20 @@ impl Benchmark {
         hosts.shuffle(random);
         for host in hosts {
             let session = SessionKey { history: state.history, id: state.get_session_id(host).expect("it has one") };
-            let (lagging, preparing, statuses, dropped_vm_ms, feature_level) = Default::default();
+            let (lagging, preparing, statuses, dropped_vm_ms, feature_level, description) = Default::default();
             let (sequence, era, received) = (1, 0, state.revision);
-            let mut report =
-                Report { session, sequence, era, received, lagging, preparing, statuses, dropped_vm_ms, feature_level };
+            let mut report = Report {
+                session,
+                sequence,
+                era,
+                received,
+                lagging,
+                preparing,
+                statuses,
+                dropped_vm_ms,
+                feature_level,
+                description,
+            };
             *report.feature_level = Some(LEVEL_3);
             for (relay, is_primary) in rand::seq::index::sample(random, batches.len(), 2).into_iter().zip([true, false])
             {

@@ -125,6 +125,7 @@ impl Benchmark {
                 failure_domain,
                 handoff_address,
                 feature_level: Default::default(),
+                description: Default::default(),
             };
             self.apply_command("open a session", Command::OpenSession { host: host.id.clone(), request })?;
         }

@@ -121,9 +121,12 @@ pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
     call.run_blocking(move || {
         let mut indexes = Vec::new();
         scan_hosts(&store, paging.clone(), |state, index, host_state| {
+            let host = state.get_host(index);
             if filter.state.is_none_or(|expected| expected == host_state)
                 && filter.cordoned.is_none_or(|expected| expected == state.cordoned_hosts.contains(&index))
-                && filter.failure_domain.as_ref().is_none_or(|domain| *domain == state.get_host(index).failure_domain)
+                && filter.failure_domain.as_ref().is_none_or(|domain| *domain == host.failure_domain)
+                && filter.zone.as_deref().is_none_or(|zone| Some(zone) == host.get_zone())
+                && filter.version.as_deref().is_none_or(|version| Some(version) == host.get_version())
             {
                 indexes.push(index);
             }
@@ -239,6 +242,8 @@ fn describe_host(leader: &LeaderView, state: &Replica, index: HostIndex, now: Ti
     Host {
         feature_level: host.get_feature_level(),
         id: host.id.clone(),
+        version: host.get_version().map(str::to_owned),
+        zone: host.get_zone().map(str::to_owned),
         failure_domain: host.failure_domain.clone(),
         state: get_host_state(leader, state, index, now),
         session: state.get_session_id(index).map(u64::from),

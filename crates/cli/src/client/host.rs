@@ -28,6 +28,12 @@ pub enum HostCommand {
         /// Only the hosts in this failure domain
         #[arg(long)]
         rack: Option<String>,
+        /// Only the hosts in this zone
+        #[arg(long)]
+        zone: Option<String>,
+        /// Only the hosts whose agent has this release
+        #[arg(long)]
+        version: Option<String>,
         /// Only the hosts that are live, silent, down or unknown
         #[arg(long, value_parser = parse_host_state)]
         state: Option<HostState>,
@@ -122,10 +128,12 @@ impl HostCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::List { rack, state, cordoned, page } => {
-                let filter = HostFilter { failure_domain: rack, state, cordoned: cordoned.then_some(true) };
+            Self::List { rack, zone, version, state, cordoned, page } => {
+                let filter =
+                    HostFilter { failure_domain: rack, state, cordoned: cordoned.then_some(true), zone, version };
                 let page = page.fetch(async |query| client.list_hosts(&filter, query).await).await?;
-                context.print_page(&page, ["ID", "RACK", "STATE", "RELAY", "APPLIED", "VMS", "CLOSED GATES"], |host| {
+                let columns = ["ID", "RACK", "STATE", "RELAY", "APPLIED", "VMS", "CLOSED GATES", "ZONE", "VERSION"];
+                context.print_page(&page, columns, |host| {
                     [
                         host.id.to_string(),
                         host.failure_domain.clone(),
@@ -134,6 +142,8 @@ impl HostCommand {
                         format_optional(host.applied_revision),
                         host.vm_count.to_string(),
                         host.closed_gate_count.to_string(),
+                        format_optional(host.zone.as_ref()),
+                        format_optional(host.version.as_ref()),
                     ]
                 })
             }
@@ -159,6 +169,8 @@ fn format_host(host: &Host) -> String {
     format_fields([
         ("Host", host.id.to_string()),
         ("Rack", host.failure_domain.clone()),
+        ("Zone", format_optional(host.zone.as_ref())),
+        ("Version", format_optional(host.version.as_ref())),
         ("State", describe_state(host)),
         ("Last renewal", format_optional(host.last_renewal_ms.map(|age_ms| format!("{age_ms} ms ago")))),
         ("Session", format_optional(host.session)),

@@ -72,7 +72,7 @@ struct CommonArgs {
     /// Address at which other nodes reach this one [default: the listen address]
     #[arg(long, env = "EPOCHWALL_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
     advertise: Option<String>,
-    /// The rack or zone that fails together with this node
+    /// The rack that fails together with this node
     #[arg(long, env = "EPOCHWALL_FAILURE_DOMAIN", default_value = "default", value_parser = parse_name)]
     failure_domain: String,
     /// A part of the network. An agent uses the relays of its own zone while any of them is healthy

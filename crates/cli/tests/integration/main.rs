@@ -12,3 +12,4 @@ mod offline_commands;
 mod outage;
 mod recovered_revisions;
 mod witness_slots;
+mod zones;

@@ -27,6 +27,12 @@ pub struct Host {
     /// The highest feature level that the host's agent has stated.
     #[serde(default)]
     pub feature_level: u32,
+    /// The release of the host's agent. Null for release 0.3.
+    #[serde(default)]
+    pub version: Option<String>,
+    /// The agent's `--zone`. Null without one, and for release 0.3.
+    #[serde(default)]
+    pub zone: Option<String>,
     pub failure_domain: String,
     pub state: HostState,
     /// The revision that opened the live session.
@@ -61,6 +67,8 @@ pub struct HostFilter {
     pub failure_domain: Option<String>,
     pub state: Option<HostState>,
     pub cordoned: Option<bool>,
+    pub zone: Option<String>,
+    pub version: Option<String>,
 }
 
 /// Asserts that the host is stopped, or that a majority of its witnesses has been stopped for a lease. Otherwise the

@@ -10,6 +10,10 @@ pub const HOSTS_PER_RELAY: usize = 1000;
 /// For each zone, because a host has two links.
 pub const MIN_RELAY_COUNT: usize = 2;
 
+pub(super) fn format_zone(index: usize) -> String {
+    format!("zone-{index}")
+}
+
 pub fn list_zones(hosts: &[Host]) -> BTreeSet<&String> {
     hosts.iter().filter_map(|host| host.zone.as_ref()).collect()
 }
@@ -75,6 +79,21 @@ impl ClusterConfig {
     pub fn with_lease_ms(mut self, lease_ms: u64) -> Self {
         self.options.lease_ms = Some(lease_ms);
         self
+    }
+
+    /// Gives the racks the zones `zone-0`, `zone-1`, … in turn.
+    pub fn with_zones(mut self, zone_count: Option<u8>) -> Result<Self> {
+        let Some(zone_count) = zone_count else { return Ok(self) };
+        let racks = self.hosts.chunk_by_mut(|left, right| left.rack == right.rack);
+        for (rack, index) in racks.zip((0..zone_count).cycle()) {
+            rack.iter_mut().for_each(|host| host.zone = Some(format_zone(index.into())));
+        }
+        let rack_count = list_zones(&self.hosts).len();
+        ensure!(
+            rack_count == usize::from(zone_count),
+            "--zones is {zone_count}, and the hosts form only {rack_count} racks"
+        );
+        Ok(self)
     }
 
     pub fn with_proxies(self) -> Self {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use epochwall_authority::Authority;
 use epochwall_transport::{Role, TransportConfig};
 
+use super::config::format_zone;
 use super::launch::{
     CERTIFICATE_DIRECTORY, create_directory, ensure_empty, initialize_store, name_runtime_directory, prepare_nodes,
     reclaim_runtime_directory,
@@ -41,6 +42,9 @@ pub struct MachinePlan {
     /// Total number of agents
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub hosts: u32,
+    /// Number of zones, which the machines of each list take in turn
+    #[arg(long, value_name = "COUNT", conflicts_with = "has_machine_zones", value_parser = clap::value_parser!(u8).range(1..=9))]
+    pub zones: Option<u8>,
     /// Each machine's nodes take four ports each, counting up from this one
     #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u16).range(1024..))]
     pub first_port: u16,
@@ -52,6 +56,17 @@ pub struct MachinePlan {
 pub fn plan_cluster(binary: &Path, directory: &Path, plan: &MachinePlan) -> Result<Manifest> {
     let mut config = ClusterConfig::new(plan.store_machines.len(), plan.relay_machines.len(), plan.hosts as usize);
     config.options = plan.options.clone();
+    let (machine_count, host_count) = (plan.agent_machines.len(), config.hosts.len());
+    let get_machine_index = |host_index: usize| host_index * machine_count / host_count;
+    if let Some(zone_count) = plan.zones.map(usize::from) {
+        ensure!(
+            zone_count <= machine_count.min(host_count),
+            "--zones is {zone_count}, and the plan has {host_count} hosts on {machine_count} agent machines"
+        );
+        for (index, host) in config.hosts.iter_mut().enumerate() {
+            host.zone = Some(format_zone(get_machine_index(index) % zone_count));
+        }
+    }
     let mut witness_machines = Vec::from_iter(&plan.witness_machines);
     if witness_machines.is_empty() {
         let mut seen = HashSet::new();
@@ -66,7 +81,7 @@ pub fn plan_cluster(binary: &Path, directory: &Path, plan: &MachinePlan) -> Resu
             Role::Store => &plan.store_machines[index],
             Role::Relay => &plan.relay_machines[index],
             Role::Witness => witness_machines[index % witness_machines.len()],
-            Role::Agent => &plan.agent_machines[index * plan.agent_machines.len() / config.hosts.len()],
+            Role::Agent => &plan.agent_machines[get_machine_index(index)],
         };
         let is_valid = !machine.is_empty()
             && machine.chars().all(|character| character.is_ascii_alphanumeric() || ".-".contains(character));

@@ -1,6 +1,6 @@
 //! `cluster.json`: the nodes of a cluster and how to reach them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufWriter, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -151,6 +151,10 @@ impl Manifest {
     /// Returns the numbers of stores, relays and agents.
     pub fn count_nodes(&self) -> [usize; 3] {
         [Role::Store, Role::Relay, Role::Agent].map(|role| self.iter_nodes(role).count())
+    }
+
+    pub fn list_zones(&self) -> BTreeSet<&str> {
+        self.nodes.iter().filter_map(|node| node.zone.as_deref()).collect()
     }
 
     pub fn find_node(&self, id: &str) -> Result<&Node> {

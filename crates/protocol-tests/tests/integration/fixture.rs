@@ -101,6 +101,7 @@ pub fn open_session(host: usize, secret: u8, abandoned_secrets: &[u8]) -> Comman
         failure_domain: "rack-1".to_owned(),
         handoff_address: format!("{}:7400", HOSTS[host]),
         feature_level: Default::default(),
+        description: Default::default(),
     };
     Command::OpenSession { host: parse_id(HOSTS[host]), request }
 }

@@ -76,6 +76,16 @@ fn leader_logs_the_level_that_a_successor_reports() {
 }
 
 #[test]
+fn leader_logs_the_description_that_a_successor_reports() {
+    let mut fixture = LeaderFixture::new();
+    let report = fixture.create_report(1, fixture.get_state().revision);
+    let description = epochwall_protocol::messages::HostDescription::from_zone(Some("west".into()));
+    fixture.send_event(PRIMARY, 1, HostEvent::Report(Report { description, ..report }));
+    fixture.run_for(100);
+    assert_eq!([0, 1, 2].map(|host| fixture.get_state().get_host(host).get_zone()), [None, Some("west"), None]);
+}
+
+#[test]
 fn entry_below_level_4_has_the_released_encoding() {
     let encode_request = |level| Request::from(reopen_session(1, 1, level)).encode_at_level(LEVEL_3);
     assert_eq!(encode_request(Some(LEVEL_4)), encode_request(None));

@@ -147,6 +147,7 @@ impl LeaderFixture {
             statuses,
             dropped_vm_ms,
             feature_level: Default::default(),
+            description: Default::default(),
         }
     }
 

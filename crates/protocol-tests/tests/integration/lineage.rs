@@ -156,6 +156,7 @@ impl World {
             statuses,
             dropped_vm_ms,
             feature_level: Default::default(),
+            description: Default::default(),
         };
         self.send_event(host, HostEvent::Report(report));
     }
@@ -218,6 +219,7 @@ impl World {
             failure_domain,
             handoff_address,
             feature_level: Default::default(),
+            description: Default::default(),
         };
         hosts.for_each(|slot| self.send_event(slot, HostEvent::Open(request.clone())));
     }

@@ -96,6 +96,7 @@ impl RelayFixture {
             statuses,
             dropped_vm_ms,
             feature_level: Default::default(),
+            description: Default::default(),
         };
         edit_report(&mut report);
         self.receive_from_agent(link, AgentToRelay::Report { update_count, report: Some(report) });

@@ -39,6 +39,7 @@ fn build_session_request() -> SessionRequest {
         failure_domain,
         handoff_address,
         feature_level: Default::default(),
+        description: Default::default(),
     }
 }
 
@@ -68,6 +69,7 @@ fn build_report() -> Report {
         statuses,
         dropped_vm_ms: DropTimes([13, 14, 15, 16]),
         feature_level: Default::default(),
+        description: Default::default(),
     }
 }
 

@@ -11,7 +11,7 @@ use super::{Body, BodyKey, ChainedEffect, DirectoryDelta, SessionKey};
 use crate::content::PackedDelta;
 use crate::feature_level::AgentLevel;
 use crate::lineage::{EraField, Position};
-use crate::messages::{HandoffResult, SessionRequest, WitnessView};
+use crate::messages::{DescriptionField, HandoffResult, SessionRequest, WitnessView};
 use crate::{Epoch, HistoryId, Revision, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +94,8 @@ pub struct Report {
     pub dropped_vm_ms: DropTimes,
     /// It exceeds that of the session's request after a takeover by a later release.
     pub feature_level: AgentLevel,
+    /// Set after a takeover, because the session's request described the predecessor.
+    pub description: DescriptionField,
 }
 
 /// Why a running VM was not forwarded.

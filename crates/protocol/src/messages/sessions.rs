@@ -1,8 +1,10 @@
 //! How an agent asks for a session, and the terms that it gets.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use serde::{Deserialize, Serialize};
 
 use crate::feature_level::AgentLevel;
@@ -20,6 +22,33 @@ pub struct SessionRequest {
     pub failure_domain: String,
     pub handoff_address: String,
     pub feature_level: AgentLevel,
+    pub description: DescriptionField,
+}
+
+/// What an agent states of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostDescription {
+    pub zone: Option<String>,
+    /// The release of the agent's program.
+    pub version: String,
+}
+
+/// An agent of release 0.3 states none.
+pub type DescriptionField = Extension<Arc<HostDescription>, { tags::HOST_DESCRIPTION }>;
+
+impl HostDescription {
+    /// The most bytes of each field.
+    const FIELD_LIMIT_BYTES: usize = 255;
+
+    /// Describes an agent of this release.
+    pub fn from_zone(zone: Option<String>) -> DescriptionField {
+        Extension::new(Arc::new(Self { zone, version: env!("CARGO_PKG_VERSION").to_owned() }))
+    }
+
+    pub fn is_valid(&self) -> bool {
+        let is_valid = |text: &String| text.len() <= Self::FIELD_LIMIT_BYTES && !text.contains(char::is_control);
+        self.zone.iter().chain([&self.version]).all(is_valid)
+    }
 }
 
 /// What an agent needs to renew the lease of one session.

@@ -117,6 +117,13 @@ struct SessionRequest {
 
 impl From<SessionRequest> for messages::SessionRequest {
     fn from(SessionRequest { nonce, abandoned_secrets, failure_domain, handoff_address }: SessionRequest) -> Self {
-        Self { nonce, abandoned_secrets, failure_domain, handoff_address, feature_level: Default::default() }
+        Self {
+            nonce,
+            abandoned_secrets,
+            failure_domain,
+            handoff_address,
+            feature_level: Default::default(),
+            description: Default::default(),
+        }
     }
 }

@@ -90,6 +90,7 @@ impl From<Host> for crate::Host {
             is_removed: false,
             feature_level: Default::default(),
             session_end: Default::default(),
+            description: Default::default(),
         }
     }
 }

@@ -445,6 +445,7 @@ impl Leader {
             let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
             self.actions.extend(self.host_levels.plan_log_entry(state, now).map(StoreAction::Propose));
+            self.actions.extend(self.host_levels.plan_description_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));
         }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));

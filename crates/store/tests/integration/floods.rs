@@ -41,6 +41,7 @@ fn request_session(serial: u64) -> AgentToRelay {
         failure_domain: "rack-1".to_owned(),
         handoff_address: "host.invalid:7400".to_owned(),
         feature_level: Default::default(),
+        description: Default::default(),
     })
 }
 
@@ -65,6 +66,7 @@ fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usiz
         statuses: vec![status; status_count],
         dropped_vm_ms: epochwall_protocol::messages::DropTimes([sequence, 0, 0, 0]),
         feature_level: Default::default(),
+        description: Default::default(),
     };
     AgentToRelay::Report { update_count: 0, report: Some(report) }
 }
