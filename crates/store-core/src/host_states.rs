@@ -11,7 +11,7 @@ use epochwall_protocol::messages::{
 };
 use epochwall_state::{State, Tables};
 
-use super::views::{announce_dependency, build_vm_view, copy_fleet, list_references};
+use super::views::{announce_body, build_vm_view, copy_fleet, list_references};
 
 /// Each announcement takes a keyed digest, which costs about as much as a copy of this many bytes.
 const ANNOUNCEMENT_COST_BYTES: usize = 1 << 10;
@@ -63,7 +63,7 @@ impl HostStateBuilder {
             } else if let Some((policy, tenant)) = self.pending_policies.pop_first() {
                 self.add_policy(tables, policy, &tenant)
             } else if let Some(id) = self.pending_dependencies.pop_first() {
-                self.state.rules.dependencies.push(announce_dependency(tables, id));
+                self.state.rules.dependencies.push(announce_body(tables, id));
                 ANNOUNCEMENT_COST_BYTES
             } else {
                 return true;

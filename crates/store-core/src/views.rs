@@ -91,6 +91,16 @@ pub fn announce_dependency(tables: &Tables, id: DependencyId) -> Announcement {
     Announcement { body: build_body_key(tables, &id, version), source, revocations: Default::default() }
 }
 
+/// For a whole state, whose size must not depend on the current entry: it replaces the effects that were too large.
+pub fn announce_body(tables: &Tables, id: DependencyId) -> Announcement {
+    let version = match &id {
+        DependencyId::Policy(id) => tables.policies[id].get_version(),
+        id => tables.find_addresses(id).expect("a reference names an existing dependency").get_version(),
+    };
+    let body = build_body_key(tables, &id, version);
+    Announcement { body, source: ContentSource::Body, revocations: Default::default() }
+}
+
 /// Makes `announcement` name the body that the entry at `key` has prepared.
 pub fn announce_prepared_body(tables: &Tables, announcement: &mut Announcement, key: Revision) {
     let mut record = match &announcement.body.id {

@@ -108,6 +108,36 @@ fn hosts_beyond_the_size_limit_of_an_entry_get_their_whole_state() {
 }
 
 #[test]
+fn whole_state_omits_the_edits_that_exceeded_the_size_limit_of_its_entry() {
+    let mut fixture = LeaderFixture::with_log_limit(16 << 10);
+    let attach_policy = |fixture: &mut LeaderFixture, host: usize| {
+        let edit = VmEdit {
+            can_create: true,
+            tenant: Some(parse_id("acme")),
+            policies: Some(vec![parse_id("acme.web")]),
+            addresses: Some(vec![build_address(fixture.batch_lengths.len())]),
+            ..VmEdit::default()
+        };
+        (parse_id(&format!("vm-{host}")), edit, Some(parse_id(HOSTS[host])))
+    };
+    for priorities in [100..101, 100..1_000] {
+        let vms = (0..HOSTS.len()).map(|host| attach_policy(&mut fixture, host)).collect();
+        let policies = vec![(parse_id("acme.web"), build_rules(priorities))];
+        fixture.deliveries.clear();
+        fixture.commit(Command::EditBulk(BulkEdit { policies, vms, ..BulkEdit::default() }));
+        fixture.run_for(3);
+    }
+    let list_sizes = |is_state: bool| {
+        let effects = fixture.deliveries.iter().map(|delivery| &delivery.effect);
+        let effects = effects.filter(|effect| matches!(effect.kind, EffectKind::Host(_)) == is_state);
+        Vec::from_iter(effects.map(|effect| effect.estimate_size_bytes()))
+    };
+    let (effect_sizes, state_sizes) = (list_sizes(false), list_sizes(true));
+    assert!(effect_sizes[0] > 8 << 10 && state_sizes.len() >= 2, "{effect_sizes:?}, {state_sizes:?}");
+    assert!(state_sizes.iter().all(|&size_bytes| size_bytes < 4 << 10), "{state_sizes:?}");
+}
+
+#[test]
 fn large_states_travel_alone_within_a_window_and_are_not_repeated_while_they_may_be_in_transit() {
     let mut fixture = LeaderFixture::new();
     fixture.commit(load_large_vms(250));
