@@ -9,4 +9,7 @@
   With a turn in every 8th or 16th event, 10 of about 530 seeds exceeded the simulator's limit of 100 timer events at one instant. The one that was traced had over 12 VMs to build, and all ten pass with every 4th.
 - **Cost.** An event can build two turns of 8,192 dependencies in place of one.
 - **Later.** A VM still waited for the incoming VMs of its own tenant. With [shared policies](../../journal/shared-policies.md), a staged VM's new version no longer costs work for each set:
-  `incoming_vm_does_not_wait_for_the_incoming_vms_that_share_its_policy`. The rotation stays for VMs whose own policies have thousands of sets.
+  `incoming_vm_does_not_wait_for_the_incoming_vms_that_share_its_policy`.
+- **Later still.** That change had also rewritten the expected failure so that it edited no other VM's policy. With those edits the VM waited for 10 events, as before. Now a VM whose policies are built joins
+  the turn that built them (`incoming_vm_waits_one_turn_for_the_incoming_vms_of_its_own_tenant`). For one with a large policy of its own, the source announces a release that waits, and each tenant has a
+  second queue for those VMs (`incoming_vm_whose_release_waits_precedes_the_incoming_vms_of_its_own_tenant`). Building such a VM at once was rejected: a tenant could then make one event arbitrarily long.

@@ -213,6 +213,11 @@ impl<I: RuleIndex> Agent<I> {
         version.or(self.table_records.get(vm).filter(|record| record.has_relay()).map(|_| Revision::ZERO))
     }
 
+    /// The source of `vm` has a release for `epoch` that waits for [`Self::get_staged_version`].
+    pub fn handle_waiting_release(&mut self, vm: &Id, epoch: Epoch) {
+        self.vms.record_awaited_epoch(vm, epoch);
+    }
+
     pub fn handle_peer_version(&mut self, vm: &Id, epoch: Epoch, version: Option<Revision>) {
         if let Some(transfer) = self.vms.get_transfer_mut(vm).filter(|transfer| transfer.epoch == epoch) {
             transfer.peer_version = version;

@@ -21,6 +21,8 @@ use super::{IndexReplacement, RuleIndex};
 const EAGER_DEPENDENCY_LIMIT: usize = 64;
 /// The same holds for every VM while more than this many are outdated.
 const EAGER_VM_LIMIT: usize = 64;
+/// At most this many incoming VMs join a turn that has built all of their policies.
+const JOINING_VM_LIMIT: usize = 1_024;
 
 #[derive(Clone, Debug)]
 pub(super) struct HostedVm {
@@ -34,6 +36,8 @@ pub(super) struct HostedVm {
     pub open_epoch: Option<Epoch>,
     /// The VM is from the predecessor of a takeover, and its gate has yet to reopen in this process.
     pub is_inherited: bool,
+    /// A release for this epoch has waited on the source for this host's rule version.
+    awaited_epoch: Option<Epoch>,
 }
 
 /// What a VM needs after [`HostedVms::visit_pending_vms`].
@@ -94,9 +98,9 @@ pub(super) struct HostedVms<I> {
     open_count: usize,
     /// A VM's status may have changed since the last call of [`Self::take_has_new_status`].
     has_new_status: bool,
-    /// For the deferrable VMs that migrate to this host, with a queue for each tenant. A source refuses the release of a
-    /// VM whose version here is older than its own.
-    incoming_scheduler: TurnScheduler<Id>,
+    /// For the deferrable VMs that migrate to this host. A source refuses the release of a VM whose version here is older than
+    /// its own. So each tenant has a queue for the VMs whose release has waited, and one for its others.
+    incoming_scheduler: TurnScheduler<(Id, bool)>,
     /// For the other deferrable VMs, with a single queue, because the host's report waits for the last of them.
     resident_scheduler: TurnScheduler<()>,
     pub graph: DependencyGraph,
@@ -143,6 +147,10 @@ impl<I: RuleIndex> HostedVms<I> {
         self.vms.get_mut(id)?.grants.transfer.as_mut()
     }
 
+    pub fn record_awaited_epoch(&mut self, id: &Id, epoch: Epoch) {
+        self.vms.get_mut(id).into_iter().for_each(|vm| vm.awaited_epoch = Some(epoch));
+    }
+
     /// Returns each VM's view and grants, for a successor.
     pub fn list_grants(&self) -> Vec<(Id, VmView, GrantTracker)> {
         let copy_grants =
@@ -174,6 +182,7 @@ impl<I: RuleIndex> HostedVms<I> {
                     versions,
                     open_epoch,
                     is_inherited,
+                    awaited_epoch: None,
                 }))
             }
         }
@@ -301,6 +310,7 @@ impl<I: RuleIndex> HostedVms<I> {
     }
 
     /// Gives each outdated VM a rule version for the view, and the deferrable ones as far as one turn of each scheduler allows.
+    /// An incoming VM needs no turn of its own once its policies are built.
     pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
         if self.outdated_revisions.is_empty() {
             return;
@@ -312,8 +322,9 @@ impl<I: RuleIndex> HostedVms<I> {
                 selected_ids.push(id);
                 continue;
             }
+            let is_awaited = vm.awaited_epoch.is_some_and(|epoch| vm.view.find_own_grant(epoch).is_some());
             match vm.view.awaits_handoff() {
-                true => incoming_queues.entry(vm.view.tenant.clone()).or_default().push(id),
+                true => incoming_queues.entry((vm.view.tenant.clone(), is_awaited)).or_default().push(id),
                 false => resident_queues.entry(()).or_default().push(id),
             }
         }
@@ -332,7 +343,16 @@ impl<I: RuleIndex> HostedVms<I> {
         };
         selected_ids.extend(self.incoming_scheduler.select_vms(&incoming_queues, &mut compute_cost));
         selected_ids.extend(self.resident_scheduler.select_vms(&resident_queues, &mut compute_cost));
+        let mut incoming_ids = Vec::from_iter(incoming_queues.into_values().flatten().cloned());
         Vec::from_iter(selected_ids.into_iter().cloned()).iter().for_each(|id| self.add_version(id, cache));
+        incoming_ids.retain(|id| self.is_outdated(id) && self.needs_only_existing_policies(id));
+        incoming_ids.iter().take(JOINING_VM_LIMIT).for_each(|id| self.add_version(id, cache));
+    }
+
+    /// Returns whether the next version of the VM costs no work for each set: it needs no gate and no new object for a policy.
+    fn needs_only_existing_policies(&self, id: &Id) -> bool {
+        let (vm, is_current) = (&self.vms[id], |key| self.shared.policies.is_current(key));
+        vm.grants.permitted_epoch.is_none() && self.graph.list_referring_keys(id, &vm.view).iter().all(is_current)
     }
 
     /// Like [`Self::add_versions`], for the VMs that have few dependencies, or a view in `changes` that is more than an

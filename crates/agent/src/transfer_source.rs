@@ -67,6 +67,8 @@ pub(crate) enum SourceMessage {
     Notice(TableCaveats, TenantHash),
     /// As [`Self::CopyComplete`], from a stopping source whose table lacks no late entries.
     FinalCopyComplete,
+    /// A release waits for a newer [`TargetMessage::Version`].
+    ReleaseWaiting,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ impl SourceMessage {
             }
             Self::FinalCopyComplete => Self::CopyComplete,
             Self::CopyComplete | Self::Traffic(_) => self,
+            Self::ReleaseWaiting => unreachable!("only a link that carries extensions gets it"),
         }
     }
 }
@@ -174,6 +177,13 @@ impl AgentNode {
 }
 
 impl Transfer {
+    /// Asks the target to give the VM's rule version priority.
+    pub fn announce_waiting_release(&self) {
+        let state = self.channel.state.lock();
+        let link = state.link.as_ref().filter(|link| link.sender.carries_extensions());
+        link.into_iter().for_each(|link| link.sender.send(&SourceMessage::ReleaseWaiting));
+    }
+
     pub fn start(node: &Arc<AgentNode>, peer: Peer, destination: Destination, table: Arc<ConnectionTable>) -> Self {
         table.set_copy_holder(CopyHolder::Target, true);
         let (state, backlog_added, traffic) = Default::default();

@@ -147,6 +147,7 @@ impl AgentNode {
                     );
                     handoff_version = Some(handoff.version);
                 }
+                SourceMessage::ReleaseWaiting => self.update(|agent, _| agent.handle_waiting_release(vm, *epoch)),
                 SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),
                 SourceMessage::Notice(..) => unreachable!("a notice needs no admission"),
             }

@@ -79,6 +79,9 @@ pub(super) async fn release_vm(
     let is_behind = |error: Option<&ReleaseError>| matches!(error, Some(ReleaseError::TargetBehind { .. }));
     let release = loop {
         let release = node.update(|agent, now| agent.release_for_cutover(&vm, Epoch(epoch), now));
+        if is_behind(release.as_ref().err()) {
+            node.core.lock().transfers.get(&vm).into_iter().for_each(|transfer| transfer.announce_waiting_release());
+        }
         let catch_up = node
             .wait_until(|agent, _| (!is_behind(agent.check_release(&vm, Epoch(epoch)).as_ref().err())).then_some(()));
         if !is_behind(release.as_ref().err()) || tokio::time::timeout_at(deadline, catch_up).await.is_err() {

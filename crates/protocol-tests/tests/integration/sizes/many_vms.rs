@@ -299,10 +299,16 @@ fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
 }
 
 #[test]
-fn target_has_the_versions_of_its_staged_vms_after_a_takeover() {
-    let mut successor = load_staged_vms(80, false).resume_successor();
+fn target_defers_its_staged_vms_after_a_takeover() {
+    let mut fixture = load_staged_vms(80, false);
+    let mut successor = fixture.resume_successor();
     successor.finish_builds();
     assert_eq!(successor.agent.get_staged_version(&parse_id("vm-079"), Epoch(STAGED_EPOCH)), Some(Revision(11)));
+    // A staged VM has no gate, so only a policy of its own makes its next version costly.
+    fixture.agent = successor.agent;
+    edit_references(&mut fixture, 2, 80);
+    assert!(fixture.agent.get_next_deadline() <= fixture.now, "no VM is deferred");
+    finish_update(&mut fixture);
 }
 
 #[test]
@@ -366,10 +372,45 @@ fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_another_tenant() {
     for tenant in ["aaa", "globex"] {
         let event_count = count_events_until_staged_version(load_staged_vms(80, false), tenant, 80);
         assert!(event_count <= 2, "{tenant} waited for {event_count} events");
+        let event_count = count_events_until_own_version(tenant, None);
+        assert!(event_count <= 2, "{tenant} waited for {event_count} events with a policy of its own");
     }
 }
 
 #[test]
 fn incoming_vm_does_not_wait_for_the_incoming_vms_that_share_its_policy() {
     assert_eq!(count_events_until_staged_version(load_staged_vms(80, false), "acme", 0), 1);
+}
+
+#[test]
+fn incoming_vm_waits_one_turn_for_the_incoming_vms_of_its_own_tenant() {
+    let event_count = count_events_until_staged_version(load_staged_vms(80, false), "acme", 80);
+    assert!(event_count <= 2, "the VM waited for {event_count} events");
+}
+
+/// Returns the most events for which one of 80 staged VMs lacks an edit, while each edit changes every VM's own policy.
+/// That VM belongs to `tenant`, and the others to `acme`.
+fn count_events_until_own_version(tenant: &str, waiting_release_epoch: Option<u64>) -> usize {
+    let (mut fixture, id) = (load_staged_vms(80, false), parse_id("vm-040"));
+    let mut changes = describe_staged_views(&mut fixture, 80, false);
+    changes.vms[40].1.tenant = parse_id(tenant);
+    fixture.send_changes(changes);
+    finish_update(&mut fixture);
+    waiting_release_epoch.into_iter().for_each(|epoch| fixture.agent.handle_waiting_release(&id, Epoch(epoch)));
+    let mut versions = Vec::new();
+    for priority in 2..42 {
+        edit_references(&mut fixture, priority, 80);
+        assert_report_is_true(&fixture);
+        versions.push(fixture.agent.get_staged_version(&id, Epoch(STAGED_EPOCH)).unwrap());
+    }
+    assert!(fixture.get_report().get_enforced_revision() + 25 > fixture.revision, "another VM is starved");
+    versions.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn incoming_vm_whose_release_waits_precedes_the_incoming_vms_of_its_own_tenant() {
+    let [awaited, other_epoch, unawaited] =
+        [Some(STAGED_EPOCH), Some(STAGED_EPOCH - 2), None].map(|epoch| count_events_until_own_version("acme", epoch));
+    assert!(awaited <= 2, "the VM waited for {awaited} events");
+    assert!(unawaited >= 8 && other_epoch == unawaited, "{unawaited} and {other_epoch} events without a release");
 }
