@@ -29,3 +29,9 @@ So they stay, and the wall clock that a skip reads counts the omitted wait.
 
 The dry run compiles nothing, so three mutations had stopped compiling unnoticed. One made a fixture loop for ever. Two passed their named tests, which no longer
 reached the removed rule: a late handoff is now relayed before the check of the released epoch, and an isolated host is barred before it gets a floor. Each has a new test.
+
+## Dense seeds
+
+Three hosts with sets of five prefixes never fetch a set's delta, and no effect reaches the 64 hosts from which a relay paces it; the simulation has at most 64 nodes. Every eighth seed now has 5 to 24 hosts,
+sets of 512 prefixes or more, more batches, and relays that pace from two hosts. The first 750 seeds then have 72 set deltas, 72 deliveries with supplements, 1,026 paced ones and 71 beyond the smallest window,
+and the test requires 20 of each. A dense seed takes about as long as another. The first 3,750 seeds found nothing.

@@ -15,7 +15,7 @@ use super::pacing::{Pacer, UpdateClass, UpdateTicket};
 use super::transfers::PathState;
 
 /// An effect for this many of the relay's hosts is paced.
-const PACED_HOST_COUNT: usize = 64;
+pub const PACED_HOST_COUNT: usize = 64;
 /// A paced effect goes before one that arrived earlier by less than this for each further host of that one.
 const PRECEDENCE_PER_HOST: Duration = Duration::from_micros(50);
 /// While the pacing window has room, one update in this many is a paced one, so that narrower changes cannot starve them.
@@ -129,6 +129,8 @@ pub(super) struct Fanout {
     /// The numbers of secondary and of primary links.
     subscriber_counts: [usize; 2],
     update_count: u64,
+    /// Replaces [`PACED_HOST_COUNT`].
+    pub paced_host_count: Option<usize>,
     pacer: Pacer,
 }
 
@@ -205,10 +207,11 @@ impl Fanout {
 
     /// `target_count` hosts get an effect of the same entry.
     fn add_effect(&mut self, Delivery { effect, targets, .. }: Delivery, target_count: usize, now: Time) {
-        let is_wide = target_count >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
+        let has_many_hosts = target_count >= self.paced_host_count.unwrap_or(PACED_HOST_COUNT);
+        let is_wide = has_many_hosts || matches!(effect.kind, EffectKind::Host(_));
         let size_bytes = effect.estimate_size_bytes();
         // A whole state is for one host, and no change's other hosts wait for it.
-        let host_count = if target_count >= PACED_HOST_COUNT { target_count } else { self.slots.len() };
+        let host_count = if has_many_hosts { target_count } else { self.slots.len() };
         let due_at = now + PRECEDENCE_PER_HOST * host_count.saturating_as::<u32>();
         self.pacer.expire_updates(now);
         for (slot, distance) in targets {

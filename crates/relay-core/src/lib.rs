@@ -34,6 +34,8 @@ use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
 use self::directory::DirectorySpreader;
 use self::fanout::Fanout;
+pub use self::fanout::PACED_HOST_COUNT;
+pub use self::pacing::MIN_WINDOW;
 use self::replay::Replay;
 use self::stores::StoreLinks;
 use self::terms::TermNotices;
@@ -102,6 +104,12 @@ impl Relay {
             directory: DirectorySpreader::default(),
             actions: VecDeque::new(),
         }
+    }
+
+    /// Replaces [`PACED_HOST_COUNT`], for a simulation with fewer hosts than that.
+    pub fn with_paced_host_count(mut self, host_count: usize) -> Self {
+        self.fanout.paced_host_count = Some(host_count);
+        self
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<RelayAction> {

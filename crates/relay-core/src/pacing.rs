@@ -13,7 +13,7 @@ const UPDATE_INTERVAL: Duration = Duration::from_micros(10);
 /// An answer is late if it has queued for longer than both this and the idle round trip.
 const QUEUEING_TARGET: Duration = Duration::from_millis(1);
 /// With less, a few hosts that answer late stall a whole change.
-const MIN_WINDOW: usize = 16;
+pub const MIN_WINDOW: usize = 16;
 /// Queueing takes at most this many updates off the window. The jitter of a distant network, which looks like queueing,
 /// therefore leaves most of its larger window.
 const REDUCTION_LIMIT: usize = 192;

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use az::Az;
-use epochwall_agent_core::RuleIndex;
+use epochwall_agent_core::{MIN_DELTA_BASE_ITEMS, RuleIndex};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
     Action, AddressSet, Direction, Id, MAX_PATCHED_RULES, Reference, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity,
@@ -124,11 +124,32 @@ pub fn put_set(id: &str, prefixes: &[&str]) -> Command {
 /// The edit to or from this set is too large for an effect, so hosts fetch the whole set.
 pub fn put_large_set(id: &str) -> Command {
     static LARGE_SET: LazyLock<AddressSet> = LazyLock::new(|| {
-        let addresses = (0..8_200).map(|bits| IpNet::V4(Ipv4Addr::from_bits(bits).into())).collect();
+        let addresses = (0..8_200).map(create_host_prefix).collect();
         assert!(!AddressSet::default().compute_delta(&addresses).is_patchable());
         addresses
     });
     Command::PutAddressSet { id: parse_id(id), addresses: LARGE_SET.clone() }
+}
+
+/// The edit between the two variants is too large for an effect, and half as large as either, so hosts fetch a delta.
+pub fn put_large_set_variant(id: &str, is_second: bool) -> Command {
+    static VARIANTS: LazyLock<[AddressSet; 2]> = LazyLock::new(|| {
+        let variants = [0..8_400, 4_200..12_600].map(|range| AddressSet::from_iter(range.map(create_host_prefix)));
+        assert!(!variants[0].compute_delta(&variants[1]).is_patchable());
+        variants
+    });
+    Command::PutAddressSet { id: parse_id(id), addresses: VARIANTS[usize::from(is_second)].clone() }
+}
+
+fn create_host_prefix(bits: u32) -> IpNet {
+    IpNet::V4(Ipv4Addr::from_bits(bits).into())
+}
+
+/// Gives the set of a `PutAddressSet` command enough members that a host which misses an edit asks for a delta.
+pub fn add_delta_base(command: Command) -> Command {
+    let Command::PutAddressSet { id, addresses } = command else { panic!("{command:?} has no addresses") };
+    let base = (4_200..).take(MIN_DELTA_BASE_ITEMS).map(create_host_prefix);
+    Command::PutAddressSet { id, addresses: addresses.iter().chain(base).collect() }
 }
 
 /// Each request must write one VM's specification.

@@ -6,6 +6,7 @@ use az::Az;
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TransferAdmission};
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, SessionSecret};
 use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
@@ -96,6 +97,11 @@ impl Cluster {
     pub(super) fn stop_agent(&mut self, node: NodeId, exit: Exit) {
         if exit == Exit::Shutdown && !self.nodes[node].is_paused {
             self.drive_agent(node, Agent::shut_down);
+        }
+        let (synchronized_at, durable_position) = self.nodes[node].durable_position;
+        if exit == Exit::PowerLoss && self.now < synchronized_at {
+            self.count("forgotten positions");
+            self.nodes[node].position = durable_position;
         }
         let tables = self.oracle.record_exit(node);
         let machine = self.get_agent_node(node);
@@ -233,7 +239,10 @@ impl Cluster {
         handle(&mut self.get_process(node).agent, now);
         if let Some(position) = self.get_process(node).agent.get_position() {
             self.oracle.record_position(node, position);
-            self.nodes[node].position = Some(position);
+            let previous = self.nodes[node].position.replace(position);
+            if previous != Some(position) && self.now >= self.nodes[node].durable_position.0 {
+                self.nodes[node].durable_position = (self.now + self.config.position_sync_delay, previous);
+            }
             let revision = self.get_process(node).agent.get_acknowledged_timeline().find_revision(u64::MAX);
             self.oracle.record_acknowledged_revision(node, Revision(revision), self.now);
         }
@@ -285,6 +294,9 @@ impl Cluster {
                 let (body, delay) = (job.run(), self.config.build_duration + self.generate_latency());
                 assert!(body.rules.is_some(), "the delta of {:?} does not fit the host's base", body.key);
                 self.count("applied deltas");
+                if matches!(body.key.id, DependencyId::Set(_)) {
+                    self.count("applied set deltas");
+                }
                 self.schedule(node, delay, Input::DeltaApplied(Box::new(body)));
             }
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),

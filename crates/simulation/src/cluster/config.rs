@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwall_lease::FencerConfig;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel};
-use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY};
+use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY, PACED_HOST_COUNT};
 use epochwall_store_core::EFFECT_LOG_LIMIT_BYTES;
 
 #[derive(Clone, Debug)]
@@ -28,11 +28,15 @@ pub struct Config {
     pub max_lease: Duration,
     pub relay_capacity: u32,
     pub embedded_relay_capacity: u32,
+    /// An effect for this many of a relay's hosts is paced.
+    pub paced_host_count: usize,
     /// Agents have the store nodes as seeds, besides the dedicated relays.
     pub has_store_seeds: bool,
     pub effect_log_limit_bytes: usize,
     pub body_cache_limit_bytes: usize,
     pub build_duration: Duration,
+    /// How long a position is only in its host's memory: up to a second on a busy host.
+    pub position_sync_delay: Duration,
     /// The largest error of a clock's rate. The protocol assumes that two rates differ by less than 1%.
     pub clock_error_ppm: u64,
     /// The longest ordinary delay of a message or of a step inside a node.
@@ -64,10 +68,12 @@ impl Default for Config {
             max_lease: Duration::from_secs(5),
             relay_capacity: DEDICATED_CAPACITY,
             embedded_relay_capacity: EMBEDDED_CAPACITY,
+            paced_host_count: PACED_HOST_COUNT,
             has_store_seeds: true,
             effect_log_limit_bytes: EFFECT_LOG_LIMIT_BYTES,
             body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES,
             build_duration: Duration::from_millis(5),
+            position_sync_delay: Duration::ZERO,
             clock_error_ppm: 4_950,
             latency: Duration::from_millis(1),
             long_latency_probability: 0.0,

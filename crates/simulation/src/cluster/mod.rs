@@ -65,6 +65,8 @@ struct Node {
     witness_record: Option<WitnessView>,
     /// What an agent has written to its position file.
     position: Option<Position>,
+    /// Until this time, a power loss returns the file to this earlier position.
+    durable_position: (Time, Option<Position>),
 }
 
 pub struct Cluster {
@@ -114,6 +116,7 @@ impl Cluster {
             machine: 0,
             witness_record: None,
             position: None,
+            durable_position: (Time::ZERO, None),
         };
         let nodes: Vec<_> = names.map(create_node).collect();
         assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());

@@ -272,6 +272,7 @@ impl Cluster {
             }
             Message::ToRelay(message) => {
                 self.record_store_message(node, id);
+                self.count_deliveries(&message);
                 self.drive_relay(node, |relay, now| relay.handle_store_message(id, message, now));
             }
             Message::FromWitness(message) => {

@@ -1,8 +1,8 @@
 //! The runtime of a relay, dedicated or inside a store node.
 
 use epochwall_protocol::Time;
-use epochwall_protocol::messages::RelayToStore;
-use epochwall_relay_core::{Relay, RelayAction, RelayConfig};
+use epochwall_protocol::messages::{RelayToStore, StoreToRelay};
+use epochwall_relay_core::{MIN_WINDOW, Relay, RelayAction, RelayConfig};
 use rand::Rng;
 
 use super::events::Machine;
@@ -14,7 +14,7 @@ impl Cluster {
         let Config { relay_capacity, embedded_relay_capacity, body_cache_limit_bytes, .. } = self.config;
         let capacity = if self.list_stores().contains(&node) { embedded_relay_capacity } else { relay_capacity };
         let config = RelayConfig { location: self.get_location(node), capacity, body_cache_limit_bytes };
-        self.nodes[node].relay = Some(Relay::new(config));
+        self.nodes[node].relay = Some(Relay::new(config).with_paced_host_count(self.config.paced_host_count));
         self.start_store_links(node, Service::Store);
     }
 
@@ -34,6 +34,21 @@ impl Cluster {
         }
         if let Some(deadline) = self.get_relay(node).get_next_deadline() {
             self.set_timer(node, Machine::Relay, deadline);
+        }
+    }
+
+    pub(super) fn count_deliveries(&mut self, message: &StoreToRelay) {
+        let StoreToRelay::Deliver(deliveries) = message else { return };
+        for delivery in deliveries {
+            if delivery.supplements.as_ref().is_some_and(|supplements| !supplements.targets.is_empty()) {
+                self.count("supplements");
+            }
+            if delivery.count_hosts() >= self.config.paced_host_count {
+                self.count("paced deliveries");
+            }
+            if delivery.count_hosts() > MIN_WINDOW.max(self.config.paced_host_count) {
+                self.count("deliveries beyond the smallest window");
+            }
         }
     }
 

@@ -12,8 +12,8 @@ use super::operations::{POLICIES, VMS};
 use super::{Run, choose};
 use crate::cluster::Author;
 use crate::workload::{
-    Edit, add_reference, edit_spec, load_bulk, parse_id, parse_prefixes, put_large_set, put_policy, put_set, put_vm,
-    write_batch,
+    Edit, add_delta_base, add_reference, edit_spec, load_bulk, parse_id, parse_prefixes, put_large_set,
+    put_large_set_variant, put_policy, put_set, put_vm, write_batch,
 };
 
 const SETS: [&str; 2] = ["set-0", "set-1"];
@@ -41,10 +41,12 @@ impl Run {
     pub(super) fn vary_command(&mut self, command: Command) -> Command {
         let random = &mut self.cluster.random;
         match command {
+            Command::PutAddressSet { .. } if self.is_dense => add_delta_base(command),
             _ if !random.random_bool(self.reference_probability) => command,
             Command::PutPolicy { .. } | Command::PatchPolicy { .. } => {
                 let action = if random.random_bool(0.1) { Action::Pass } else { Action::Allow };
-                let destination = random.random_bool(0.3).then(|| choose_reference(random));
+                let destination =
+                    random.random_bool(if self.is_dense { 0.9 } else { 0.3 }).then(|| choose_reference(random));
                 add_reference(command, action, choose_reference(random), destination)
             }
             Command::PutVm { .. } => edit_spec(command, |spec| {
@@ -125,6 +127,7 @@ impl Run {
         let (set, prefixes) = (choose(random, &[SETS[0], SETS[0], SETS[1]]), choose_some(random, &PREFIXES));
         let command = match random.random_range(0..100) {
             0 => put_large_set(set),
+            43..55 if self.is_dense && random.random() => put_large_set_variant(set, random.random()),
             1..12 => put_set(set, &prefixes),
             12..30 => {
                 let members = self.cluster.oracle.ledger.sets.get(set).into_iter().flat_map(|(_, members)| &**members);
@@ -133,7 +136,8 @@ impl Run {
                 Command::PatchAddressSet { id: parse_id(set), patch }
             }
             30..38 => {
-                self.cluster.start_upload(put_set(set, &prefixes), author);
+                let command = put_set(set, &prefixes);
+                self.cluster.start_upload(if self.is_dense { add_delta_base(command) } else { command }, author);
                 return None;
             }
             38..43 => Command::DeleteAddressSet { id: parse_id(set) },

@@ -24,6 +24,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The release of slots, and the attestations of a restore and of a recovery.
 const OPERATOR_STEP_LIMIT: usize = 3;
 
+/// One seed in this many is [dense](Run::is_dense).
+const DENSE_SEED_PERIOD: u64 = 8;
+
 const RACED_EVENTS: [&str; 9] = [
     "floor proposals",
     "floor proposals",
@@ -67,6 +70,9 @@ struct Run {
     quiet_until: Time,
     /// The share of policies that name sets or groups, and of VMs that have addresses. Some runs have neither.
     reference_probability: f64,
+    /// Every host has a VM, sets are large enough for deltas, batches that change several groups are frequent, and relays pace
+    /// an effect for two hosts or more.
+    is_dense: bool,
     operation_count: u64,
     requests: Vec<Request>,
     /// Of the current log.
@@ -79,7 +85,11 @@ struct Run {
 pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
     let mut random = SmallRng::seed_from_u64(!seed);
     let profile = if random.random_bool(0.2) { Profile::Tolerable } else { Profile::Unrestricted };
-    let config = Config { is_traced, ..generate_config(&mut random, profile) };
+    let is_dense = seed % DENSE_SEED_PERIOD == DENSE_SEED_PERIOD - 1;
+    let mut config = Config { is_traced, ..generate_config(&mut random, profile) };
+    if is_dense {
+        config = generate_dense_config(&mut random, config);
+    }
     if is_traced {
         println!("{profile:?} {config:?}");
     }
@@ -91,7 +101,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
             .map(|&kind| (kind, choose(&mut random, &[0, 0, 1, 1, 4])))
             .collect(),
         quiet_until: Time::ZERO,
-        reference_probability: choose(&mut random, &[0.0, 0.5, 0.9]),
+        reference_probability: if is_dense { 0.9 } else { choose(&mut random, &[0.0, 0.5, 0.9]) },
+        is_dense,
         operation_count: 0,
         requests: Vec::new(),
         backup: None,
@@ -131,6 +142,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         effect_log_limit_bytes: choose(random, &[0, 2_000, defaults.effect_log_limit_bytes]),
         body_cache_limit_bytes: choose(random, &[0, 1000, defaults.body_cache_limit_bytes]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
+        position_sync_delay: Duration::from_secs(1),
         latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),
         ..defaults
     };
@@ -149,6 +161,21 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
             step_down_probability: choose(random, &[1.0, 0.2, 0.01]),
             ..config
         },
+    }
+}
+
+/// With 24 hosts on one relay, an effect exceeds the smallest pacing window.
+fn generate_dense_config(random: &mut SmallRng, config: Config) -> Config {
+    let defaults = Config::default();
+    let host_count = choose(random, &[5, 5, 5, 8, 8, 24]);
+    Config {
+        host_count,
+        relay_count: if host_count == 24 { 1 } else { config.relay_count },
+        shard_count: if host_count == 24 { 1 } else { config.shard_count },
+        relay_capacity: defaults.relay_capacity,
+        embedded_relay_capacity: defaults.embedded_relay_capacity,
+        paced_host_count: 2,
+        ..config
     }
 }
 

@@ -24,8 +24,10 @@ impl Run {
             let host = self.cluster.get_identity(host).clone();
             commands.push(Command::PlaceVm { id: parse_id(vm), host, expected_epoch: Epoch::ZERO });
         }
-        for host in self.cluster.list_hosts().skip(VMS.len()).map(|node| self.cluster.get_identity(node)) {
-            commands.push(load_bulk([put_vm(&format!("vm-on-{host}"), &POLICIES[..1])], Some(host)));
+        for node in self.cluster.list_hosts().skip(VMS.len()) {
+            let policy_count = if self.is_dense { 1 + node % POLICIES.len() } else { 1 };
+            let host = self.cluster.get_identity(node);
+            commands.push(load_bulk([put_vm(&format!("vm-on-{host}"), &POLICIES[..policy_count])], Some(host)));
         }
         commands
     }
@@ -74,7 +76,7 @@ impl Run {
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
         let is_dependency_operation = random.random_bool(self.reference_probability / 3.0);
-        let is_batch = random.random_bool(self.reference_probability / 6.0);
+        let is_batch = random.random_bool(self.reference_probability / if self.is_dense { 4.0 } else { 6.0 });
         let command = match random.random_range(0..25) {
             _ if is_batch => {
                 let command = self.choose_batch();
