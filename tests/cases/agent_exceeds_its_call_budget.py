@@ -3,7 +3,11 @@
 
 Trigger: an agent with one VM is idle, and then gets 200 edits of that VM's policy. `strace` counts its system calls.
 Expected: idle, it has two threads, and wakes only for its lease and its pings. An update is three calls on one thread.
+    A one-rule edit is under 200 bytes for the host, and its report under 100, with TLS.
 Got: five or more threads, 20 `statx` calls a second, and 12 calls for an update.
+
+With --default-directory the agent has no --runtime-directory. In a container it then hands each position to a thread,
+which takes three more calls; --same-pid-namespace keeps the case from creating one.
 
 Every limit is a count. Periodic work gets an allowance for each second that the run has taken, so no limit depends on speed.
 """
@@ -14,6 +18,7 @@ import os
 import re
 import statistics
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -23,6 +28,10 @@ from store_driver import run_case
 
 HOST, EDIT_COUNT = "host-0", 200
 IDLE_THREAD_COUNT, BUSY_THREAD_COUNT, CALLS_PER_UPDATE = 2, 3, 3
+# The wake-up of the position's thread, its write and its wait.
+CONTAINER_CALLS_PER_UPDATE, INITIAL_PID_NAMESPACE_INODE = 3, 0xEFFFFFFC
+UPDATE_BYTES, REPORT_BYTES = 200, 100
+HAS_DEFAULT_DIRECTORY = "--default-directory" in sys.argv
 # A start leaves work for some seconds: the second link, and the report of the certificate.
 IDLE_SECONDS, IDLE_ATTEMPT_COUNT = 4, 8
 IDLE_CALLS = {"epoll_wait", "epoll_pwait", "timerfd_settime", "sendto", "recvfrom"}
@@ -71,6 +80,14 @@ def list_idle_excesses(pid, path):
     return [message for is_exceeded, message in checks if is_exceeded]
 
 
+def find_median_bytes(calls, name):
+    """Of the calls on links, which have no address."""
+    results = (
+        re.search(r"\) += (\d+)$", text) for _, other, text in calls if other == name and "sa_family" not in text
+    )
+    return statistics.median(int(result[1]) for result in results if result)
+
+
 def list_update_excesses(cluster, pid, path):
     start, thread_counts = read_clock(), []
     with trace_calls(pid, path) as calls:
@@ -86,8 +103,14 @@ def list_update_excesses(cluster, pid, path):
     require(update_count >= EDIT_COUNT, f"the trace has {update_count} updates")
     thread_count = statistics.median(thread_counts)
     print(f"{update_count} updates in {seconds:.1f} s: {dict(collections.Counter(name for _, name, _ in calls))}")
-    limit = CALLS_PER_UPDATE * update_count + PERIODIC_CALLS_PER_SECOND * (seconds + 1)
+    is_container = HAS_DEFAULT_DIRECTORY and os.stat("/proc/self/ns/pid").st_ino != INITIAL_PID_NAMESPACE_INODE
+    calls_per_update = CALLS_PER_UPDATE + is_container * CONTAINER_CALLS_PER_UPDATE
+    limit = calls_per_update * update_count + PERIODIC_CALLS_PER_SECOND * (seconds + 1)
+    update_bytes, report_bytes = (find_median_bytes(calls, name) for name in ("recvfrom", "sendto"))
+    print(f"at most {calls_per_update} calls for an update of {update_bytes} bytes, with a report of {report_bytes}")
     checks = [
+        (update_bytes > UPDATE_BYTES, f"{update_bytes} bytes for an edit"),
+        (report_bytes > REPORT_BYTES, f"{report_bytes} bytes for a report"),
         (thread_count > BUSY_THREAD_COUNT, f"{thread_count} threads during updates"),
         (len(calls) > limit, f"{len(calls)} calls for {update_count} updates in {seconds:.1f} s"),
     ]
@@ -95,7 +118,7 @@ def list_update_excesses(cluster, pid, path):
 
 
 def check_case(_):
-    role_flags = {"host": ["--runtime-directory", "/dev/shm/agent"]}
+    role_flags = {} if HAS_DEFAULT_DIRECTORY else {"host": ["--runtime-directory", "/dev/shm/agent"]}
     with Cluster(store_count=1, host_count=1, has_witnesses=False, lease_ms=5000, role_flags=role_flags) as cluster:
         cluster.create_vm("vm", HOST, [ALLOW_RULE])
         pid, path = cluster.processes[HOST].pid, cluster.directory / "calls"

@@ -35,11 +35,13 @@ read_clock = time.monotonic
 
 
 def enter_namespaces():
-    """Re-executes the script in private namespaces, so that no packet or process escapes it."""
+    """Re-executes the script in private namespaces, so that no packet or process escapes it. With --same-pid-namespace,
+    only `Cluster.__exit__` ends the nodes."""
     if "EPOCHWALL_BINARY" not in os.environ:
         sys.exit("set EPOCHWALL_BINARY to the path of the epochwall binary")
     if os.environ.get("HISTORY_CHECK_ISOLATED") != "1":
-        flags = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        flags = ["--net", "--mount"]
+        flags += [] if "--same-pid-namespace" in sys.argv else ["--pid", "--fork", "--kill-child", "--mount-proc"]
         flags += ["--map-root-user"] if os.geteuid() else []
         os.execvpe(
             "unshare",

@@ -210,14 +210,23 @@ impl AgentNode {
         }
         let (current_directory, earlier_directories) = table_files.get_runtime_directories();
         let is_preserved = config.runtime_directory.is_some() || position_file::is_default_directory_preserved();
-        let record_directory = current_directory.filter(|_| is_preserved);
+        let has_rebooted = resources.lock.is_from_earlier_boot();
+        let record_directory = current_directory.filter(|directory| {
+            is_preserved
+                && !position_file::detect_record_loss(
+                    &config.data_directory,
+                    directory,
+                    earlier_directories,
+                    has_rebooted,
+                )
+        });
         let position_file =
             position_file::PositionFile::open(&config.data_directory, record_directory, earlier_directories);
         let session_history = position_file.get_position().map(|position| position.history);
         if let Some(position) = position_file.get_position() {
             agent.inherit_position(position);
         }
-        if resources.lock.is_from_earlier_boot() {
+        if has_rebooted {
             agent.record_reboot();
         }
         let release_file = release_file::ReleaseFile::open(&config.data_directory);

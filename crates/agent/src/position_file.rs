@@ -4,7 +4,9 @@
 //! system call and outlives a crash. A thread copies it to the disk: at once after an idle second, and otherwise once per
 //! second. No report waits for that, because a stalled disk must not delay changes or leases.
 //!
-//! The file is overwritten in place, within one sector, with four little-endian integers and a digest of them.
+//! The file is overwritten in place, within one sector, with four little-endian integers and a digest of them. One more byte
+//! follows while a record may be ahead of it. So the next process notices a runtime directory that has lost its record, and
+//! from then on writes each position to the file.
 
 use std::fs::File;
 use std::io;
@@ -20,6 +22,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use crate::position_record::{PositionFields, PositionRecord, decode_position, encode_position, read_record};
 
 const FILE_NAME: &str = "position";
+/// Names a runtime directory that has lost a record without a reboot.
+const LOSS_FILE_NAME: &str = "lossy-runtime-directory";
 const FIELD_BYTES: usize = size_of::<PositionFields>();
 /// The least time between two synchronizations, and between two attempts after an error.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +36,32 @@ const INITIAL_PID_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
 /// there would prove less than a write to the disk for each position.
 pub fn is_default_directory_preserved() -> bool {
     std::fs::metadata("/proc/self/ns/pid").is_ok_and(|metadata| metadata.ino() == INITIAL_PID_NAMESPACE_INODE)
+}
+
+/// Returns whether `runtime_directory` has ever lost the record of a process in `data_directory`. After a reboot, a missing
+/// record shows nothing. `earlier_directories` are as for [`PositionFile::open`].
+pub fn detect_record_loss(
+    data_directory: &Path,
+    runtime_directory: &Path,
+    earlier_directories: &[PathBuf],
+    has_rebooted: bool,
+) -> bool {
+    let (loss_path, name) = (data_directory.join(LOSS_FILE_NAME), runtime_directory.as_os_str().as_encoded_bytes());
+    let expects_record = std::fs::metadata(data_directory.join(FILE_NAME)).is_ok_and(|file| file.len() > count_bytes());
+    let mut directories = earlier_directories.iter().map(PathBuf::as_path).chain([runtime_directory]);
+    let is_lost = expects_record && !has_rebooted && directories.all(|directory| read_record(directory).is_none());
+    if is_lost && let Err(error) = std::fs::write(&loss_path, name) {
+        tracing::warn!(%error, path = %loss_path.display(), "cannot record the loss of --runtime-directory");
+    }
+    let is_lossy = is_lost || std::fs::read(&loss_path).is_ok_and(|recorded_name| recorded_name == name);
+    if is_lossy {
+        tracing::warn!(
+            "--runtime-directory has lost its files without a reboot, so each change is written to --data-directory; \
+             delete {} once the directory outlives the process",
+            loss_path.display()
+        );
+    }
+    is_lossy
 }
 
 pub struct PositionFile(Arc<Shared>);
@@ -48,6 +78,8 @@ struct State {
     position: Option<Position>,
     /// What the file has, be it durable or not.
     written_position: Option<Position>,
+    /// Whether the file says that a record may be ahead of it.
+    expects_record: bool,
     record: RecordState,
     has_writer: bool,
     has_durable_name: bool,
@@ -69,9 +101,15 @@ fn is_continuation(older: Position, newer: Position) -> bool {
 impl State {
     /// Whether the next process would not find `position` after a crash.
     fn needs_prompt_write(&self) -> bool {
-        let is_recorded = matches!(self.record, RecordState::Mapped(_))
+        let is_recorded = self.has_record()
             && self.written_position.zip(self.position).is_some_and(|(older, newer)| is_continuation(older, newer));
+        let is_mark_outdated = self.position.is_some() && self.expects_record != self.has_record();
         self.position != self.written_position && !is_recorded
+            || is_mark_outdated && !matches!(self.record, RecordState::Unmapped(_))
+    }
+
+    fn has_record(&self) -> bool {
+        matches!(self.record, RecordState::Mapped(_))
     }
 }
 
@@ -85,6 +123,7 @@ impl PositionFile {
         let state = State {
             position: written_position.map(|position| records.fold(position, select_newer)),
             written_position,
+            expects_record: std::fs::metadata(&path).is_ok_and(|metadata| metadata.len() > count_bytes()),
             record: runtime_directory.map_or(RecordState::Unavailable, |path| RecordState::Unmapped(path.to_owned())),
             has_writer: false,
             has_durable_name: false,
@@ -118,7 +157,7 @@ impl PositionFile {
         let mut state = self.0.state.lock();
         if state.has_writer && state.needs_prompt_write() {
             self.0.state_changed.notify_all();
-        } else if !state.has_writer && state.position != state.written_position {
+        } else if !state.has_writer && (state.position != state.written_position || state.needs_prompt_write()) {
             let shared = self.0.clone();
             let thread = std::thread::Builder::new().name("position-writer".into());
             state.has_writer = thread.spawn(move || shared.write_positions()).is_ok();
@@ -148,11 +187,16 @@ impl Shared {
         while let Some(position) = state.position {
             let now = Instant::now();
             let (is_sync_due, has_durable_name) = (now >= sync_at, state.has_durable_name);
-            if is_sync_due && durable_position == Some(position) && state.written_position == Some(position) {
+            if is_sync_due && durable_position == Some(position) && !state.needs_prompt_write() {
                 break;
             }
-            let mut result = MutexGuard::unlocked(&mut state, || write_position(&self.path, &mut file, position));
+            let new_mark = Some(state.has_record()).filter(|&has_record| has_record != state.expects_record);
+            let mut result = MutexGuard::unlocked(&mut state, || {
+                write_position(&self.path, &mut file, position)?;
+                file.as_ref().zip(new_mark).map_or(Ok(()), |(file, mark)| file.set_len(count_bytes() + u64::from(mark)))
+            });
             if result.is_ok() {
+                state.expects_record = new_mark.unwrap_or(state.expects_record);
                 (state.written_position, durable_position) = (Some(position), None);
                 self.state_changed.notify_all();
             }
@@ -174,6 +218,11 @@ impl Shared {
         }
         state.has_writer = false;
     }
+}
+
+/// Returns the length of a file that expects no record.
+fn count_bytes() -> u64 {
+    (FIELD_BYTES + compute_digest(&[]).len()) as u64
 }
 
 /// Opens `file` unless it is open.

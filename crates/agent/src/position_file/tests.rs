@@ -115,3 +115,35 @@ fn stop_removes_the_record_only_once_the_file_has_its_position() {
         assert!(is_writable || !is_written);
     }
 }
+
+/// Returns whether the next process distrusts the runtime directory, after `end_process` and the loss of that directory.
+fn lose_record(directories: &[TempDir; 2], end_process: fn(&PositionFile), has_rebooted: bool) -> bool {
+    let file = open_file(directories);
+    file.set_position(LATER_POSITION);
+    end_process(&file);
+    wait_for_writer_exit(&file);
+    PositionRecord::remove_from(directories[1].path());
+    detect_record_loss(directories[0].path(), directories[1].path(), &[], has_rebooted)
+}
+
+#[test]
+fn runtime_directory_that_loses_a_record_is_not_trusted_again() {
+    let directories = create_directories();
+    assert!(lose_record(&directories, PositionFile::start_writing, false));
+    assert!(lose_record(&directories, PositionFile::close, true));
+    assert!(!detect_record_loss(directories[0].path(), Path::new("/another-directory"), &[], false));
+}
+
+#[test]
+fn stop_reboot_and_crash_with_a_record_leave_the_runtime_directory_trusted() {
+    assert!(!lose_record(&create_directories(), PositionFile::start_writing, true));
+    assert!(!lose_record(&create_directories(), PositionFile::close, false));
+    let directories = create_directories();
+    let file = open_file(&directories);
+    file.set_position(LATER_POSITION);
+    file.start_writing();
+    wait_for_writer_exit(&file);
+    assert!(!detect_record_loss(directories[0].path(), directories[1].path(), &[], false));
+    file.close();
+    assert!(!detect_record_loss(directories[0].path(), directories[1].path(), &[], false));
+}
