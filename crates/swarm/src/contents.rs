@@ -14,7 +14,7 @@ use az::Az;
 use epochwall_agent_core::MIN_DELTA_BASE_ITEMS;
 use epochwall_encoding::{Encoded, Extension};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Action, AddressSet, Direction, Rule, RuleSet};
+use epochwall_policy::{Action, AddressSet, Direction, Id, Rule, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::{Content, Delta, DependencyId, Edit};
 use epochwall_protocol::messages::{
@@ -32,8 +32,8 @@ struct SharedContent {
     /// The newest version that a body or an edit has led to.
     version: Revision,
     content: Content,
-    /// The body that arrived last, which the relays' caches share.
-    message: Encoded,
+    /// The distinct bodies that arrived last, which the relays' caches share.
+    messages: [Option<Encoded>; 3],
 }
 
 pub(crate) struct SharedContents {
@@ -65,17 +65,27 @@ impl SharedContents {
         eprintln!("error: version {version} of {id} contradicts the earlier bodies and edits");
     }
 
+    pub fn record_false_confirmation(&self, host: &Id, revision: Revision) {
+        self.mismatch_count.fetch_add(1, Ordering::Relaxed);
+        eprintln!("error: {host} has confirmed revision {revision}, which its state machine does not enforce");
+    }
+
     /// Takes an encoded body or delta that has content. Returns equal bytes, which share their memory with any earlier copy.
     pub fn add_body(&self, id: &DependencyId, message: Encoded) -> Encoded {
-        let mut partition = self.lock_partition(id);
-        if let Some(shared) = partition.get(id).filter(|shared| shared.message == message) {
-            return shared.message.clone();
+        // Relays may be fetching several versions, and no thread waits while another one compares or decodes a large body.
+        let known = self.lock_partition(id).get(id).map(|it| (it.messages.clone(), it.version, it.content.clone()));
+        let (known_messages, known_version, known_content) = match known {
+            Some((messages, version, content)) => (messages, version, Some(content)),
+            None => Default::default(),
+        };
+        if let Some(known) = known_messages.into_iter().flatten().find(|known| *known == message) {
+            return known;
         }
         let body = match decode(&message) {
             Ok(RelayToAgent::Body(body)) => body.rules,
             Ok(RelayToAgent::Delta(Body { key, rules: Some((base, delta)), .. })) => {
-                let Some(shared) = partition.get(id).filter(|shared| shared.version == base) else { return message };
-                shared.content.apply_packed_delta(&delta).map(|content| (key.revision, content))
+                let Some(content) = known_content.as_ref().filter(|_| known_version == base) else { return message };
+                content.apply_packed_delta(&delta).map(|content| (key.revision, content))
             }
             _ => None,
         };
@@ -83,11 +93,17 @@ impl SharedContents {
             self.record_mismatch(id, Revision::ZERO);
             return message;
         };
-        match partition.get_mut(id).filter(|shared| shared.version >= version) {
-            Some(shared) if shared.version == version && shared.content != content => self.record_mismatch(id, version),
-            Some(shared) => shared.message = message.clone(),
-            None => drop(partition.insert(id.clone(), SharedContent { version, content, message: message.clone() })),
+        if known_version == version && known_content.is_some_and(|known| known != content) {
+            self.record_mismatch(id, version);
         }
+        let mut partition = self.lock_partition(id);
+        let create_shared = || SharedContent { version, content: content.clone(), messages: Default::default() };
+        let shared = partition.entry(id.clone()).or_insert_with(create_shared);
+        if shared.version < version {
+            (shared.version, shared.content) = (version, content);
+        }
+        shared.messages.rotate_right(1);
+        shared.messages[0] = Some(message.clone());
         message
     }
 
@@ -127,7 +143,7 @@ impl SharedContents {
     }
 }
 
-pub(crate) fn get_rule_changes(effect: &mut Effect) -> Option<&mut RuleChanges> {
+fn get_rule_changes(effect: &mut Effect) -> Option<&mut RuleChanges> {
     match &mut effect.kind {
         EffectKind::Rules(changes) => Some(changes),
         EffectKind::Host(state) => Some(&mut state.rules),

@@ -7,12 +7,13 @@ use std::time::Duration;
 use epochwall_agent_core::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::{Id, RuleDelta};
-use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
+use epochwall_protocol::messages::{AgentToRelay, RelayToAgent, Report};
 use epochwall_protocol::{LinkId, Revision, Time};
+use smallvec::SmallVec;
 
+use crate::deferred_edits::DeferredEdits;
 use crate::handoffs::Transfers;
 use crate::relays::to_relay_link;
-use crate::set_edits::DeferredSetEdits;
 use crate::timelines::read_unix_time_ms;
 use crate::worker::{Event, Worker};
 
@@ -34,12 +35,19 @@ impl RuleIndex for EmptyIndex {
     }
 }
 
+struct Uplink {
+    link: LinkId,
+    relay_index: usize,
+    /// It differs from the state machine's count, because that gets deferred updates as one.
+    update_count: u64,
+}
+
 pub(crate) struct SimulatedHost {
-    pub agent: Agent<EmptyIndex>,
-    /// Each open link, with the index of its relay.
-    uplinks: Vec<(LinkId, usize)>,
+    /// Boxed, so that the rest of a thread's hosts is dense.
+    pub agent: Box<Agent<EmptyIndex>>,
+    uplinks: SmallVec<[Uplink; 2]>,
     pub transfers: Transfers,
-    set_edits: DeferredSetEdits,
+    deferred_edits: DeferredEdits,
     pub open_gates: BTreeSet<Id>,
     pub first_lease_unix_time_ms: Option<u64>,
     pub last_opening_unix_time_ms: Option<u64>,
@@ -49,8 +57,8 @@ pub(crate) struct SimulatedHost {
 }
 
 impl SimulatedHost {
-    fn find_relay(&self, link: LinkId) -> Option<usize> {
-        self.uplinks.iter().find(|(other, _)| *other == link).map(|&(_, relay_index)| relay_index)
+    fn find_uplink(&mut self, link: LinkId) -> Option<&mut Uplink> {
+        self.uplinks.iter_mut().find(|uplink| uplink.link == link)
     }
 }
 
@@ -75,10 +83,10 @@ impl Worker {
                 random_seed: rand::random(),
             };
             self.hosts.push(SimulatedHost {
-                agent: Agent::new(config, Vec::new(), now),
-                uplinks: Vec::new(),
+                agent: Box::new(Agent::new(config, Vec::new(), now)),
+                uplinks: SmallVec::new(),
                 transfers: Transfers::default(),
-                set_edits: DeferredSetEdits::default(),
+                deferred_edits: DeferredEdits::default(),
                 open_gates: BTreeSet::new(),
                 first_lease_unix_time_ms: None,
                 last_opening_unix_time_ms: None,
@@ -100,11 +108,54 @@ impl Worker {
                 break;
             }
         }
-        let deadline = self.hosts[index].agent.get_next_deadline().max(now + MIN_TIMER_DELAY);
+        let SimulatedHost { agent, deferred_edits, .. } = &mut self.hosts[index];
+        let is_below_floor = agent.get_required_revision().is_some();
+        deferred_edits.check_report(|report| !is_below_floor && agent.get_session_key() == Some(report.session));
+        if is_below_floor && deferred_edits.get_confirmed_revision().is_some() {
+            return self.apply_deferred_edits(index, now);
+        }
+        let deadline = agent.get_next_deadline().max(now + MIN_TIMER_DELAY);
         if self.timer_deadlines[index].is_none_or(|armed| deadline < armed) {
             self.timer_deadlines[index] = Some(deadline);
             self.timers.push(Reverse((deadline, index)));
         }
+    }
+
+    pub(crate) fn handle_host_timeout(&mut self, index: usize, now: Time) {
+        if self.hosts[index].deferred_edits.is_due(now) {
+            self.apply_deferred_edits(index, now);
+        }
+        self.update_host(index, now, |agent| agent.handle_timeout(now));
+    }
+
+    /// Gives the state machine the edits that the host has confirmed, and checks that it would have confirmed them too.
+    fn apply_deferred_edits(&mut self, index: usize, now: Time) {
+        let host = &mut self.hosts[index];
+        let Some((link, chained)) = host.deferred_edits.take_merged_effect() else { return };
+        let (session, revision) = (host.agent.get_session_key(), chained.effect.revision);
+        self.statistics.counters.merged_updates += 1;
+        host.agent.handle_relay_message(link, RelayToAgent::Update(vec![chained]), now);
+        if session.is_some() && host.agent.get_session_key() == session && host.agent.get_applied_revision() < revision
+        {
+            self.swarm.contents.record_false_confirmation(&self.get_plan().hosts[index].id, revision);
+        }
+        while let Some(action) = self.hosts[index].agent.poll_action() {
+            match &action {
+                AgentAction::Send(_, AgentToRelay::Report { report: Some(report), .. })
+                    if self.hosts[index].deferred_edits.is_repeat(report) => {}
+                _ => self.perform_action(index, action, now),
+            }
+        }
+        self.update_host(index, now, |_| ());
+    }
+
+    fn send_report(&mut self, index: usize, link: LinkId, report: Option<Report>, now: Time) {
+        let Some(&mut Uplink { relay_index, update_count, .. }) = self.hosts[index].find_uplink(link) else { return };
+        if let Some(report) = &report {
+            self.record_enforcement(index, report.get_enforced_revision());
+        }
+        let message = AgentToRelay::Report { update_count, report };
+        self.relays[relay_index].relay.handle_agent_message(to_relay_link(index, link), message, now);
     }
 
     fn perform_action(&mut self, index: usize, action: AgentAction<EmptyIndex>, now: Time) {
@@ -112,12 +163,15 @@ impl Worker {
         match action {
             AgentAction::Connect { link, address } => self.open_uplink(index, link, &address, now),
             AgentAction::Disconnect(link) => self.close_uplink(index, link, now),
-            AgentAction::Send(link, message) => {
-                let Some(relay_index) = host.find_relay(link) else { return };
-                if let AgentToRelay::Report { report: Some(report), .. } = &message {
-                    host.set_edits.record_report(report);
-                    self.record_enforcement(index, report.get_enforced_revision());
+            AgentAction::Send(link, AgentToRelay::Report { mut report, .. }) => {
+                if let Some(report) = &mut report {
+                    report.received = host.deferred_edits.get_confirmed_revision().unwrap_or(report.received);
+                    host.deferred_edits.record_report(report);
                 }
+                self.send_report(index, link, report, now);
+            }
+            AgentAction::Send(link, message) => {
+                let Some(&mut Uplink { relay_index, .. }) = host.find_uplink(link) else { return };
                 self.relays[relay_index].relay.handle_agent_message(to_relay_link(index, link), message, now);
             }
             AgentAction::SendToWitness { address, datagram } => {
@@ -153,27 +207,33 @@ impl Worker {
             return self.swarm.send_event(self.thread_index, Event::UplinkClosed { host_index, link });
         };
         let id = self.get_plan().hosts[host_index].id.clone();
-        self.hosts[host_index].uplinks.push((link, relay_index));
+        self.hosts[host_index].uplinks.push(Uplink { link, relay_index, update_count: 0 });
         self.relays[relay_index].relay.handle_agent_link_opened(to_relay_link(host_index, link), id, now);
     }
 
     pub(crate) fn close_uplink(&mut self, host_index: usize, link: LinkId, now: Time) {
-        for (_, relay_index) in self.hosts[host_index].uplinks.extract_if(.., |(other, _)| *other == link) {
+        let uplinks = &mut self.hosts[host_index].uplinks;
+        if let Some(position) = uplinks.iter().position(|uplink| uplink.link == link) {
+            let relay_index = uplinks.remove(position).relay_index;
             self.relays[relay_index].relay.handle_agent_link_closed(to_relay_link(host_index, link), now);
         }
     }
 
-    pub(crate) fn send_to_host(&mut self, (index, link): (usize, LinkId), mut message: RelayToAgent, now: Time) {
-        if self.hosts[index].find_relay(link).is_none() {
-            return;
-        }
-        if let RelayToAgent::Update(effects) = &mut message {
+    pub(crate) fn send_to_host(&mut self, (index, link): (usize, LinkId), message: RelayToAgent, now: Time) {
+        let Some(uplink) = self.hosts[index].find_uplink(link) else { return };
+        if let RelayToAgent::Update(effects) = &message {
+            uplink.update_count += 1;
             self.statistics.counters.updates += 1;
             self.statistics.counters.effects += effects.len() as u64;
             effects.iter().for_each(|chained| self.record_receipt(index, chained.effect.revision));
-            let SimulatedHost { agent, set_edits, .. } = &mut self.hosts[index];
+            if let Some(report) = self.hosts[index].deferred_edits.defer_update(link, effects, now).cloned() {
+                self.statistics.counters.deferred_updates += 1;
+                return self.send_report(index, link, Some(report), now);
+            }
+            self.apply_deferred_edits(index, now);
+            let SimulatedHost { agent, deferred_edits, .. } = &mut self.hosts[index];
             let received = agent.get_position().map_or(Revision::ZERO, |position| position.revision);
-            self.statistics.counters.deferred_set_edits += set_edits.rewrite_effects(effects, received);
+            deferred_edits.record_early_effects(effects, received);
         }
         self.update_host(index, now, |agent| agent.handle_relay_message(link, message, now));
     }

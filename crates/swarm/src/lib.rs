@@ -7,11 +7,11 @@
 #![forbid(unsafe_code)]
 
 mod contents;
+mod deferred_edits;
 mod handoffs;
 mod hosts;
 mod lease_socket;
 mod relays;
-mod set_edits;
 mod timelines;
 mod worker;
 

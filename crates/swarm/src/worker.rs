@@ -135,7 +135,7 @@ impl Worker {
             }
             self.timers.pop();
             self.timer_deadlines[host_index] = None;
-            self.update_host(host_index, host_time, |agent| agent.handle_timeout(host_time));
+            self.handle_host_timeout(host_index, host_time);
         }
         true
     }

@@ -71,8 +71,9 @@ pub struct Counters {
     /// From relays to hosts.
     pub updates: u64,
     pub effects: u64,
-    /// The effects that reached a host's state machine without their edit of an address set.
-    pub deferred_set_edits: u64,
+    /// The updates that a host answered before its state machine had their edits, and the updates in which that got them.
+    pub deferred_updates: u64,
+    pub merged_updates: u64,
     pub bodies: u64,
     /// What the bodies would have taken on a real link.
     pub body_bytes: u64,
@@ -91,7 +92,8 @@ impl Counters {
             ("closed_store_links", self.closed_store_links),
             ("updates", self.updates),
             ("effects", self.effects),
-            ("deferred_set_edits", self.deferred_set_edits),
+            ("deferred_updates", self.deferred_updates),
+            ("merged_updates", self.merged_updates),
             ("bodies", self.bodies),
             ("body_bytes", self.body_bytes),
             ("lease_requests", self.lease_requests),

@@ -103,6 +103,7 @@ fn a_swarm_confirms_every_kind_of_region_event_and_its_real_hosts_are_probed() {
     let [calm, narrow] = &report["phases"].as_array().unwrap()[..] else { panic!("{report}") };
     assert_eq!(calm["narrow_ack_ms"], report["calm_narrow_ack_ms"], "{report}");
     assert!(calm["recovery_seconds"].is_number() && narrow["offered_per_second"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(narrow["swarm"]["counts"]["deferred_updates"].as_u64().unwrap() > 0, "{report}");
     assert!(calm["usage"]["swarm"]["memory_mib"].as_f64().unwrap() > 0.0, "{report}");
 }
 
