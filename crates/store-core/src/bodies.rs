@@ -13,6 +13,9 @@ use epochwall_state::{Collection, Policy, Tables, Versioned};
 use super::Replica;
 use super::views::build_body_key;
 
+/// Encoding this many rules or prefixes, or comparing two versions of them, takes about 0.1 ms.
+const COSTLY_ITEM_COUNT: usize = 4_096;
+
 /// A fetch with a reference to its data. Building the answer takes time in proportion to the content, and needs no lock.
 #[derive(Clone, Debug)]
 pub struct BodyJob {
@@ -92,6 +95,18 @@ impl BodyJob {
             return None;
         }
         Some(Self { key: key.clone(), history, upload: state.find_prepared_content(&key.id, key.revision), form })
+    }
+
+    /// Returns the key if it was announced and its answer is costly to build. Like a relay, the caller may give a found answer
+    /// to every job with that key.
+    pub fn get_costly_key(&self) -> Option<&BodyKey> {
+        let item_count = match (&self.upload, self.history.as_ref()) {
+            (Some(content), _) => content.count_items(),
+            (None, Some(History::Policy(policy))) => policy.content.len(),
+            (None, Some(History::Addresses(addresses))) => addresses.content.len(),
+            (None, None) => 0,
+        };
+        (item_count >= COSTLY_ITEM_COUNT && !matches!(self.form, BodyForm::Refusal)).then_some(&self.key)
     }
 
     pub fn build_message(self) -> StoreToRelay {

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use epochwall_protocol::messages::BodyKey;
+use epochwall_protocol::messages::{BodyKey, StoreToRelay};
 use epochwall_store_core::{BodyCatalog, BodyJob};
 use epochwall_transport::Sender;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
+
+use crate::shared_answers::SharedAnswers;
 
 /// The number of threads that encode and encrypt rule bodies.
 const THREAD_LIMIT: usize = 4;
@@ -22,12 +24,18 @@ struct Queue {
 pub(crate) struct BodyServer {
     queue: Mutex<Queue>,
     catalog: RwLock<Option<BodyCatalog>>,
+    answers: SharedAnswers,
     runtime: Handle,
 }
 
 impl BodyServer {
     pub fn new(runtime: Handle) -> Arc<Self> {
-        Arc::new(Self { queue: Mutex::default(), catalog: RwLock::default(), runtime })
+        Arc::new(Self {
+            queue: Mutex::default(),
+            catalog: RwLock::default(),
+            answers: SharedAnswers::default(),
+            runtime,
+        })
     }
 
     pub fn add_job(self: &Arc<Self>, sender: Sender, job: BodyJob) {
@@ -39,9 +47,16 @@ impl BodyServer {
             let server = self.clone();
             self.runtime.spawn_blocking(move || {
                 while let Some((sender, job)) = server.take_job() {
-                    sender.send_bulk(&job.build_message());
+                    sender.send_bulk(&server.build_answer(job));
                 }
             });
+        }
+    }
+
+    fn build_answer(&self, job: BodyJob) -> StoreToRelay {
+        match job.get_costly_key().cloned() {
+            Some(key) => self.answers.get_or_build(&key, || job.build_message()),
+            None => job.build_message(),
         }
     }
 

@@ -16,6 +16,7 @@ mod machine;
 mod monitoring;
 mod renewals;
 mod requests;
+mod shared_answers;
 mod staging;
 mod submission;
 mod summary;
