@@ -28,8 +28,6 @@ use crate::error::{ApiError, Result};
 use crate::index_work::WorkFunction;
 use crate::sequencing::{PREDECESSOR_TIMEOUT, Slot};
 
-/// The greatest number of awaited hosts that a response names.
-const NAMED_HOST_LIMIT: usize = 100;
 /// The greatest number of hosts or witnesses that an error message names.
 const DETAIL_NAME_LIMIT: usize = 5;
 
@@ -395,13 +393,12 @@ pub fn encode_change(change: &Change) -> Response {
 
 /// Returns whom a change waits for, or `None` if it is not awaited.
 pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>> {
-    let status = store.read_leader(|leader, state, now| leader.get_change_status(state, revision, now))?;
-    Ok(status.map(|status| {
+    Ok(store.get_change_status(revision)?.map(|status| {
         let witnesses: BTreeSet<_> = status.awaited_hosts.iter().flat_map(|host| &host.blocking_witnesses).collect();
         Change {
             host_count: Some(status.holder_count),
-            awaited_host_count: Some(status.awaited_hosts.len()),
-            awaited_hosts: status.awaited_hosts.iter().take(NAMED_HOST_LIMIT).map(|host| host.id.clone()).collect(),
+            awaited_host_count: Some(status.awaited_host_count),
+            awaited_hosts: status.awaited_hosts.iter().map(|host| host.id.clone()).collect(),
             blocking_witnesses: witnesses.into_iter().cloned().collect(),
             ..Change::new(revision.0, ChangeState::Committed)
         }

@@ -5,7 +5,7 @@ use epochwall_protocol::{HostIndex, Revision, SessionId, Time};
 use epochwall_state::command::Refusal;
 use epochwall_state::{State, Tables};
 use epochwall_store_core::Replica;
-use epochwall_store_core::leader::{LeaderView, Suspension};
+use epochwall_store_core::leader::{ChangeStatus, LeaderView, Suspension};
 
 use crate::Store;
 
@@ -54,6 +54,16 @@ impl Store {
         let core = self.0.machine.core.read();
         let (leader, replica) = core.node.view_leader(&*self.0.machine.workers).ok_or(StoreError::NotLeader)?;
         Ok(read(&leader, replica, read_authority_clock()))
+    }
+
+    /// Returns `None` unless the change is still awaited. It visits the change's holders without the state's lock.
+    pub fn get_change_status(&self, revision: Revision) -> Result<Option<ChangeStatus>, StoreError> {
+        let Some(mut query) = self.read_leader(|leader, state, _| leader.begin_status_query(state, revision))? else {
+            return Ok(None);
+        };
+        query.read_shards(&*self.0.machine.workers);
+        let status = self.read_leader(|leader, state, now| leader.finish_status_query(state, &query, now))?;
+        status.map(Some).ok_or(StoreError::NotLeader)
     }
 
     /// See [`Leader::force_expiry`](epochwall_store_core::leader::Leader::force_expiry).

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use az::SaturatingAs;
-use epochwall_protocol::{HostIndex, Revision, Time};
+use epochwall_protocol::{Revision, Time};
 use epochwall_state::command::Command;
 use epochwall_state::{Change, State};
 use smallvec::SmallVec;
@@ -119,25 +119,16 @@ impl Acknowledgements {
         self.pending.get(&revision).map(|pending| pending.tracked_at)
     }
 
-    /// Returns the number of a pending change's holders, and the hosts that it or its prerequisites wait for.
-    /// `list_shard_hosts` returns those of one change in one shard.
-    pub fn list_awaited_hosts(
-        &self,
-        revision: Revision,
-        list_shard_hosts: impl Fn(ShardIndex, Revision, &Change) -> Vec<HostIndex>,
-    ) -> Option<(usize, BTreeSet<HostIndex>)> {
-        let holder_count = self.pending.get(&revision)?.change.holders.len();
-        let mut hosts = BTreeSet::new();
-        let mut visited = BTreeSet::new();
-        let mut revisions = vec![revision];
+    /// Returns each shard that a pending change or one of its prerequisites waits for, with that change.
+    pub fn list_awaited_shards(&self, revision: Revision) -> Vec<(ShardIndex, Revision, Arc<Change>)> {
+        let (mut shards, mut visited, mut revisions) = (Vec::new(), BTreeSet::new(), vec![revision]);
         while let Some(revision) = revisions.pop() {
             let Some(pending) = self.pending.get(&revision) else { continue };
-            for shard in (0..ShardCount::MAX).filter(|shard| pending.awaited_shards & 1 << shard != 0) {
-                hosts.extend(list_shard_hosts(shard, revision, &pending.change));
-            }
+            let awaited = (0..ShardCount::MAX).filter(|shard| pending.awaited_shards & 1 << shard != 0);
+            shards.extend(awaited.map(|shard| (shard, revision, pending.change.clone())));
             revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
         }
-        Some((holder_count.max(hosts.len()), hosts))
+        shards
     }
 
     /// Returns the entry, if one is due, that lets every voter forget the holders of the acknowledged changes.

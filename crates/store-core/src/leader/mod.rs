@@ -4,6 +4,7 @@
 //! Each submodule is a component with its own state. This one passes events between them.
 
 mod acknowledgements;
+mod change_status;
 mod directory;
 mod fencing;
 mod host_events;
@@ -31,6 +32,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 
 use self::acknowledgements::Acknowledgements;
+pub use self::change_status::{AwaitedHost, ChangeStatus, StatusQuery};
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
 use self::host_levels::HostLevels;
@@ -46,7 +48,7 @@ use self::reports::Reports;
 use self::routes::Routes;
 use self::shards::ShardLinks;
 use self::states::{STATE_BATCH_SIZE, StateContext, States};
-pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, LeaderView, RelayStatus};
+pub use self::status::{DeliveryStatistics, HostStatus, LeaderView, RelayStatus};
 pub use self::unlisted_sets::find_open_slots_id;
 pub use self::verification::Suspension;
 use self::verification::Verification;

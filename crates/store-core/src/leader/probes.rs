@@ -1,6 +1,7 @@
 //! Asks the shards for their late hosts, in rounds. Only a shard's prompt answer shows that a host's lateness is its own.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use az::SaturatingAs;
@@ -34,7 +35,7 @@ impl Waits<'_> {
     /// some of its holders in each shard that has not confirmed it.
     pub fn list_awaited_hosts(self, revision: Revision) -> Option<BTreeSet<HostIndex>> {
         let Self { acknowledgements, probes } = self;
-        let list_shard_hosts = |shard: ShardIndex, revision, change: &Change| {
+        let list_shard_hosts = |(shard, revision, change): (ShardIndex, Revision, Arc<Change>)| {
             let is_awaited = |probed: &&HostProgress| probed.awaited.is_some_and(|awaited| awaited.oldest <= revision);
             let mut hosts = Vec::from_iter(probes.answers[shard].iter().filter(is_awaited).map(|probed| probed.host));
             if hosts.is_empty() {
@@ -43,7 +44,8 @@ impl Waits<'_> {
             }
             hosts
         };
-        acknowledgements.list_awaited_hosts(revision, list_shard_hosts).map(|(_, hosts)| hosts)
+        let shards = acknowledgements.list_awaited_shards(revision).into_iter();
+        acknowledgements.is_pending(revision).then(|| shards.flat_map(list_shard_hosts).collect())
     }
 }
 

@@ -7,7 +7,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::messages::{DropTimes, GrantState, Report};
 use epochwall_protocol::timing::RELAY_DISCONNECT_TIMEOUT;
 use epochwall_protocol::{HostIndex, Revision, Time};
-use epochwall_state::{Change, PlacementOutcome, State};
+use epochwall_state::{PlacementOutcome, State};
 
 use super::{Condition, Leader, Liveness};
 use crate::Replica;
@@ -35,22 +35,6 @@ pub struct RelayStatus {
     pub is_healthy: bool,
     /// The number of hosts whose primary it is.
     pub host_count: usize,
-}
-
-/// A change that is not yet acknowledged.
-#[derive(Clone, Debug)]
-pub struct ChangeStatus {
-    pub revision: Revision,
-    pub holder_count: usize,
-    /// Includes the hosts that the change's prerequisites wait for.
-    pub awaited_hosts: Vec<AwaitedHost>,
-}
-
-#[derive(Clone, Debug)]
-pub struct AwaitedHost {
-    pub id: Id,
-    /// The witnesses whose confirmation the host's fence still needs.
-    pub blocking_witnesses: Vec<Id>,
 }
 
 /// Counts since the election.
@@ -209,29 +193,6 @@ impl LeaderView<'_> {
         let count_retransmissions = |shard| self.query_shard(shard, ActiveShard::get_retransmission_count);
         let retransmission_count = (0..self.shards.count.get()).filter_map(count_retransmissions).sum();
         DeliveryStatistics { retransmission_count, state_count: self.states.sent_count }
-    }
-
-    /// Returns `None` unless the change is still awaited.
-    pub fn get_change_status(&self, state: &State, revision: Revision, now: Time) -> Option<ChangeStatus> {
-        if self.is_acknowledged(state, revision) {
-            return None;
-        }
-        let list_shard_hosts = |shard, revision, change: &Change| {
-            let holders = change.holders.iter().filter(|&host| self.shards.count.get_shard(host) == shard);
-            self.query_shard(shard, |shard| shard.list_awaited_hosts(revision))
-                .flatten()
-                .unwrap_or_else(|| holders.collect())
-        };
-        let (holder_count, hosts) = self
-            .acknowledgements
-            .list_awaited_hosts(state.get_change_revision(revision), list_shard_hosts)
-            .unwrap_or_default();
-        let describe_host = |host: HostIndex| {
-            let status = self.fencing.fencer.get_host_status(&state.leases, host, now);
-            let blocking_witnesses = status.into_iter().flat_map(|status| status.blocking_witnesses).collect();
-            AwaitedHost { id: state.get_host(host).id.clone(), blocking_witnesses }
-        };
-        Some(ChangeStatus { revision, holder_count, awaited_hosts: hosts.into_iter().map(describe_host).collect() })
     }
 
     /// Returns the revision through which the host has reported its effects received to this leader, or 0.
