@@ -56,6 +56,7 @@ define_tags! {
     HOST_DESCRIPTION = 170,
 
     // Bodies and delivery, from 120.
+    CONFIRMATION_PREPARING = 120,
 
     // Whole states and leadership, from 150.
 
