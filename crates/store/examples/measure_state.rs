@@ -45,6 +45,9 @@ struct Options {
     /// Read this many bytes before each entry, as a node's other work evicts the state from the CPU's caches.
     #[arg(long, default_value_t = 0)]
     eviction_bytes: usize,
+    /// Capture a snapshot before the events, and hold it while they are applied, so that each copies what it changes first.
+    #[arg(long = "during-snapshot")]
+    is_during_snapshot: bool,
     /// Save the final snapshot, which `epochwall store init --from-backup` accepts.
     #[arg(long)]
     snapshot_file: Option<PathBuf>,
@@ -289,7 +292,9 @@ fn main() -> anyhow::Result<()> {
     };
     time_step("load", || benchmark.load_fleet(&workload))?;
     benchmark.eviction_buffer = vec![1; options.eviction_bytes];
-    benchmark.apply_events(&workload, options.batch_interval_ms)?;
+    let captured = options.is_during_snapshot.then(|| time_step("capture", || Tables::clone(&benchmark.state)));
+    time_step("events", || benchmark.apply_events(&workload, options.batch_interval_ms))?;
+    drop(captured);
     println!("{}", benchmark.last_batch);
     println!("{:<32} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
     for ((entry, step), durations) in &mut benchmark.durations {
