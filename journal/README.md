@@ -99,6 +99,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [When every relay is suspect](suspect-relays.md)
 - [Revocation records](revocation-records.md)
 - [What passes without a rule](control-exemptions.md)
+- [Flow logs](flow-logs.md)
 - [Several NICs per VM](several-nics.md)
 - [Making the agent the only path, and measuring it](real-ports.md)
 - [The kernel's flow cache](flow-cache.md)

@@ -80,6 +80,7 @@ pub struct AgentConfig {
 pub struct Gate<I> {
     pub epoch: Epoch,
     pub version: Revision,
+    pub tenant: Id,
     pub identity: Arc<VmIdentity>,
     /// In evaluation order.
     pub policies: Vec<(Id, I)>,

@@ -45,6 +45,7 @@ impl<I> SharedRules<I> {
 #[derive(Clone, Debug)]
 struct RuleVersion {
     list_version: Revision,
+    tenant: Id,
     identity: Arc<VmIdentity>,
     tiers: Tiers,
     list_records: [RevocationRecord; 2],
@@ -97,7 +98,15 @@ impl RuleVersions {
         policies.iter().for_each(|&handle| shared.policies.add_user(handle, id));
         let identity = last.as_ref().map(|last| last.identity.clone()).filter(|other| **other == view.identity);
         let identity = identity.unwrap_or_else(|| Arc::new(view.identity.clone()));
-        let version = RuleVersion { list_version, identity, tiers, list_records, policies, lag: None };
+        let version = RuleVersion {
+            list_version,
+            tenant: view.tenant.clone(),
+            identity,
+            tiers,
+            list_records,
+            policies,
+            lag: None,
+        };
         if let Some(last) = last {
             let lag = *last.lag.insert((previous_revision, version.compute_number(shared)));
             *shared.lag_counts.entry(lag).or_default() += 1;
@@ -177,11 +186,22 @@ impl RuleVersions {
         shared: &mut SharedRules<I>,
     ) -> Option<Gate<I>> {
         let version = self.get_ready_version(shared).filter(|&version| version >= minimum_version)?;
-        let RuleVersion { identity, tiers, list_records, policies: handles, .. } = self.versions.front()?;
+        let RuleVersion { tenant, identity, tiers, list_records, policies: handles, .. } = self.versions.front()?;
         let (policies, policy_records) =
             handles.iter().map(|&handle| shared.policies[handle].get_rules()).collect::<Option<_>>()?;
         let (sets, set_records) = shared.policies.bind_sets(handles)?;
         let (identity, tiers, list_records) = (identity.clone(), *tiers, list_records.clone());
-        Some(Gate { epoch, version, identity, policies, tiers, sets, list_records, policy_records, set_records })
+        Some(Gate {
+            epoch,
+            version,
+            tenant: tenant.clone(),
+            identity,
+            policies,
+            tiers,
+            sets,
+            list_records,
+            policy_records,
+            set_records,
+        })
     }
 }

@@ -153,12 +153,14 @@ impl AgentCore {
     }
 
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
-        let Gate { epoch, version, identity, policies, tiers, sets, list_records, policy_records, set_records } = gate;
+        let Gate { epoch, version, tenant, identity, policies, tiers, sets, list_records, policy_records, set_records } =
+            gate;
         let timeline = self.agent.get_acknowledged_timeline().clone();
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         epochwall_datapath::Gate {
             connections: self.tables[&vm].clone(),
             vm,
+            tenant,
             epoch: epoch.0,
             version: version.0,
             identity,

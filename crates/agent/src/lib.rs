@@ -6,6 +6,7 @@ mod actions;
 mod checked_file;
 mod descriptor_store;
 mod final_view_file;
+mod flow_logging;
 mod indexing;
 mod lease_socket;
 mod local;
@@ -41,6 +42,8 @@ use epochwall_client::local::AGENT_SOCKET_NAME;
 use epochwall_clock::read_lease_clock;
 pub use epochwall_clock::read_namespace_offset;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
+use epochwall_flow_log::FlowLog;
+pub use epochwall_flow_log::{FlowLogConfig, LossReason};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::WitnessView;
 use epochwall_protocol::{HistoryId, LinkId, Time};
@@ -68,6 +71,7 @@ pub struct AgentNodeConfig {
     pub zone: Option<String>,
     pub seed_addresses: Vec<String>,
     pub datapath: DatapathConfig,
+    pub flow_log: FlowLogConfig,
     /// Describes the settings that a takeover cannot change.
     pub fixed_settings: String,
 }
@@ -108,6 +112,7 @@ struct Resources {
 pub struct AgentNode {
     endpoint: Endpoint,
     datapath: Datapath,
+    flow_log: Option<FlowLog>,
     data_directory: PathBuf,
     resources: Resources,
     ports: local::PortRegistry,
@@ -199,11 +204,13 @@ impl AgentNode {
         config: &AgentNodeConfig,
         endpoint: Endpoint,
         mut agent: Agent<Index>,
-        datapath: Datapath,
+        mut datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
         let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
         let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
+        let flow_log = config.open_flow_log(endpoint.get_identity().id)?;
+        flow_log.iter().for_each(|log| datapath.set_flow_queue(log.get_queue().clone()));
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
@@ -240,6 +247,7 @@ impl AgentNode {
             prompt_datagrams_needed: Notify::new(),
             endpoint,
             datapath,
+            flow_log,
             ports: local::PortRegistry::load(&config.data_directory, resources.lock.get_boot_id())?,
             flow_caches: local::FlowCacheRegistry::new(config.datapath.flow_cache),
             data_directory: config.data_directory.clone(),
@@ -263,6 +271,7 @@ impl AgentNode {
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());
+        self.start_flow_log();
     }
 
     async fn follow_certificate(self: Arc<Self>) {
@@ -309,6 +318,7 @@ impl AgentNode {
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {
             tracing::warn!("the session did not end within {SHUTDOWN_TIMEOUT:?}; it will expire with its lease");
         }
+        self.flush_flow_log();
     }
 
     /// The receiver has the history of the last session, and the host's index in it.

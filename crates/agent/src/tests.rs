@@ -44,6 +44,7 @@ async fn creating_the_tables_of_new_vms_lists_no_other_vms() {
     let endpoint = Endpoint::new(&files).unwrap();
     let listener = endpoint.listen(([127, 0, 0, 1], 0).into(), SERVICES).await.unwrap();
     let config = AgentNodeConfig {
+        flow_log: Default::default(),
         data_directory: directory.path().join("data"),
         runtime_directory: Some(directory.path().join("runtime")),
         failure_domain: String::new(),

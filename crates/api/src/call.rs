@@ -7,7 +7,7 @@ use axum::http::header::{CONTENT_TYPE, ETAG};
 use axum::http::{HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use epochwall_policy::Id;
+use epochwall_policy::{Id, detect_logged_rules};
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::{Condition, Resolution};
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub struct Call {
     pub has_run_job: AtomicBool,
     /// Whether the path, or the body once it is parsed, has an id that release 0.3 cannot decode.
     pub has_long_id: AtomicBool,
+    /// The same for a rule with `log`.
+    pub has_logged_rule: AtomicBool,
 }
 
 impl Drop for Call {
@@ -85,13 +87,14 @@ impl Call {
     }
 
     pub async fn process_body<T: Send + 'static>(&self, process: fn(&[u8]) -> T) -> Result<T> {
-        let (result, has_long_id) = if self.body.len() <= INLINE_BODY_BYTES {
-            Id::detect_long_ids(|| process(&self.body))
+        let ((result, has_logged_rule), has_long_id) = if self.body.len() <= INLINE_BODY_BYTES {
+            Id::detect_long_ids(|| detect_logged_rules(|| process(&self.body)))
         } else {
             let body = self.body.clone();
-            self.run_blocking(move || Ok(Id::detect_long_ids(|| process(&body)))).await?
+            self.run_blocking(move || Ok(Id::detect_long_ids(|| detect_logged_rules(|| process(&body))))).await?
         };
         self.has_long_id.fetch_or(has_long_id, Ordering::Relaxed);
+        self.has_logged_rule.fetch_or(has_logged_rule, Ordering::Relaxed);
         Ok(result)
     }
 

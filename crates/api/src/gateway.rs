@@ -100,6 +100,7 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         body,
         body_digest: Default::default(),
         has_run_job: false.into(),
+        has_logged_rule: false.into(),
         has_long_id: request.uri.path().split('/').any(|segment| segment.len() > Id::MAX_SHORT_LENGTH).into(),
     })
 }

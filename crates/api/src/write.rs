@@ -291,6 +291,8 @@ impl Call {
         if self.has_long_id.load(Ordering::Relaxed) {
             let reason = format!("the request has an id of over {} characters", Id::MAX_SHORT_LENGTH);
             attempt.run_until_deadline(Box::pin(self.require_level_4(&reason))).await??;
+        } else if self.has_logged_rule.load(Ordering::Relaxed) {
+            attempt.run_until_deadline(Box::pin(self.require_level_4("the request has a rule with log"))).await??;
         }
         attempt.wait_for_predecessor().await?;
         Ok(attempt)

@@ -14,6 +14,7 @@ use epochwall_policy::{Id, Rule};
 use serde::{Deserialize, Serialize};
 
 pub use crate::fleet_list::FleetList;
+use crate::flow_logs::FlowLine;
 use crate::packet::Packet;
 use crate::rules::{Padding, SetContent};
 
@@ -32,6 +33,7 @@ pub enum Record {
     Write(Write),
     Read(Read),
     Probe(Probe),
+    Flow(FlowLine),
     Release(Release),
     Fault(Fault),
     Restore(Restore),
@@ -326,6 +328,7 @@ pub enum Promise {
     Linearizability,
     Progress,
     Recovery,
+    FlowLog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -341,6 +344,7 @@ pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub probes: Vec<Probe>,
+    pub flows: Vec<FlowLine>,
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
     pub restores: Vec<Restore>,
@@ -367,6 +371,7 @@ impl History {
                 Record::Write(write) => history.writes.push(write),
                 Record::Read(read) => history.reads.push(read),
                 Record::Probe(probe) => history.probes.push(probe),
+                Record::Flow(flow) => history.flows.push(flow),
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
                 Record::Restore(restore) => history.restores.push(restore),

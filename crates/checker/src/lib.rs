@@ -7,6 +7,7 @@
 
 mod faults;
 mod fleet_list;
+mod flow_logs;
 mod history;
 mod judge;
 mod load;

@@ -52,6 +52,21 @@ impl Packet {
         self.destination_port == CONNECTION_PORT && !self.is_reply
     }
 
+    /// Returns the first packet that has the direction and the header of this packet.
+    pub fn to_first_packet(self) -> Self {
+        if !self.is_reply {
+            return self;
+        }
+        let direction = if self.direction == Direction::Ingress { Direction::Egress } else { Direction::Ingress };
+        Self {
+            direction,
+            source_port: self.destination_port,
+            destination_port: self.source_port,
+            is_reply: false,
+            ..self
+        }
+    }
+
     /// Returns the source and destination of the first packet.
     pub fn get_addresses(&self) -> (IpAddr, IpAddr) {
         let vm_address = if self.peer.is_ipv4() { VM_IPV4_ADDRESS.into() } else { VM_IPV6_ADDRESS.into() };

@@ -139,6 +139,20 @@ pub struct VmRules {
 }
 
 impl VmRules {
+    /// Returns the matching rules that have the best priority and action in the policy that decides a first packet.
+    pub fn list_deciding_rules(&self, packet: &Packet) -> Vec<Rule> {
+        let find_decision =
+            |policy| Some((policy, PolicyContent::find_action(Arc::as_ref(policy), &self.sets, packet)?));
+        let mut decisions = self.tiers.iter().filter_map(|tier| tier.iter().find_map(find_decision));
+        let Some((policy, action)) = decisions.find(|(_, action)| *action != Action::Pass) else { return Vec::new() };
+        let mut rules = Vec::from_iter(policy.padding.find_rule(packet.peer));
+        rules.extend(policy.rules.iter().map(|rule| Rule::clone(rule)));
+        rules.retain(|rule| rule.action == action && is_match(rule, &self.sets, packet));
+        let priority = rules.iter().map(|rule| rule.priority).min();
+        rules.retain(|rule| Some(rule.priority) == priority);
+        rules
+    }
+
     /// A reply also needs a tracked connection.
     pub fn is_permitted(&self, packet: &Packet) -> bool {
         let mut actions =

@@ -15,6 +15,7 @@ use tokio::task::block_in_place;
 use crate::faults::{
     FakeClocks, FaultKind, FaultLog, block_file_size_signal, check_stall_support, inject_faults, select_kinds,
 };
+use crate::flow_logs::{add_flow_log, record_flow_logs};
 use crate::history::{FORMAT_VERSION, History, Promise, Record, Recorder, Settings};
 use crate::judge::{Report, judge_history};
 use crate::load::{Load, LoadSettings};
@@ -23,6 +24,8 @@ const HISTORY_FILE: &str = "history.jsonl";
 /// A cold move during a migration needs a third host.
 const MIN_HOST_COUNT: u16 = 3;
 const SECONDS_PER_FAULT: u64 = 7;
+/// An agent writes its flow records every 20 ms.
+const FLOW_LOG_DELAY: Duration = Duration::from_secs(1);
 const MAX_THREAD_COUNT: usize = 6;
 
 #[derive(Debug, clap::Args)]
@@ -102,7 +105,11 @@ pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
             let config = ClusterConfig::new(options.stores.into(), options.relays.into(), options.hosts.into());
             let config = ClusterConfig { options: options.node_options.clone(), ..config.with_proxies() };
             block_file_size_signal()?;
-            let edit_node = |node: &mut _| clocks.iter().for_each(|clocks| clocks.add_environment(node));
+            let log_directory = std::path::absolute(&directory)?;
+            let edit_node = |node: &mut _| {
+                clocks.iter().for_each(|clocks| clocks.add_environment(node));
+                add_flow_log(node, &log_directory);
+            };
             let cluster = LocalCluster::start_with_node_edits(binary, &directory, &config, edit_node)?;
             clocks.iter().try_for_each(|clocks| clocks.check_preloaded(&cluster))?;
             check_stall_support(&cluster, &mut fault_kinds, !options.fault_kinds.is_empty())?;
@@ -198,6 +205,8 @@ async fn record_history(
             if let Err(error) = cluster.check_running() {
                 load.recorder.report_violation(Promise::Recovery, format!("{error:#}"));
             }
+            tokio::time::sleep(FLOW_LOG_DELAY).await;
+            record_flow_logs(manifest, path.parent().expect("the history is in a directory"), &load.recorder)?;
         }
         None => match fault_log {
             Some(log) => load.run_during(async { fault_log_result = log.follow(&load, manifest).await }).await?,

@@ -16,7 +16,7 @@ use crate::key::{Ipv4Key, Ipv6Key, Key};
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6, TOKEN_SET_RULE, decode_position};
 use crate::part::Part;
 use crate::set_rules::{ReferenceUse, SetRules, get_rule_fields};
-use crate::{SetBindings, SetIndex, SetPlan};
+use crate::{LoggedRules, SetBindings, SetIndex, SetPlan};
 
 /// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
 pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
@@ -31,6 +31,7 @@ pub struct PolicyIndex {
     extension_rule_count: usize,
     allowed_ports: PortBitmap,
     lineage: Lineage<RuleDelta>,
+    logged_rules: Option<Arc<LoggedRules>>,
 }
 
 /// The entries of a rule set, indexed by [`Direction`]. A rule without addresses is in both families.
@@ -73,6 +74,11 @@ impl SplitRules {
 
 impl PolicyIndex {
     pub fn build(rules: &RuleSet) -> Self {
+        Self { logged_rules: LoggedRules::build(rules), ..Self::build_matcher(rules) }
+    }
+
+    /// Ignores the field `log`, as does [`Self::patch_matcher`].
+    pub(crate) fn build_matcher(rules: &RuleSet) -> Self {
         let split = SplitRules::new(rules);
         Self {
             ipv4: split.ipv4.map(|entries| build_part(entries).map(Arc::new)),
@@ -82,6 +88,7 @@ impl PolicyIndex {
             extension_rule_count: split.extension_rule_count,
             allowed_ports: split.allowed_ports,
             lineage: Lineage::start(),
+            logged_rules: None,
         }
     }
 
@@ -95,6 +102,12 @@ impl PolicyIndex {
 
     /// [`Self::apply_delta`] for a delta of any size. It may take as long as a build.
     pub fn apply_large_delta(&self, delta: &RuleDelta) -> Option<Self> {
+        let mut index = self.patch_matcher(delta)?;
+        index.logged_rules = LoggedRules::apply_delta(self.logged_rules.as_ref(), delta)?;
+        Some(index)
+    }
+
+    pub(crate) fn patch_matcher(&self, delta: &RuleDelta) -> Option<Self> {
         let (removed, added) = (SplitRules::new(&delta.removed), SplitRules::new(&delta.added));
         Some(Self {
             ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,
@@ -105,6 +118,7 @@ impl PolicyIndex {
                 .checked_sub(removed.extension_rule_count)?,
             allowed_ports: self.allowed_ports.merge_bitmap(&added.allowed_ports),
             lineage: self.lineage.append(delta, delta.removed.len() + delta.added.len()),
+            logged_rules: None,
         })
     }
 
@@ -129,6 +143,12 @@ impl PolicyIndex {
         self.set_rules.iter_uses(reference)
     }
 
+    /// Returns `None` if no rule has `log`.
+    #[inline]
+    pub fn get_logged_rules(&self) -> Option<&LoggedRules> {
+        self.logged_rules.as_deref()
+    }
+
     /// Whether a rule has the action `pass`.
     pub fn has_pass(&self) -> bool {
         self.pass_count > 0
@@ -148,12 +168,14 @@ impl PolicyIndex {
     pub fn needs_rebuild(&self) -> bool {
         self.ipv4.iter().flatten().any(|part| part.needs_rebuild)
             || self.ipv6.iter().flatten().any(|part| part.needs_rebuild)
+            || self.get_logged_rules().is_some_and(|rules| rules.index.needs_rebuild())
     }
 
     /// Includes the memory that is shared with other versions.
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
             + self.set_rules.get_size_bytes()
+            + self.get_logged_rules().map_or(0, LoggedRules::get_size_bytes)
             + self.ipv4.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
             + self.ipv6.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
     }
@@ -172,7 +194,8 @@ impl PolicyIndex {
         } else {
             self.ipv4[direction as usize].as_ref().map(|part| part.lookup_cost)
         };
-        cost.unwrap_or(0) + self.set_rules.get_lookup_cost(direction, is_ipv6, plan)
+        let log_cost = self.get_logged_rules().map_or(0, |rules| rules.index.get_lookup_cost(direction, is_ipv6));
+        cost.unwrap_or(0) + log_cost + self.set_rules.get_lookup_cost(direction, is_ipv6, plan)
     }
 
     /// Returns `None` if `bindings` lack one of [`Self::get_references`]. The sets that `set_index` lacks are searched one by one.
@@ -244,7 +267,7 @@ impl PolicyIndex {
 
 /// Returns one fingerprint for each address family that `rule` can match.
 ///
-/// A fingerprint is a hash of everything in the rule but its id and description, so it is the same in every index that has the rule.
+/// A fingerprint is a hash of everything in the rule but its id, description and `log`, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
     let references = [rule.source_reference.as_ref(), rule.destination_reference.as_ref()];
     compute_fingerprints(&get_rule_fields(rule), references).into_iter().flatten()

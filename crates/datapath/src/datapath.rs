@@ -1,6 +1,7 @@
 //! The agent's handle on the workers.
 
 mod flow_caches;
+mod open_gates;
 #[cfg(feature = "test-tools")]
 mod test_ports;
 
@@ -15,6 +16,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwall_flow_log::FlowQueue;
 use epochwall_policy::{Direction, Id};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -65,6 +67,7 @@ pub struct Datapath {
     publisher: Mutex<Publisher<Gates>>,
     ports: Mutex<Ports>,
     workers: Vec<Worker>,
+    flow_queue: Option<FlowQueue>,
 }
 
 impl Datapath {
@@ -91,7 +94,13 @@ impl Datapath {
             publisher: Mutex::new(publisher),
             ports: Mutex::default(),
             workers,
+            flow_queue: None,
         })
+    }
+
+    /// Makes the tables that are created from now on log their flows to `queue`.
+    pub fn set_flow_queue(&mut self, queue: FlowQueue) {
+        self.flow_queue = Some(queue);
     }
 
     /// Replaces the open gates and the lease. Returns when every worker has left older snapshots.
@@ -152,7 +161,7 @@ impl Datapath {
 
     /// Creates an empty table for one epoch of one VM. It uses no memory until its first packet or import.
     pub fn create_connection_table(&self) -> Arc<ConnectionTable> {
-        Arc::new(ConnectionTable::new(self.config.connections))
+        Arc::new(ConnectionTable::with_flow_queue(self.config.connections, self.flow_queue.clone()))
     }
 
     /// Returns the published gate of `vm`, whether or not the lease is valid.

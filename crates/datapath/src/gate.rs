@@ -13,6 +13,8 @@ use crate::ConnectionTable;
 #[derive(Clone)]
 pub struct Gate {
     pub vm: Id,
+    /// The VM's tenant at `version`.
+    pub tenant: Id,
     pub epoch: u64,
     pub version: u64,
     pub identity: Arc<VmIdentity>,
@@ -154,7 +156,6 @@ impl Gates {
         }
     }
 
-    #[cfg(feature = "test-tools")]
     pub fn iter(&self) -> impl Iterator<Item = &Gate> {
         self.0.iter()
     }

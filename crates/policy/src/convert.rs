@@ -20,7 +20,7 @@ use clap::{Args, ValueEnum};
 pub use group::Members;
 use serde::Serialize;
 
-use crate::{AddressSet, Id, IdError, Reference, RuleSet, files};
+use crate::{Action, AddressSet, Id, IdError, Reference, Rule, RuleSet, files};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Source {
@@ -74,6 +74,9 @@ pub struct ConvertArgs {
     /// Neutron: how to read protocol 0 or ip, which is any for the iptables driver, and zero for OVN and OVS
     #[arg(long, value_name = "READING")]
     ambiguous_protocol: Option<Reading>,
+    /// Set `log` on every rule that decides a flow
+    #[arg(long)]
+    log: bool,
 }
 
 /// What an export does not contain.
@@ -213,7 +216,7 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         address_sets: Vec<NamedSet>,
     }
-    let ConvertArgs { from, file, id, tenant, owner, members, stateless, ambiguous_icmp, ambiguous_protocol } =
+    let ConvertArgs { from, file, id, tenant, owner, members, stateless, ambiguous_icmp, ambiguous_protocol, log } =
         arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
@@ -230,6 +233,10 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     };
     let mut conversion =
         convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;
+    if log {
+        ensure!(from != Source::Addresses, "--log applies only to rules, and --from addresses has none");
+        conversion.policies.values_mut().try_for_each(set_log)?;
+    }
     let is_named_by_file = |id: &Id| conversion.policies.contains_key(id) || conversion.address_sets.contains_key(id);
     let used_default_id = options.qualify_id(&options.default_id).ok().filter(is_named_by_file);
     let is_default_id_used = used_default_id.is_some();
@@ -264,6 +271,13 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => Ok(result?),
     }
+}
+
+fn set_log(rules: &mut RuleSet) -> Result<()> {
+    *rules = RuleSet::from_rules(
+        rules.iter().map(|rule| Rule { is_logged: rule.action != Action::Pass, ..rule }).collect(),
+    )?;
+    Ok(())
 }
 
 /// Returns the file's name without its extension, in lowercase and with hyphens for punctuation, unless it is not ASCII.

@@ -1,6 +1,6 @@
 //! Validation of a rule's public fields, shared by every input format.
 
-use std::{net::IpAddr, str::FromStr};
+use std::{cell::Cell, net::IpAddr, str::FromStr};
 
 use ipnet::IpNet;
 use smol_str::SmolStr;
@@ -27,11 +27,12 @@ pub(crate) enum Field {
     SourceGroup,
     DestinationGroup,
     Description,
+    Log,
 }
 
 impl Field {
     /// In declaration order.
-    pub const ALL: [(Self, &str); 16] = [
+    pub const ALL: [(Self, &str); 17] = [
         (Self::Id, "id"),
         (Self::Priority, "priority"),
         (Self::Direction, "direction"),
@@ -48,6 +49,7 @@ impl Field {
         (Self::SourceGroup, "source_group"),
         (Self::DestinationGroup, "destination_group"),
         (Self::Description, "description"),
+        (Self::Log, "log"),
     ];
 
     /// The fields that limit the source: a prefix, an address set and a group. A rule has at most one of them.
@@ -67,6 +69,16 @@ impl Field {
     }
 }
 
+thread_local! {
+    static HAS_PARSED_LOGGED_RULE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns the result of `parse`, and whether it read a rule with `log`, in a field of any type. Release 0.3 cannot decode one.
+pub fn detect_logged_rules<T>(parse: impl FnOnce() -> T) -> (T, bool) {
+    HAS_PARSED_LOGGED_RULE.set(false);
+    (parse(), HAS_PARSED_LOGGED_RULE.get())
+}
+
 /// Reading an object stops after this many keys, which is more than any valid one has.
 pub(crate) const MAX_KEYS_PER_OBJECT: usize = 64;
 
@@ -75,6 +87,7 @@ pub(crate) const MAX_KEYS_PER_OBJECT: usize = 64;
 pub(crate) enum Value {
     Text(SmolStr),
     Integer(u64),
+    Boolean(bool),
     Null,
     /// A value that no field accepts, rendered for the error message.
     Other(SmolStr),
@@ -85,6 +98,7 @@ impl Value {
         match self {
             Self::Text(text) => quote(text),
             Self::Integer(number) => number.to_string(),
+            Self::Boolean(value) => value.to_string(),
             Self::Null => "null".to_owned(),
             Self::Other(description) => description.to_string(),
         }
@@ -98,7 +112,7 @@ impl Value {
         match self {
             Self::Integer(number) => T::try_from(*number).ok(),
             Self::Text(text) => parse_decimal(text),
-            Self::Null | Self::Other(_) => None,
+            Self::Boolean(_) | Self::Null | Self::Other(_) => None,
         }
     }
 }
@@ -180,6 +194,7 @@ impl RuleFields {
         if self.get_value(Field::Description).is_some_and(|value| *value != Value::Null) {
             rule.description = self.parse_required(Field::Description, parse_description)?;
         }
+        rule.is_logged = self.parse_log(rule.action)?;
         check_structure(&rule)?;
         let is_protocol_named = self.get_value(Field::Protocol).is_some_and(|value| value.to_integer::<u8>().is_none());
         if rule.has_icmp_family_mismatch() && is_protocol_named {
@@ -187,6 +202,17 @@ impl RuleFields {
             return Err(self.create_error(Field::Protocol, reason));
         }
         Ok(rule)
+    }
+
+    fn parse_log(&self, action: Action) -> Result<bool, RuleError> {
+        if self.get_value(Field::Log).is_none() || !self.parse_required(Field::Log, parse_boolean)? {
+            return Ok(false);
+        }
+        if action == Action::Pass {
+            return Err(self.create_error(Field::Log, "a pass rule decides no flow; set log on the rule that does"));
+        }
+        HAS_PARSED_LOGGED_RULE.set(true);
+        Ok(true)
     }
 
     /// `fields` is [`Field::SOURCES`] or [`Field::DESTINATIONS`].
@@ -329,6 +355,16 @@ fn parse_id(value: &Value) -> Result<Id, String> {
 
 fn parse_description(value: &Value) -> Result<Option<Description>, String> {
     Description::parse(value.as_text().ok_or("a description is a string; put it in quotes")?)
+}
+
+fn parse_boolean(value: &Value) -> Result<bool, String> {
+    match value {
+        Value::Boolean(value) => Some(*value),
+        _ => {
+            value.as_text().filter(|text| text.len() <= "false".len()).and_then(|text| text.to_lowercase().parse().ok())
+        }
+    }
+    .ok_or_else(|| "use true or false".to_owned())
 }
 
 fn parse_priority(value: &Value) -> Result<u32, String> {

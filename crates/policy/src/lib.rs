@@ -33,7 +33,7 @@ pub mod testing;
 pub use description::Description;
 pub use epochwall_address_set::{AddressDelta, AddressSet};
 pub use error::{RuleError, RuleErrorKind};
-pub use fields::{check_address_family, parse_prefix};
+pub use fields::{check_address_family, detect_logged_rules, parse_prefix};
 pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, NicIdentity, VmIdentity};
 pub use ipnet;

@@ -166,6 +166,11 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
+    pub fn is_logged(self) -> bool {
+        self.get_flags() & HAS_EXTENSION != 0 && read_extension(self.0).is_logged
+    }
+
+    #[inline]
     fn get_flags(self) -> u8 {
         self.0[2 + usize::from(self.0[1])]
     }
@@ -188,11 +193,13 @@ impl<'a> Record<'a> {
             source_reference: None,
             destination_reference: None,
             description: None,
+            is_logged: false,
         };
         if flags & HAS_EXTENSION != 0 {
             let extension = read_extension(self.0);
             [rule.source_reference, rule.destination_reference] = extension.decode_references();
             rule.description = extension.decode_description();
+            rule.is_logged = extension.is_logged;
         }
         rule
     }

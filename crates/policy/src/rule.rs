@@ -152,6 +152,8 @@ pub struct Rule {
     /// Excludes `destination`.
     pub destination_reference: Option<Reference>,
     pub description: Option<Description>,
+    /// The public field `log`. It has no effect on matching.
+    pub is_logged: bool,
 }
 
 /// The fields of a packet that rules match.
@@ -191,6 +193,7 @@ impl Rule {
             source_reference: None,
             destination_reference: None,
             description: None,
+            is_logged: false,
         }
     }
 

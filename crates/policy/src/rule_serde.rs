@@ -64,6 +64,9 @@ impl Serialize for Rule {
         if let Some(description) = &self.description {
             map.serialize_entry(Field::Description.get_name(), description.as_str())?;
         }
+        if self.is_logged {
+            map.serialize_entry(Field::Log.get_name(), &true)?;
+        }
         map.end()
     }
 }
@@ -159,7 +162,7 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_bool<E: de::Error>(self, value: bool) -> Result<Value, E> {
-        Ok(Value::Other(format_smolstr!("{value}")))
+        Ok(Value::Boolean(value))
     }
 
     fn visit_unit<E: de::Error>(self) -> Result<Value, E> {

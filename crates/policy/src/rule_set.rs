@@ -69,6 +69,19 @@ impl RuleSet {
         self.summary.pass_count > 0
     }
 
+    /// Whether a rule has `log`, in O(1).
+    pub fn has_logged_rule(&self) -> bool {
+        self.summary.logged_count > 0
+    }
+
+    /// Returns the rules that have `log`. It is O(1) for a set without any.
+    pub fn select_logged_rules(&self) -> Self {
+        let mut builder = builder::ChunkBuilder::default();
+        let records = self.iter_records().filter(|record| record.is_logged());
+        records.take(self.summary.logged_count as usize).for_each(|record| builder.push_record(record));
+        builder.finish()
+    }
+
     /// Decodes the rules in id order.
     pub fn iter(&self) -> impl Iterator<Item = Rule> + Clone + '_ {
         self.iter_records().map(Record::decode)

@@ -78,6 +78,10 @@ fn create_property(field: Field) -> RefOr<Schema> {
             .description(Some(format!("Any text of up to {} bytes in UTF-8.", Description::MAX_BYTES)))
             .max_length(Some(Description::MAX_BYTES))
             .into(),
+        Field::Log => ObjectBuilder::new()
+            .schema_type(Type::Boolean)
+            .description(Some("Whether the hosts' flow logs report the flows that the rule decides. Not for pass."))
+            .into(),
         Field::SourcePorts | Field::DestinationPorts => OneOfBuilder::new()
             .description(Some("Only with protocol tcp, udp or sctp."))
             .item(create_string().pattern(Some("^[0-9]{1,5}(-[0-9]{1,5})?$")).examples(["1024-65535"]))

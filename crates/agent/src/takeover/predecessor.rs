@@ -132,6 +132,7 @@ impl AgentNode {
             tracing::warn!(%error, "cannot tell systemd of the successor");
         }
         unpin_all_threads();
+        self.flush_flow_log();
         std::process::exit(0)
     }
 

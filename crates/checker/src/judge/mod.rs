@@ -5,6 +5,7 @@ mod connections;
 mod dependencies;
 mod exclusion;
 mod floods;
+mod flow_logs;
 mod grants;
 mod maximum;
 mod model;
@@ -43,11 +44,18 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     let horizon = history.writes.iter().filter(|write| is_unresolved(write)).map(|write| write.sent).min();
     history.probes.retain(|probe| probe.received < horizon.unwrap_or(NEVER));
     history.reads.retain(|read| read.received < horizon.unwrap_or(NEVER));
+    history.flows.retain(|_| horizon.is_none());
 
     exclusion::check_history(&history, &mut report);
+    flow_logs::check_sequences(&history, &mut report);
     let (events, outages, unknown_vm) = (list_events(&history), Outages::new(&history), VmModel::default());
     let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
     history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
+    let mut flows_by_vm = HashMap::<_, Vec<_>>::new();
+    for flow in &history.flows {
+        flows_by_vm.entry(&flow.vm).or_default().push(flow);
+        probes_by_vm.entry(&flow.vm).or_default();
+    }
     // Every shard replays every write, so several may reject the same one.
     let (mut observations, mut rejections) = (Observations::default(), BTreeMap::new());
     let results = Mutex::new((&mut report, &mut observations, &mut rejections));
@@ -64,6 +72,9 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
             safety::check_probes(vm, probes, report);
             availability::check_probes(vm, probes, &outages, report);
             connections::check_probes(vm, probes, &outages, report);
+            if horizon.is_none() {
+                flow_logs::check_flows(vm, flows_by_vm.get(vm_id).map_or(&[], Vec::as_slice), probes, &outages, report);
+            }
         }
     });
     for (write, commit, (promise, reason)) in rejections.into_values() {

@@ -48,6 +48,8 @@ pub struct Counts {
     /// Replies forwarded by another host than the one that opened the connection.
     pub migrated_connection_replies: u64,
     pub revoked_connection_replies: u64,
+    pub flow_records: u64,
+    pub existing_flow_records: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -206,6 +208,8 @@ impl fmt::Display for Report {
             ("after a revocation", counts.revoked_connection_replies),
         ];
         writeln!(output, "Connections: {}", format_counts(replies))?;
+        let flows = [("records", counts.flow_records), ("of existing connections", counts.existing_flow_records)];
+        writeln!(output, "Flow logs:   {}", format_counts(flows))?;
         let (healthy_count, drop_count) = (counts.healthy_host_probes, counts.excused_drops);
         match settings.are_faults_known {
             true => {

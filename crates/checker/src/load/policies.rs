@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use epochwall_policy::{Action, Rule};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
@@ -92,7 +93,15 @@ fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -
     rules.extend(generator.create_connection_rules(random));
     rules.extend(generator.create_member_rules(random));
     rules.extend((0..traffic::RANDOM_RULE_COUNT).map(|rule_index| generator.create_random_rule(rule_index, random)));
-    Operation::PutPolicy { rules, padding }
+    Operation::PutPolicy { rules: select_logged_rules(load, generation, rules), padding }
+}
+
+/// Sets `log` on two rules in three, which differ between generations. Only the check's own agents have a flow log.
+fn select_logged_rules(load: &Load, generation: u32, mut rules: Vec<Rule>) -> Vec<Rule> {
+    for (rule, number) in rules.iter_mut().zip(generation..) {
+        rule.is_logged = load.settings.owns_cluster && rule.action != Action::Pass && number % 3 != 0;
+    }
+    rules
 }
 
 fn create_patch(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
@@ -104,7 +113,7 @@ fn create_patch(load: &Load, index: usize, generation: u32, random: &mut StdRng)
         rules.extend(generator.create_connection_rules(random));
         rules.extend(generator.create_member_rules(random));
     }
-    Operation::PatchPolicy { rules }
+    Operation::PatchPolicy { rules: select_logged_rules(load, generation, rules) }
 }
 
 async fn confirm_change(load: Arc<Load>, pending: PendingWrite, index: usize, generation: u32, mut random: StdRng) {

@@ -35,7 +35,7 @@ fn format_cells(rule: &Rule) -> [String; 8] {
         rule.id.to_string(),
         rule.priority.to_string(),
         rule.direction.to_string(),
-        rule.action.to_string(),
+        format!("{}{}", rule.action, if rule.is_logged { " (log)" } else { "" }),
         protocol,
         format_endpoint(rule.source, &rule.source_reference, rule.source_ports),
         format_endpoint(rule.destination, &rule.destination_reference, rule.destination_ports),

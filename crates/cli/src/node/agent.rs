@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Args;
 use epochwall_agent::{
-    AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover, read_namespace_offset,
+    AgentNode, AgentNodeConfig, DirectoryLock, FlowLogConfig, LossReason, SERVICES, TAKE_OVER_VARIABLE, Takeover,
+    read_namespace_offset,
 };
 use epochwall_client::types::PortState;
 use epochwall_datapath::{DatapathConfig, DropReason};
@@ -45,6 +46,8 @@ pub struct AgentArgs {
     common: CommonArgs,
     #[command(flatten)]
     datapath: DatapathConfig,
+    #[command(flatten)]
+    flow_log: FlowLogConfig,
 }
 
 pub fn run_agent(arguments: AgentArgs) -> Result<()> {
@@ -92,6 +95,7 @@ impl AgentArgs {
             zone: self.common.zone.clone(),
             seed_addresses: self.relays.clone(),
             datapath: self.datapath.clone(),
+            flow_log: self.flow_log.clone(),
             fixed_settings: self.describe_fixed_settings(&endpoint)?,
         };
         if self.take_over
@@ -169,6 +173,15 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
     writer.write_counter("agent_forwarded_packets", "Frames that were forwarded", counters.forwarded as f64)?;
     let drop_counts = DropReason::ALL.map(|reason| (reason.to_string(), counters.get_drop_count(reason)));
     writer.write_counters(("agent_dropped_packets", "Frames that were dropped"), "reason", drop_counts)?;
+    if let Some(counters) = node.get_flow_log_counters() {
+        writer.write_counter(
+            "agent_flow_records",
+            "Flow records for the outputs",
+            counters.get_record_count() as f64,
+        )?;
+        let loss_counts = LossReason::ALL.map(|reason| (reason.as_str().to_owned(), counters.get_loss_count(reason)));
+        writer.write_counters(("agent_lost_flow_records", "Flow records that were lost"), "reason", loss_counts)?;
+    }
     let nic_states = node.list_nic_states();
     let count_nics = |state| nic_states.iter().filter(|&&other| other == state).count() as u64;
     let nic_counts = PortState::ALL.map(|state| (state.to_string(), count_nics(state)));

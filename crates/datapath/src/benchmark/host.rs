@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use epochwall_classifier::PolicyIndex;
+use epochwall_flow_log::FlowQueue;
 use epochwall_policy::Id;
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -51,13 +52,25 @@ impl<'a> Host<'a> {
         seed: u64,
         generate_trace: impl Fn(usize, &Vm, &mut SmallRng) -> Trace + Sync,
     ) -> anyhow::Result<Self> {
-        let datapath = Datapath::start(config)?;
+        Self::start_with_flow_queue(config, workload, seed, None, generate_trace)
+    }
+
+    pub fn start_with_flow_queue(
+        config: &DatapathConfig,
+        workload: &'a Workload,
+        seed: u64,
+        flow_queue: Option<FlowQueue>,
+        generate_trace: impl Fn(usize, &Vm, &mut SmallRng) -> Trace + Sync,
+    ) -> anyhow::Result<Self> {
+        let mut datapath = Datapath::start(config)?;
+        flow_queue.into_iter().for_each(|queue| datapath.set_flow_queue(queue));
         // As in an agent, the tables are files in a tmpfs if there is one. A file outlives its name while it is mapped.
         let directory = tempfile::tempdir_in("/dev/shm").ok();
         let create_gate = |vm: &Vm| {
             let policies = vm.policies.iter().map(|&position| &workload.policies[position]);
             Gate {
                 vm: vm.id.clone(),
+                tenant: vm.id.clone(),
                 epoch: 1,
                 version: 1,
                 identity: vm.identity.clone(),
@@ -92,6 +105,10 @@ impl<'a> Host<'a> {
         }
         host.stop_traffic();
         Ok(host)
+    }
+
+    pub fn set_frame_interval(&self, vm_number: usize, interval: Duration) {
+        self.ports[vm_number].lock().port.frame_interval = interval;
     }
 
     pub fn start_traffic(&mut self) {

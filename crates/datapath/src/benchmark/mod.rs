@@ -3,6 +3,7 @@
 mod changes;
 mod comparison;
 mod denied_flood;
+mod flow_logging;
 mod host;
 mod workload;
 
@@ -20,6 +21,7 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 use workload::{VM_COUNT, Workload};
 
+use crate::filter::BATCH_SIZE;
 use crate::ports::synthetic::Trace;
 use crate::{ConnectionTable, DatapathConfig, VmCounters};
 
@@ -53,6 +55,8 @@ pub enum Scenario {
     FloodedNeighbor,
     /// Every packet is a denied SYN, with and without the drop log
     DeniedFlood,
+    /// Steady, while one VM opens 10,000 connections per second, with and without a flow log
+    LoggedFlows,
     /// Export and import of 1,000 and 100,000 connections
     Transfer,
 }
@@ -127,6 +131,7 @@ impl PipelineBenchmark {
         match scenario {
             Scenario::Transfer => return self.measure_transfers(&config, &workload),
             Scenario::DeniedFlood => return self.measure_drop_logging(&config, &workload),
+            Scenario::LoggedFlows => return self.measure_flow_logging(&config),
             Scenario::HostileNeighbor => workload.make_first_vm_hostile(self.seed),
             Scenario::ManySetsNeighbor => workload.give_first_vm_sets(1, 1000, false),
             Scenario::HostileSetsNeighbor => {
@@ -139,9 +144,9 @@ impl PipelineBenchmark {
             config.connections.max_connections = config.connections.max_connections.max(2 * flow_count.az::<u32>());
         }
         let mut host = Host::start(&config, &workload, self.seed, |number, vm, random| match (scenario, number) {
-            (Scenario::NewConnections, _) => workload.generate_opening_trace(vm, flow_count, random),
+            (Scenario::NewConnections, _) => workload.generate_opening_trace(vm, flow_count, BATCH_SIZE, random),
             (Scenario::FloodedNeighbor, 0) => {
-                workload.generate_opening_trace(vm, config.connections.max_connections as usize / 2, random)
+                workload.generate_opening_trace(vm, config.connections.max_connections as usize / 2, BATCH_SIZE, random)
             }
             (Scenario::HostileNeighbor, 0) => workload.generate_hostile_trace(vm, random),
             (Scenario::ManySetsNeighbor | Scenario::HostileSetsNeighbor, 0) => {

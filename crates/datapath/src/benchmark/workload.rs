@@ -105,6 +105,13 @@ impl Workload {
         workload
     }
 
+    pub fn log_allow_rules(&mut self) {
+        for (number, policy) in self.policies.iter_mut().enumerate() {
+            let rules = policy.rules.iter().map(|rule| Rule { is_logged: rule.action == Action::Allow, ..rule });
+            *policy = Policy::new(number, rules.collect());
+        }
+    }
+
     /// For IPv6, `bits` follow the documentation prefix, and `interface` is the low half.
     fn expand_address(&self, bits: u32, interface: u64) -> IpAddr {
         let ipv6_bits = 0x2001_0db8 << 96 | u128::from(bits) << 64 | u128::from(interface);
@@ -316,11 +323,17 @@ impl Workload {
     }
 
     /// Repeats the first packets of so many more connections than the table holds that each is evicted before it recurs.
-    pub fn generate_opening_trace(&self, vm: &Vm, flow_count: usize, random: &mut SmallRng) -> Trace {
+    pub fn generate_opening_trace(
+        &self,
+        vm: &Vm,
+        flow_count: usize,
+        batch_size: usize,
+        random: &mut SmallRng,
+    ) -> Trace {
         let mut trace = Trace::new(&vm.identity);
-        for batch_number in 0..(flow_count * PACKETS_PER_FLOW).div_ceil(BATCH_SIZE) {
+        for batch_number in 0..(flow_count * PACKETS_PER_FLOW).div_ceil(batch_size) {
             let direction = Direction::ALL[batch_number % 2];
-            for _ in 0..BATCH_SIZE {
+            for _ in 0..batch_size {
                 trace.add_frame(direction, &self.generate_allowed_header(vm, direction, random), SYN, true);
             }
         }

@@ -11,6 +11,7 @@ mod export;
 mod file;
 mod gaps;
 mod index;
+mod listing;
 mod merge;
 mod outdated;
 mod pins;
@@ -23,7 +24,7 @@ mod tcp;
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{fmt, fs};
 
 use bytes::Bytes;
@@ -31,10 +32,12 @@ pub(crate) use cached::{SlotLink, convert_key};
 pub use chunk::ImportError;
 use chunk::TableContent;
 pub(crate) use entry::{Entry, Origins};
+use epochwall_flow_log::FlowQueue;
 use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
 pub use file::TABLE_FILE_VERSION;
 pub(crate) use gaps::Gap;
 pub use gaps::LateGap;
+pub(crate) use listing::EntryCopy;
 use merge::Exporter;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub use pins::CopyHolder;
@@ -42,7 +45,7 @@ pub use released::{convert_to_released_chunk, decode_released_notice, encode_rel
 pub(crate) use store::ConnectionStore;
 
 use crate::clock::read_table_time;
-use crate::filter::{SavedFilterState, VmState};
+use crate::filter::{FlowRecorder, SavedFilterState, VmState};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
 /// The arguments of the last [`ConnectionTable::set_epoch`].
@@ -72,23 +75,39 @@ pub struct ConnectionTable {
     is_released: AtomicBool,
     /// Indexed by [`CopyHolder`]. A repeated [`Self::set_copy_holder`] thus waits for no worker.
     has_holder: [AtomicBool; 2],
+    flow_queue: Option<FlowQueue>,
+    import_count: AtomicU64,
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        let (state, file_path, binding, is_released, has_holder) = Default::default();
-        Self { config, state, file_path, binding, is_released, has_holder }
+        Self::with_flow_queue(config, None)
+    }
+
+    pub(crate) fn with_flow_queue(config: ConnectionConfig, flow_queue: Option<FlowQueue>) -> Self {
+        let (state, file_path, binding, is_released, has_holder, import_count) = Default::default();
+        Self { config, state, file_path, binding, is_released, has_holder, flow_queue, import_count }
     }
 
     #[inline]
     pub(crate) fn lock(&self) -> MappedMutexGuard<'_, VmState> {
-        MutexGuard::map(self.state.lock(), |state| {
-            &mut **state.get_or_insert_with(|| Box::new(VmState::new(&self.config, self.file_path.lock().as_deref())))
-        })
+        MutexGuard::map(self.state.lock(), |state| &mut **state.get_or_insert_with(|| self.create_state()))
+    }
+
+    #[cold]
+    fn create_state(&self) -> Box<VmState> {
+        let mut state = Box::new(VmState::new(&self.config, self.file_path.lock().as_deref()));
+        state.flow_recorder = self.flow_queue.as_ref().map(|queue| FlowRecorder::new(queue.create_writer()));
+        state
+    }
+
+    /// Returns how many chunks and parts of files have been merged.
+    pub(crate) fn get_import_count(&self) -> u64 {
+        self.import_count.load(Ordering::Relaxed)
     }
 
     /// Returns `None` for an unused table. Hands the lock to a waiting worker afterwards.
-    fn access_state<T>(&self, access: impl FnOnce(&mut VmState) -> T) -> Option<T> {
+    pub(crate) fn access_state<T>(&self, access: impl FnOnce(&mut VmState) -> T) -> Option<T> {
         let mut guard = self.state.lock();
         let result = guard.as_deref_mut().map(access);
         MutexGuard::unlock_fair(guard);
@@ -103,8 +122,8 @@ impl ConnectionTable {
 
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
-        let (now, mut cursor) = (read_table_time(), 0);
-        while self.access_state(|state| state.connections.collect_next_part(&mut cursor, now)) == Some(true) {}
+        let now = read_table_time();
+        self.collect_cached_activity(now);
         let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else {
             return Vec::new();
         };
@@ -292,6 +311,7 @@ impl ConnectionTable {
         let result = connections.import_content(content, exporter, now);
         connections.keeps_expired_flows = false;
         policies.reserve_rows(connections);
+        self.import_count.fetch_add(1, Ordering::Relaxed);
         MappedMutexGuard::unlock_fair(state);
         result
     }

@@ -6,10 +6,14 @@ mod control;
 mod explain;
 mod extensions;
 mod first_packets;
+mod flow_events;
+mod flow_scan;
 mod fragments;
 mod gaps;
 mod icmp_errors;
+mod inspection;
 mod link_history;
+mod log_selection;
 mod named_denials;
 mod policies;
 mod revocations;
@@ -27,8 +31,11 @@ use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
 use epochwall_policy::{Direction, NicIdentity, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
+pub(crate) use flow_events::FlowRecorder;
+pub use flow_scan::{FlowScanner, OpenGates, ScanKey};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
 use link_history::LinkHistory;
+pub(crate) use log_selection::has_logging;
 pub use named_denials::is_configuration_message;
 use policies::{PolicyTracker, Query};
 pub use saved_state::SavedFilterState;
@@ -106,6 +113,8 @@ pub(crate) struct VmState {
     pub connections: ConnectionStore,
     pub policies: PolicyTracker,
     pub drop_log: DropLog,
+    /// `None` if the agent has no flow log, and for a replay.
+    pub flow_recorder: Option<Box<FlowRecorder>>,
     fragments: FragmentTracker,
     /// By NIC, because each is on a link of its own. The primary NIC has the empty key.
     link_histories: BTreeMap<String, LinkHistory>,
@@ -121,6 +130,7 @@ impl VmState {
             connections: ConnectionStore::new(config, path),
             policies: PolicyTracker::default(),
             drop_log: DropLog::default(),
+            flow_recorder: None,
             fragments: FragmentTracker::default(),
             link_histories: BTreeMap::new(),
             revocation_budget: 0,
@@ -238,6 +248,7 @@ impl VmState {
             let denial = flow.as_ref().and_then(|flow| self.find_named_denial(context.gate, &flow.key, direction));
             let Some(denial) = denial else { return Ok(Verdict::Forward) };
             self.policies.count_hits(context.gate, &[denial], &[]);
+            self.log_decisions(context, &[denial], [Verdict::Drop(DropReason::DeniedByRule)]);
             return Err(DropReason::DeniedByRule);
         }
         let subject = flow.map(|flow| Subject {
@@ -308,6 +319,9 @@ impl VmState {
     pub fn record_verdicts(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &BatchResult) {
         self.counters[batch.direction as usize].add_batch(result);
         self.connections.wake_exporter();
+        if let Some(recorder) = &mut self.flow_recorder {
+            recorder.finish_batch(result.epoch != 0);
+        }
         if self.drop_log.has_budget(now) {
             for (frame_index, reason) in result.iter_drops() {
                 if self.drop_log.has_budget(now) {

@@ -212,6 +212,11 @@ impl VmState {
             };
         }
         self.policies.count_hits(gate, &queries, &passes);
+        self.log_decisions(
+            context,
+            &queries,
+            iter_bits(selected).map(|index| verdicts[usize::from(packets[index].frame_index)]),
+        );
     }
 
     /// A full table first gives up a revoked entry. Entries are otherwise judged only at their next packet, which

@@ -152,7 +152,7 @@ pub(crate) struct SyntheticPort {
     /// From the last batch.
     frame_limit: usize,
     /// Zero submits frames as fast as the worker takes them.
-    frame_interval: Duration,
+    pub frame_interval: Duration,
     next_poll: Duration,
     /// How often the whole trace has been submitted.
     pub pass_count: u64,

@@ -66,6 +66,7 @@ impl TestVm {
         let identity = Arc::new(create_identity().into());
         let gate = Gate {
             vm: create_id("vm"),
+            tenant: create_id("tenant"),
             epoch: NEXT_EPOCH.fetch_add(1, Ordering::Relaxed),
             version: 0,
             identity,
@@ -146,6 +147,10 @@ impl TestVm {
         let gate = self.gate.clone();
         let replace_gates = move |gates: &mut Gates| *gates = Gates::new(std::slice::from_ref(&gate));
         self.publisher.publish(Duration::MAX, replace_gates, |_, _, _| ());
+    }
+
+    pub fn set_lease_deadline(&mut self, deadline: Duration) {
+        self.publisher.extend_lease(deadline);
     }
 
     /// Changes the published gate in place.

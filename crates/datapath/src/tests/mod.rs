@@ -11,6 +11,7 @@ mod explain;
 mod extensions;
 pub(crate) mod fixture;
 mod flow_cache;
+mod flow_logs;
 mod fragments;
 pub(crate) mod frames;
 mod late_tables;

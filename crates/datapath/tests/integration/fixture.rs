@@ -23,6 +23,7 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
     let rules = RuleSet::from_rules(vec![Rule { destination_ports: PortRange::single(port), ..rule }]).unwrap();
     let addresses = vec![std::net::IpAddr::from(VM_ADDRESS).into()];
     Gate {
+        tenant: "tenant".parse().unwrap(),
         vm: create_id(vm),
         epoch: 7,
         version,

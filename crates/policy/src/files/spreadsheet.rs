@@ -76,7 +76,7 @@ fn read_fields(table: &Table, columns: &[(usize, Field)]) -> Result<RuleFields, 
         Field::Destination | Field::DestinationSet | Field::DestinationGroup => are_blank(Field::DESTINATIONS),
         Field::SourcePorts | Field::DestinationPorts => fields.get_protocol().is_some_and(protocol::has_ports),
         Field::IcmpType | Field::IcmpCode => fields.get_protocol().is_some_and(protocol::is_icmp),
-        Field::Id | Field::Priority | Field::Direction | Field::Action | Field::Description => false,
+        Field::Id | Field::Priority | Field::Direction | Field::Action | Field::Description | Field::Log => false,
     };
     match columns.iter().find(|&&(index, field)| get_cell(index).is_empty() && is_blank_refused(field)) {
         Some((_, field)) => {

@@ -1,8 +1,8 @@
-//! The part of a record that holds references and a description.
+//! The part of a record that holds references, a description and the field `log`.
 //!
 //! | Bytes | Content |
 //! |---|---|
-//! | 1 | not zero: bits 0-1 and 2-3 the kind of the source and destination reference, bit 4 has description |
+//! | 1 | not zero: bits 0-1 and 2-3 the kind of the source and destination reference, bit 4 has description, bit 5 is logged |
 //! | 0 or 1 + n, twice | id length, id |
 //! | 0 or 2 + n | description length, big-endian, then its UTF-8 bytes |
 
@@ -14,6 +14,8 @@ use crate::{Description, Id, Reference, Rule};
 const SET: u8 = 1;
 const GROUP: u8 = 2;
 const HAS_DESCRIPTION: u8 = 1 << 4;
+/// Release 0.3 cannot decode a record with this.
+const IS_LOGGED: u8 = 1 << 5;
 
 /// A parsed extension, whose texts are not validated yet.
 #[derive(Default)]
@@ -21,10 +23,11 @@ pub(super) struct Extension<'a> {
     /// The kind and id of the source and the destination reference.
     references: [Option<(u8, &'a [u8])>; 2],
     description: Option<&'a [u8]>,
+    pub is_logged: bool,
 }
 
 pub(super) fn is_extension_needed(rule: &Rule) -> bool {
-    rule.iter_references().next().is_some() || rule.description.is_some()
+    rule.iter_references().next().is_some() || rule.description.is_some() || rule.is_logged
 }
 
 pub(super) fn encode_extension(rule: &Rule, output: &mut Vec<u8>) {
@@ -33,8 +36,8 @@ pub(super) fn encode_extension(rule: &Rule, output: &mut Vec<u8>) {
         Some(Reference::Set(_)) => SET,
         Some(Reference::Group(_)) => GROUP,
     };
-    let description_flag = if rule.description.is_some() { HAS_DESCRIPTION } else { 0 };
-    output.push(encode_kind(&rule.source_reference) | encode_kind(&rule.destination_reference) << 2 | description_flag);
+    let flags = u8::from(rule.description.is_some()) * HAS_DESCRIPTION + u8::from(rule.is_logged) * IS_LOGGED;
+    output.push(encode_kind(&rule.source_reference) | encode_kind(&rule.destination_reference) << 2 | flags);
     for id in rule.iter_references().map(|reference| reference.get_id().as_str()) {
         output.push(id.len().az::<u8>());
         output.extend_from_slice(id.as_bytes());
@@ -48,8 +51,8 @@ pub(super) fn encode_extension(rule: &Rule, output: &mut Vec<u8>) {
 impl<'a> Extension<'a> {
     /// Removes an extension from the start of `input`.
     pub fn take(input: &mut &'a [u8]) -> Option<Self> {
-        let [flags] = take_array(input).filter(|&[flags]| (1..HAS_DESCRIPTION << 1).contains(&flags))?;
-        let mut extension = Self::default();
+        let [flags] = take_array(input).filter(|&[flags]| (1..IS_LOGGED << 1).contains(&flags))?;
+        let mut extension = Self { is_logged: flags & IS_LOGGED != 0, ..Self::default() };
         for (reference, kind) in extension.references.iter_mut().zip([flags & 0b11, flags >> 2 & 0b11]) {
             if kind != 0 {
                 let [length] = take_array(input)?;

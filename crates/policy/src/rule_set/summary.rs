@@ -8,6 +8,7 @@ pub(super) struct Summary {
     /// The rules that have a reference.
     pub set_rule_count: u32,
     pub pass_count: u32,
+    pub logged_count: u32,
 }
 
 impl Summary {
@@ -15,6 +16,7 @@ impl Summary {
     pub fn add_record(&mut self, record: Record<'_>) {
         self.pass_count += u32::from(record.get_action() == Action::Pass);
         if let Some(references) = record.decode_references() {
+            self.logged_count += u32::from(record.is_logged());
             self.set_rule_count += u32::from(references.iter().any(Option::is_some));
             for reference in references.iter().flatten() {
                 self.references.add_use(reference);
@@ -30,6 +32,7 @@ impl Summary {
             references,
             set_rule_count: self.set_rule_count + added.set_rule_count - removed.set_rule_count,
             pass_count: self.pass_count + added.pass_count - removed.pass_count,
+            logged_count: self.logged_count + added.logged_count - removed.logged_count,
         }
     }
 

@@ -180,3 +180,30 @@ fn an_error_names_the_file_line_field_and_fix() {
         assert_contains(&error, &[name]);
     }
 }
+
+#[test]
+fn log_is_the_same_in_every_format_and_refused_where_it_has_no_effect() {
+    let json = r#"[{"id": "a", "priority": 1, "direction": "ingress", "action": "deny", "log": true},
+        {"id": "b", "priority": 1, "direction": "ingress", "action": "pass", "log": false}]"#;
+    let yaml = "- {id: a, priority: 1, direction: ingress, action: deny, log: true}\n\
+                - {id: b, priority: 1, direction: ingress, action: pass}";
+    let csv = "id,priority,direction,action,Log\na,1,ingress,deny,TRUE\nb,1,ingress,pass,";
+    let (expected, has_logged_rule) = epochwall_policy::detect_logged_rules(|| read_file("a.json", json).unwrap());
+    assert!(has_logged_rule && expected.select_logged_rules().iter_ids().eq(["a"]));
+    assert_eq!(
+        [read_file("a.yaml", yaml).unwrap(), read_file("a.csv", csv).unwrap()],
+        [expected.clone(), expected.clone()]
+    );
+    let printed = serde_json::to_string(&Vec::from_iter(expected.iter())).unwrap();
+    assert_eq!((printed.matches("log").count(), read_file("a.json", &printed).unwrap()), (1, expected));
+    assert!(!epochwall_policy::detect_logged_rules(|| read_file("a.json", json.replace("true", "false")).unwrap()).1);
+    for (old, new, message) in [
+        ("true", "1", "use true or false"),
+        ("true", "null", "use true or false"),
+        ("true", "\"yes\"", "use true or false"),
+        ("false", "true", "a pass rule decides no flow"),
+    ] {
+        let error = read_file("a.json", json.replace(old, new)).unwrap_err().to_string();
+        assert!(error.contains(message), "{error}");
+    }
+}

@@ -22,6 +22,8 @@ pub struct GateContents {
     /// In evaluation order.
     pub(super) policies: Vec<(Id, RuleSet)>,
     pub(super) tiers: Tiers,
+    /// Flow records name it.
+    tenant: Id,
     pub(super) sets: BTreeMap<Reference, Members>,
     /// The version of each policy, set and group.
     pub versions: Vec<(Subject, Revision)>,
@@ -35,6 +37,7 @@ impl GateContents {
             };
         self.policies.iter().map(|(id, rules)| (id, rules)).eq(gate.policies.iter().map(|(id, index)| (id, &index.0)))
             && self.tiers == gate.tiers
+            && self.tenant == gate.tenant
             && self.sets.len() == gate.sets.iter().len()
             && self.sets.iter().zip(gate.sets.iter()).all(has_members)
     }
@@ -104,7 +107,13 @@ impl Ledger {
     fn derive_contents(&self, vm: &Id, spec: &VmSpec) -> GateContents {
         let fleet_policies = self.fleet.list_vm_policies(vm, &spec.tenant);
         let tiers = Tiers { fleet_count: fleet_policies.len(), operator_count: spec.operator_policies.len() };
-        let mut contents = GateContents { policies: Vec::new(), tiers, sets: BTreeMap::new(), versions: Vec::new() };
+        let mut contents = GateContents {
+            tenant: spec.tenant.clone(),
+            policies: Vec::new(),
+            tiers,
+            sets: BTreeMap::new(),
+            versions: Vec::new(),
+        };
         for id in fleet_policies.iter().chain(&spec.operator_policies).chain(&spec.policies) {
             let (version, rules) = &self.policies[id];
             contents.policies.push((id.clone(), rules.clone()));

@@ -3,6 +3,7 @@
 mod dependencies;
 mod faults;
 mod fixture;
+mod flow_logs;
 mod gates;
 mod restores;
 mod store;

@@ -118,6 +118,7 @@ impl History {
         let policies = Vec::from_iter(self.lists.iter().flatten().map(|&policy| &self.policies[policy]));
         let sets = list_references().map(|reference| (self.get_set(&reference), reference));
         let gate = Gate {
+            tenant: "tenant".parse().unwrap(),
             version: self.revision,
             policies: policies.iter().map(|policy| (create_id("policy"), policy.index.clone())).collect(),
             tiers: Tiers { fleet_count: self.lists[0].len(), operator_count: self.lists[1].len() },

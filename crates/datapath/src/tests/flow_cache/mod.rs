@@ -13,6 +13,7 @@ use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::{Action, NicIdentity, Rule};
 
 use super::fixture::{TestVm, allow_port, create_identity, create_rule};
+use super::flow_logs::{TestLog, set_log};
 use super::frames::{FAMILIES, Packet};
 use crate::clock::TEST_TIME;
 use crate::filter::PortKind;
@@ -122,6 +123,22 @@ fn only_the_syn_of_a_short_connection_reaches_the_worker() {
         assert_eq!((counters.created_connections, counters.get_packet_count()), (3, 21));
         assert_eq!(vm.send_packet(&reply.with_flags(SYN)), Dropped);
     }
+}
+
+#[test]
+fn flow_that_only_the_kernel_has_kept_alive_is_logged() {
+    let (mut vm, mut log) = (CachedVm::new(&[allow_port(Egress, 53)]), TestLog::new(100));
+    vm.table = log.create_table();
+    vm.port = SimulatedPort::new(vm.get_gate());
+    vm.advance_time(0);
+    let [request, _] = vm.open_flow([9, 53]);
+    // The entry's timeout is 30 s.
+    for _ in 0..8 {
+        vm.advance_time(5000);
+        assert_eq!(vm.send_packet(&request), Hit);
+    }
+    vm.change_gate(|plain| plain.apply_delta(0, &[], &[set_log(allow_port(Egress, 0))]));
+    assert_eq!(log.take_lines(&vm.get_gate()), ["Existing 53 Allow egress-allow-0"]);
 }
 
 #[test]
