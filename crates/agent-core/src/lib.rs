@@ -324,7 +324,7 @@ impl<I: RuleIndex> Agent<I> {
                 }
                 self.adopt_directory(directory, now);
             }
-            RelayToAgent::Update(effects) => {
+            RelayToAgent::Update(effects) | RelayToAgent::SharedUpdate(effects, _) => {
                 self.uplinks.record_update(link, now);
                 self.apply_update(effects, now);
             }

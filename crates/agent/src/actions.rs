@@ -28,7 +28,9 @@ impl AgentNode {
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }
-        self.position_file.start_writing();
+        if let Some(delay) = self.position_file.schedule_writing() {
+            self.position_timer.set_delay(delay);
+        }
         let session = core.agent.get_session_terms().map(|terms| (terms.history, terms.host));
         if session.is_some() && std::mem::replace(&mut core.published_session, session) != session {
             self.session.send_replace(session);

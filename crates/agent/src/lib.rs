@@ -124,6 +124,7 @@ pub struct AgentNode {
     lease_socket: LeaseSocket,
     record_file: RecordFile,
     position_file: position_file::PositionFile,
+    position_timer: Timer,
     final_view_file: final_view_file::FinalViewFile,
     release_file: release_file::ReleaseFile,
     prompt_datagrams_needed: Notify,
@@ -242,6 +243,7 @@ impl AgentNode {
             release_file,
             record_file,
             position_file,
+            position_timer: Timer::new().context("cannot create a timer")?,
             final_view_file: final_view_file::FinalViewFile::open(&config.data_directory, boot_id, session_history),
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
@@ -265,6 +267,7 @@ impl AgentNode {
 
     fn spawn_tasks(self: &Arc<Self>) {
         tokio::spawn(self.clone().run_timer());
+        tokio::spawn(self.clone().run_position_timer());
         tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.release_file.write_releases());
@@ -272,6 +275,12 @@ impl AgentNode {
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());
         self.start_flow_log();
+    }
+
+    async fn run_position_timer(self: Arc<Self>) {
+        while self.position_timer.wait_for_expiry().await.is_ok() {
+            self.position_file.start_writing();
+        }
     }
 
     async fn follow_certificate(self: Arc<Self>) {

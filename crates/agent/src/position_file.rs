@@ -2,7 +2,9 @@
 //!
 //! Each position goes to a [record in the runtime directory](crate::position_record) before its report, which costs no
 //! system call and outlives a crash. A thread copies it to the disk: at once after an idle second, and otherwise once per
-//! second. No report waits for that, because a stalled disk must not delay changes or leases.
+//! second. One host's disk proves an entry, so the hosts of a wide change spread that first copy over up to a second. They
+//! then neither start their threads during the change, nor all use a shared disk at once.
+//! No report waits for the disk, because a stalled disk must not delay changes or leases.
 //!
 //! The file is overwritten in place, within one sector, with four little-endian integers and a digest of them. One more byte
 //! follows while a record may be ahead of it. So the next process notices a runtime directory that has lost its record, and
@@ -27,6 +29,10 @@ const LOSS_FILE_NAME: &str = "lossy-runtime-directory";
 const FIELD_BYTES: usize = size_of::<PositionFields>();
 /// The least time between two synchronizations, and between two attempts after an error.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest delay of the first synchronization. It leaves that the rest of a [`SYNC_INTERVAL`].
+const FIRST_SYNC_DELAY_LIMIT: Duration = Duration::from_millis(950);
+/// The mean time until the first of a change's hosts behind one relay synchronizes, and between any two of them.
+const SYNC_SPACING: Duration = Duration::from_millis(4);
 /// How long a stopping agent waits for the last write.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Linux's `PROC_PID_INIT_INO`.
@@ -81,8 +87,18 @@ struct State {
     /// Whether the file says that a record may be ahead of it.
     expects_record: bool,
     record: RecordState,
-    has_writer: bool,
+    writer: WriterState,
+    /// The number of hosts that get the next position from this host's relay, or 0 if that is small or unknown.
+    host_count: u32,
     has_durable_name: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriterState {
+    Absent,
+    /// The caller of [`PositionFile::schedule_writing`] has a delay to wait for.
+    Scheduled,
+    Running,
 }
 
 enum RecordState {
@@ -125,7 +141,8 @@ impl PositionFile {
             written_position,
             expects_record: std::fs::metadata(&path).is_ok_and(|metadata| metadata.len() > count_bytes()),
             record: runtime_directory.map_or(RecordState::Unavailable, |path| RecordState::Unmapped(path.to_owned())),
-            has_writer: false,
+            writer: WriterState::Absent,
+            host_count: 0,
             has_durable_name: false,
         };
         Self(Arc::new(Shared { path, state: Mutex::new(state), state_changed: Condvar::new() }))
@@ -135,7 +152,7 @@ impl PositionFile {
         self.0.state.lock().position
     }
 
-    /// Call [`Self::start_writing`] once the report of `position` has been sent.
+    /// Call [`Self::schedule_writing`] once the report of `position` has been sent.
     pub fn set_position(&self, position: Position) {
         let mut state = self.0.state.lock();
         if state.position.replace(position) == Some(position) {
@@ -152,16 +169,40 @@ impl PositionFile {
         }
     }
 
-    /// Makes the disk follow the position. If the system refuses a thread, the next call tries again.
+    /// Call this before the event that applies an update which `host_count` hosts get.
+    pub fn record_host_count(&self, host_count: u32) {
+        self.0.state.lock().host_count = host_count;
+    }
+
+    /// Makes the disk follow the position. The caller must call [`Self::start_writing`] after the returned delay.
+    pub fn schedule_writing(&self) -> Option<Duration> {
+        let mut state = self.0.state.lock();
+        let host_count = std::mem::take(&mut state.host_count);
+        let needs_writer = state.writer == WriterState::Absent && state.position != state.written_position;
+        if state.needs_prompt_write() || needs_writer && host_count == 0 {
+            drop(state);
+            self.start_writing();
+            return None;
+        }
+        needs_writer.then(|| {
+            state.writer = WriterState::Scheduled;
+            FIRST_SYNC_DELAY_LIMIT.min(SYNC_SPACING * host_count).mul_f64(rand::random())
+        })
+    }
+
+    /// If the system refuses a thread, the next call of [`Self::schedule_writing`] leads to another attempt.
     pub fn start_writing(&self) {
         let mut state = self.0.state.lock();
-        if state.has_writer && state.needs_prompt_write() {
-            self.0.state_changed.notify_all();
-        } else if !state.has_writer && (state.position != state.written_position || state.needs_prompt_write()) {
-            let shared = self.0.clone();
-            let thread = std::thread::Builder::new().name("position-writer".into());
-            state.has_writer = thread.spawn(move || shared.write_positions()).is_ok();
+        if state.writer == WriterState::Running {
+            if state.needs_prompt_write() {
+                self.0.state_changed.notify_all();
+            }
+            return;
         }
+        let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name("position-writer".into()));
+        let is_needed = state.position != state.written_position || state.needs_prompt_write();
+        let is_started = is_needed && thread.spawn(move || shared.write_positions()).is_ok();
+        state.writer = if is_started { WriterState::Running } else { WriterState::Absent };
     }
 
     /// For an agent that stops. The record is removed once the file has its position.
@@ -216,7 +257,7 @@ impl Shared {
                 }),
             }
         }
-        state.has_writer = false;
+        state.writer = WriterState::Absent;
     }
 }
 

@@ -68,7 +68,10 @@ async fn read_messages(
                 }
             },
         };
-        if let RelayToAgent::Update(effects) = &mut message
+        if let RelayToAgent::SharedUpdate(_, host_count) = message {
+            node.position_file.record_host_count(host_count);
+        }
+        if let RelayToAgent::Update(effects) | RelayToAgent::SharedUpdate(effects, _) = &mut message
             && effects.len() > EFFECT_BATCH_SIZE
         {
             let mut remaining = std::mem::take(effects).into_iter();

@@ -80,6 +80,8 @@ struct AgentLink {
     queued_sizes: SmallVec<[usize; 2]>,
     /// The highest priority among `effects`.
     priority: Option<Priority>,
+    /// The fewest hosts that one of `effects` is for.
+    host_count: u32,
     in_flight: VecDeque<SentUpdate>,
     answered_count: u64,
     report: Option<Report>,
@@ -145,6 +147,7 @@ impl Fanout {
             effects: Vec::new(),
             queued_sizes: SmallVec::new(),
             priority: None,
+            host_count: u32::MAX,
             in_flight: VecDeque::new(),
             answered_count: 0,
             report: None,
@@ -231,6 +234,7 @@ impl Fanout {
                 }
                 link.queued_sizes.push(queued_bytes);
                 link.effects.push(chained);
+                link.host_count = link.host_count.min(target_count.saturating_as());
                 self.outstanding.count_up(effect.revision, now);
                 // A cutover waits for its target to have every change that its source has.
                 let has_migration = link.report.as_ref().is_some_and(|report| !report.statuses.is_empty());
@@ -264,7 +268,8 @@ impl Fanout {
         self.queues.urgent.len() + self.pacer.count_in_flight(UpdateClass::Urgent) > 0
     }
 
-    pub fn take_update(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>)> {
+    /// Also returns the fewest hosts that one of the effects is for.
+    pub fn take_update(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>, u32)> {
         let mut classes = UpdateClass::ALL;
         if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) {
             classes.reverse();
@@ -282,7 +287,11 @@ impl Fanout {
                     ticket: self.pacer.add_update(class, now),
                 });
                 self.update_count += 1;
-                return Some((id, std::mem::take(&mut link.effects)));
+                return Some((
+                    id,
+                    std::mem::take(&mut link.effects),
+                    std::mem::replace(&mut link.host_count, u32::MAX),
+                ));
             }
         }
         None

@@ -27,7 +27,8 @@ use self::batching::ReportBatcher;
 use self::bodies::BodyCache;
 pub use self::bodies::is_body_found;
 use epochwall_protocol::messages::{
-    AgentToRelay, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, SessionRequest, Slot, StoreToRelay,
+    AgentToRelay, ChainedEffect, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, SessionRequest, Slot,
+    StoreToRelay,
 };
 use epochwall_protocol::timing::REPORT_HOLD_LIMIT;
 use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
@@ -130,9 +131,13 @@ impl Relay {
 
     /// Returns the most urgent update. Each link's updates must be sent in the order in which they are returned.
     pub fn poll_update(&mut self, now: Time) -> Option<(LinkId, RelayToAgent)> {
-        self.fanout
-            .take_update(now)
-            .map(|(link, effects)| (link, RelayToAgent::Update(self.terms.insert_notices(effects))))
+        self.poll_effects(now).map(|(link, effects, _)| (link, RelayToAgent::Update(effects)))
+    }
+
+    /// Like [`Self::poll_update`], with the fields of a [`RelayToAgent::SharedUpdate`].
+    pub fn poll_effects(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>, u32)> {
+        let (link, effects, host_count) = self.fanout.take_update(now)?;
+        Some((link, self.terms.insert_notices(effects), host_count))
     }
 
     /// Returns an upper bound of the number of updates that [`Self::poll_update`] has ready.

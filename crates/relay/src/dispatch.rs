@@ -19,6 +19,8 @@ use crate::workers::IdleWorkers;
 
 /// The number of updates, and of other messages, that a thread takes for each acquisition of the lock.
 const WRITE_BATCH_SIZE: usize = 8;
+/// With fewer hosts, each writes an effect's position to its disk at once.
+const SHARED_HOST_COUNT: u32 = 8;
 
 enum AgentMessage {
     Control(RelayToAgent),
@@ -61,8 +63,13 @@ impl RelayCore {
     /// Returns the next batch of writes, updates first.
     fn take_messages(&mut self, now: Time) -> Vec<(Sender, AgentMessage)> {
         let mut messages = Vec::with_capacity(self.count_waiting_messages().min(WRITE_BATCH_SIZE));
-        for (link, update) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
-            messages.extend(self.senders.get(&link).map(|sender| (sender.clone(), AgentMessage::Control(update))));
+        for (link, effects, host_count) in std::iter::from_fn(|| self.relay.poll_effects(now)).take(WRITE_BATCH_SIZE) {
+            let Some(sender) = self.senders.get(&link) else { continue };
+            let update = match host_count >= SHARED_HOST_COUNT && sender.carries_extensions() {
+                true => RelayToAgent::SharedUpdate(effects, host_count),
+                false => RelayToAgent::Update(effects),
+            };
+            messages.push((sender.clone(), AgentMessage::Control(update)));
         }
         messages.extend(self.agent_outbox.drain(..self.agent_outbox.len().min(WRITE_BATCH_SIZE)));
         messages

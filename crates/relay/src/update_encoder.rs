@@ -8,8 +8,9 @@ use bytes::Bytes;
 use epochwall_encoding::Encoded;
 use epochwall_protocol::messages::{ChainedEffect, Effect, RelayToAgent};
 
-/// The index of [`RelayToAgent::Update`].
+/// The indexes of [`RelayToAgent::Update`] and [`RelayToAgent::SharedUpdate`].
 const UPDATE_VARIANT: u32 = 1;
+const SHARED_UPDATE_VARIANT: u32 = 7;
 /// A thread keeps this many effects, each of at most this estimated size.
 const CACHED_EFFECT_COUNT: usize = 16;
 const CACHED_EFFECT_LIMIT_BYTES: usize = 256 << 10;
@@ -26,20 +27,28 @@ thread_local! {
 /// Returns the same as [`Encoded::new`].
 pub(crate) fn encode_message(message: &RelayToAgent) -> Encoded {
     let joined = match message {
-        RelayToAgent::Update(effects) if effects.len() <= CACHED_EFFECT_COUNT => join_effects(effects),
+        RelayToAgent::Update(effects) => join_effects(effects, None),
+        RelayToAgent::SharedUpdate(effects, host_count) => join_effects(effects, Some(*host_count)),
         _ => None,
     };
     joined.unwrap_or_else(|| Encoded::new(message))
 }
 
-fn join_effects(effects: &[ChainedEffect]) -> Option<Encoded> {
+fn join_effects(effects: &[ChainedEffect], host_count: Option<u32>) -> Option<Encoded> {
+    if effects.len() > CACHED_EFFECT_COUNT {
+        return None;
+    }
+    let variant = if host_count.is_some() { SHARED_UPDATE_VARIANT } else { UPDATE_VARIANT };
     CACHE.with_borrow_mut(|cache| {
         BUFFER.with_borrow_mut(|output| {
             output.clear();
-            *output = postcard::to_extend(&(UPDATE_VARIANT, effects.len()), std::mem::take(output)).ok()?;
+            *output = postcard::to_extend(&(variant, effects.len()), std::mem::take(output)).ok()?;
             for ChainedEffect { previous, effect } in effects {
                 *output = postcard::to_extend(previous, std::mem::take(output)).ok()?;
                 output.extend_from_slice(find_or_encode_effect(cache, effect)?);
+            }
+            if let Some(host_count) = host_count {
+                *output = postcard::to_extend(&host_count, std::mem::take(output)).ok()?;
             }
             Some(Bytes::copy_from_slice(output).into())
         })
@@ -78,9 +87,10 @@ mod tests {
         };
         let effects = Vec::from_iter((0..30).map(create_effect));
         for run in (1..20).flat_map(|length| effects.windows(length)) {
-            let message = RelayToAgent::Update(run.to_vec());
-            assert_eq!(encode_message(&message), Encoded::new(&message));
+            for message in [RelayToAgent::Update(run.to_vec()), RelayToAgent::SharedUpdate(run.to_vec(), 300)] {
+                assert_eq!(encode_message(&message), Encoded::new(&message));
+            }
         }
-        assert!(join_effects(&effects[..2]).is_some() && join_effects(&effects[24..26]).is_none());
+        assert!(join_effects(&effects[..2], None).is_some() && join_effects(&effects[24..26], None).is_none());
     }
 }

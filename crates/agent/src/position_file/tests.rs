@@ -18,7 +18,7 @@ fn open_file([data, runtime]: &[TempDir; 2]) -> PositionFile {
 }
 
 fn wait_for_writer_exit(file: &PositionFile) {
-    while file.0.state.lock().has_writer {
+    while file.0.state.lock().writer == WriterState::Running {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
@@ -146,4 +146,28 @@ fn stop_reboot_and_crash_with_a_record_leave_the_runtime_directory_trusted() {
     assert!(!detect_record_loss(directories[0].path(), directories[1].path(), &[], false));
     file.close();
     assert!(!detect_record_loss(directories[0].path(), directories[1].path(), &[], false));
+}
+
+#[test]
+fn only_a_shared_position_waits_for_a_delay_which_is_under_a_second() {
+    let directories = create_directories();
+    let file = open_file(&directories);
+    // The first position with a record is written at once, because the file must say that it has one.
+    file.set_position(Position { revision: Revision(4), ..POSITION });
+    assert_eq!(file.schedule_writing(), None);
+    wait_for_writer_exit(&file);
+    for (revision, host_count, delay_limit) in [(5, 10, 10 * SYNC_SPACING), (6, u32::MAX, SYNC_INTERVAL)] {
+        file.record_host_count(host_count);
+        file.set_position(Position { revision: Revision(revision), ..POSITION });
+        assert!(file.schedule_writing().is_some_and(|delay| delay < delay_limit));
+        assert_eq!(file.schedule_writing(), None, "a second delay would postpone the write");
+        assert!(file.0.state.lock().writer == WriterState::Scheduled);
+        file.start_writing();
+        wait_for_writer_exit(&file);
+        assert_eq!(read_position(&file.0.path), file.get_position());
+    }
+    file.set_position(LATER_POSITION);
+    assert_eq!(file.schedule_writing(), None);
+    wait_for_writer_exit(&file);
+    assert_eq!(read_position(&file.0.path), Some(LATER_POSITION));
 }

@@ -208,6 +208,7 @@ fn agent_service_matches_the_golden_file() {
             revocations: Default::default(),
         }),
         RelayToAgent::DirectoryDelta(DirectoryDelta::new(&build_directory(), |_| true)),
+        RelayToAgent::SharedUpdate(vec![ChainedEffect { previous: Revision(36), effect: build_effect() }], 64),
     ];
     let encodings = [
         encode_released_variants(&requests, 8),

@@ -61,6 +61,8 @@ pub enum RelayToAgent {
     Delta(Body<PackedDelta>),
     /// The first message on every link, and repeated after a change.
     DirectoryDelta(DirectoryDelta),
+    /// An [`Self::Update`] whose effects each go to at least this many of the relay's hosts. Release 0.3 gets none.
+    SharedUpdate(Vec<ChainedEffect>, u32),
 }
 
 /// Returns an encoded [`RelayToAgent::Body`] without content.

@@ -78,7 +78,7 @@ async fn call<T>(link: &mut Link, request: &AgentToRelay, select_reply: impl Fn(
         loop {
             link.sender.send(request);
             while let Ok(message) = timeout(RETRY_INTERVAL, link.receiver.receive()).await {
-                let is_update = matches!(message, Ok(RelayToAgent::Update(_)));
+                let is_update = matches!(message, Ok(RelayToAgent::Update(_) | RelayToAgent::SharedUpdate(..)));
                 if let Some(reply) = select_reply(message.unwrap()) {
                     return reply;
                 }
@@ -115,7 +115,7 @@ async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, H
     let mut link = fixture.connect(Role::Agent, host, services::AGENT).await;
     link.sender.send(&AgentToRelay::Subscribe { is_primary: true });
     let select_body = |message| {
-        let RelayToAgent::Update(effects) = message else { return None };
+        let (RelayToAgent::Update(effects) | RelayToAgent::SharedUpdate(effects, _)) = message else { return None };
         effects.iter().find_map(|chained| match &chained.effect.kind {
             EffectKind::Host(state) => {
                 Some((chained.effect.history, chained.effect.era, state.rules.dependencies.first()?.body.clone()))
