@@ -39,6 +39,8 @@ pub struct RevocationRecord {
     /// See [`Self::has_changed_since`]. At least `pruned_revision`.
     changed_revision: u64,
     removals: Option<Arc<Removals>>,
+    /// By direction. See [`Self::may_have_revoked_tcp`].
+    tcp_revisions: [u64; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ struct Removals {
 impl RevocationRecord {
     /// Returns the record of something whose changes through `revision` are unknown.
     pub fn from_pruned_revision(revision: u64) -> Self {
-        Self { pruned_revision: revision, changed_revision: revision, removals: None }
+        Self { pruned_revision: revision, changed_revision: revision, ..Self::default() }
     }
 
     pub fn get_pruned_revision(&self) -> u64 {
@@ -62,6 +64,11 @@ impl RevocationRecord {
     #[inline]
     pub fn has_changed_since(&self, first_revision: u64) -> bool {
         self.changed_revision > first_revision
+    }
+
+    /// Whether a policy has lost an `allow` or `pass` rule for TCP in `direction`, or has gained one with another action than `allow`.
+    pub fn may_have_revoked_tcp(&self, direction: Direction, first_revision: u64) -> bool {
+        self.pruned_revision.max(self.tcp_revisions[direction as usize]) > first_revision
     }
 
     /// Whether a removed `allow` rule of a policy, or one of a detached policy, may match a packet other than TCP.
@@ -83,12 +90,24 @@ impl RevocationRecord {
     pub fn add_rule_edit(&mut self, revision: u64, delta: &RuleDelta) {
         let is_relevant = |rule: &RuleFields| rule.protocol != Some(protocol::TCP);
         let (mut is_changed, mut removed_rules, mut excess_ports) = (false, Vec::new(), PortBitmap::default());
-        delta.added.visit_fields(|rule| is_changed |= is_relevant(rule) && rule.action != Action::Allow);
-        delta.removed.visit_fields(|rule| match rule.action {
-            Action::Allow if removed_rules.len() == MAX_RULE_COUNT => excess_ports.add_allow_rule(rule),
-            Action::Allow if is_relevant(rule) => removed_rules.push(MatchFields::from(rule)),
-            Action::Pass => is_changed |= is_relevant(rule),
-            _ => {}
+        let mut record_tcp_change = |rule: &RuleFields, may_revoke: bool| {
+            if may_revoke && rule.protocol.is_none_or(|number| number == protocol::TCP) {
+                let last_revision = &mut self.tcp_revisions[rule.direction as usize];
+                *last_revision = revision.max(*last_revision);
+            }
+        };
+        delta.added.visit_fields(|rule| {
+            record_tcp_change(rule, rule.action != Action::Allow);
+            is_changed |= is_relevant(rule) && rule.action != Action::Allow;
+        });
+        delta.removed.visit_fields(|rule| {
+            record_tcp_change(rule, matches!(rule.action, Action::Allow | Action::Pass));
+            match rule.action {
+                Action::Allow if removed_rules.len() == MAX_RULE_COUNT => excess_ports.add_allow_rule(rule),
+                Action::Allow if is_relevant(rule) => removed_rules.push(MatchFields::from(rule)),
+                Action::Pass => is_changed |= is_relevant(rule),
+                _ => {}
+            }
         });
         if is_changed {
             self.add_change(revision);
@@ -141,6 +160,7 @@ impl RevocationRecord {
     pub fn prune_through(&mut self, revision: u64) {
         self.add_change(revision);
         self.pruned_revision = self.pruned_revision.max(revision);
+        self.tcp_revisions = self.tcp_revisions.map(|last| if last > revision { last } else { 0 });
         if let Some(Removals { rules, members }) = self.removals.as_mut().map(Arc::make_mut) {
             rules.remove_through(revision);
             members.remove_through(revision);

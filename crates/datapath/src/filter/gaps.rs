@@ -3,6 +3,7 @@
 use epochwall_policy::{Action, Direction, PacketHeader, protocol};
 
 use super::policies::{PolicyTracker, Query};
+use super::revocations::may_have_revoked_tcp;
 use super::{Context, VmState};
 use crate::Gate;
 use crate::connections::{Gap, Origins};
@@ -45,7 +46,7 @@ impl VmState {
     ) -> bool {
         let first_revision = if let Gap::Late { first_revision } = gap { first_revision } else { 0 };
         if key.get_protocol() == protocol::TCP {
-            return first_revision < gate.version;
+            return first_revision < gate.version && may_have_revoked_tcp(gate, origin, first_revision);
         }
         let oldest_packet_time = now.saturating_sub(self.connections.get_lifetime(key));
         let enforced_revision = self.policies.find_enforced_revision(gate, oldest_packet_time);

@@ -16,8 +16,8 @@ use epochwall_policy::{Action, Direction, PacketHeader, Reference, RevisionTimel
 use serde::{Deserialize, Serialize};
 
 use super::policies::PolicyTracker;
-use crate::Gate;
 use crate::flow::FlowKey;
+use crate::{Gate, GateRecords};
 
 /// Bounds the work for one packet. If more of a VM's sets have changed, every one counts as pruned.
 const MAX_CHANGED_SET_COUNT: usize = 256;
@@ -72,6 +72,24 @@ impl HistoryQuery {
         }
         changes
     }
+}
+
+/// Whether a change after `first_revision` may have ended the action `allow` for any TCP connection in direction `origin`.
+pub(super) fn may_have_revoked_tcp(gate: &Gate, origin: Direction, first_revision: u64) -> bool {
+    let GateRecords { lists, policies, sets, .. } = &gate.records;
+    let has_changed = |record: &RevocationRecord| record.has_changed_since(first_revision);
+    let is_used = |reference| {
+        gate.policies
+            .iter()
+            .flat_map(|(_, index)| index.iter_reference_uses(reference))
+            .any(|usage| usage.direction == origin)
+    };
+    let mut references = gate.sets.iter().enumerate();
+    lists.iter().any(has_changed)
+        || policies.len() < gate.policies.len()
+        || policies.iter().any(|record| record.may_have_revoked_tcp(origin, first_revision))
+        || gate.sets.iter().nth(MAX_CHANGED_SET_COUNT).is_some()
+        || references.any(|(position, (reference, _))| sets.get(position).is_none_or(has_changed) && is_used(reference))
 }
 
 impl PolicyTracker {

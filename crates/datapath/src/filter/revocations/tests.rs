@@ -252,6 +252,48 @@ fn no_version_of_a_random_history_has_allowed_a_flow_that_the_records_exclude() 
 }
 
 #[test]
+fn no_random_change_revokes_a_tcp_connection_unless_the_records_say_so() {
+    let template = TestVm::with_limit(&[], 1).gate;
+    let keys = Vec::from_iter((0..PEER_COUNT).flat_map(|peer| PORTS.map(|port| create_key(peer, protocol::TCP, port))));
+    let (mut revocation_count, mut exclusion_count) = (0, 0);
+    for seed in 0..300 {
+        let (mut random, mut history) = (StdRng::seed_from_u64(seed), History::new());
+        for _ in 0..40 {
+            let first_revision = history.revision;
+            let allowed = Direction::ALL
+                .map(|origin| (origin, Vec::from_iter(keys.iter().filter(|key| history.is_allowed(key, origin)))));
+            apply_random_change(&mut history, &mut random);
+            let (gate, _) = history.build_gate(&template);
+            for (origin, keys) in allowed {
+                let is_revoked = keys.into_iter().any(|key| !history.is_allowed(key, origin));
+                let result = may_have_revoked_tcp(&gate, origin, first_revision);
+                assert!(result || !is_revoked, "seed {seed}, first_revision {first_revision}: {origin}");
+                revocation_count += usize::from(is_revoked);
+                exclusion_count += usize::from(!result);
+            }
+        }
+    }
+    assert!(revocation_count > 100 && exclusion_count > 10_000, "{revocation_count}, {exclusion_count}");
+}
+
+#[test]
+fn a_tcp_rule_counts_only_for_its_direction_and_only_if_it_can_revoke() {
+    let template = TestVm::with_limit(&[], 1).gate;
+    for (action, expected) in [(Action::Allow, [false, true]), (Action::Deny, [true, false])] {
+        let (mut history, rule) =
+            (History::new(), Rule { protocol: Some(protocol::TCP), ..create_rule(0, action, None, None) });
+        for ((removed, added), expected) in
+            [(vec![], vec![rule.clone()]), (vec![rule], vec![])].into_iter().zip(expected)
+        {
+            history.edit_policy(4, removed, added);
+            let (gate, _) = history.build_gate(&template);
+            let may_have_revoked = |origin| may_have_revoked_tcp(&gate, origin, history.revision - 1);
+            assert_eq!([Direction::Ingress, Direction::Egress].map(may_have_revoked), [expected, false], "{action}");
+        }
+    }
+}
+
+#[test]
 fn dns_and_ntp_stay_certain_while_a_block_list_groups_and_other_rules_change() {
     let [block_list, group] = list_references().map(Some);
     let snmp_rule = create_rule(2, Action::Allow, Some(SNMP_PORT), None);
