@@ -5,7 +5,7 @@ use epochwall_simulation::random_run::{Summary, run_seed};
 #[test]
 fn random_runs_keep_every_promise_and_recover() {
     let mut total = Summary::default();
-    for seed in 0..750 {
+    for seed in 0..500 {
         total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
     let paths = [

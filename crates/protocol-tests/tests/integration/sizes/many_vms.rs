@@ -269,7 +269,7 @@ fn load_staged_vms(vm_count: usize, is_source: bool) -> AgentFixture {
 }
 
 #[track_caller]
-fn assert_staged_work_is_bounded(send_change: impl Fn(&mut AgentFixture, usize, bool)) {
+fn assert_staged_work_is_bounded(target_view_bytes: usize, send_change: impl Fn(&mut AgentFixture, usize, bool)) {
     for is_source in [true, false] {
         let [few, many] = [10, 80].map(|vm_count| {
             let mut fixture = load_staged_vms(vm_count, is_source);
@@ -277,22 +277,20 @@ fn assert_staged_work_is_bounded(send_change: impl Fn(&mut AgentFixture, usize, 
             finish_update(&mut fixture);
             size_bytes
         });
-        // A target builds no gate, so the views are most of its work. The sets of one VM take about 200 bytes each.
-        assert!(
-            many < 2 * few + 80 * 4 * SET_COUNT,
-            "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}"
-        );
+        let limit = 2 * few + if is_source { 0 } else { target_view_bytes };
+        assert!(many < limit, "{few} bytes for 10 staged VMs, and {many} for 80; is_source: {is_source}");
     }
 }
 
 #[test]
 fn work_of_a_reference_edit_in_one_event_does_not_grow_with_the_migrations() {
-    assert_staged_work_is_bounded(|fixture, _, _| remove_reference(fixture, 2));
+    assert_staged_work_is_bounded(0, |fixture, _, _| remove_reference(fixture, 2));
 }
 
 #[test]
 fn work_of_a_bulk_edit_in_one_event_does_not_grow_with_the_migrations() {
-    assert_staged_work_is_bounded(|fixture, vm_count, is_source| {
+    // A target builds no gate, so the new views are most of its work. The sets of one VM would take about 200 bytes each.
+    assert_staged_work_is_bounded(80 * 4 * SET_COUNT, |fixture, vm_count, is_source| {
         let changes = describe_staged_views(fixture, vm_count, is_source);
         fixture.send_changes(RuleChanges { references: list_references(SET_COUNT - 1), ..changes });
     });
