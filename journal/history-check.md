@@ -315,6 +315,16 @@ Three single reports from earlier rehearsals are open. Each may be overload too:
 - A lease had expired 3 s after all relays returned from a power loss.
 - A cutover of 463 ms lost a connection that the source had opened during the call. A handoff times out after 250 ms.
 
+## Two store outages around a restarted host
+
+`history_load.py --seed 8204` once reported two gates of a host without a fault, closed for a second during a power loss of all store nodes. The report lists only the faults of the last 3 s. That seed kills the host 3 s earlier, while the store
+verifies a power loss of its majority, and the second power loss falls within 0.2 s of the end of that verification. The failing record was not kept, and the seed passed when repeated.
+
+A script that kills the store nodes as soon as the restarted agent logs its session gave that report in three of three attempts. Gates whose rules were in no relay's cache stayed closed until a store node was back, up to 0.9 s beyond the excuse.
+Staged VMs stayed closed until the second verification had ended, because their source needs a new grant. Neither is against P6: the agent had crashed, and a new process has no rules.
+
+The judge had ended the host's excuse one lease after the first accepted write, although the store did not serve for that lease. It now follows further outages, but only for a gate that has not been seen open since its agent stopped.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were

@@ -151,6 +151,43 @@ so it recorded a loss: an earlier session might have run the guest. That loss fo
 The check had excused every later drop of a VM once any host of any of its moves had had a long fault, even a stutter. `restore_gap_driver.py` now follows the table from its first placement, with the causes that the manual names and the sessions in the agents' logs.
 In the same six records it still reports both failures, now with 29 and 174 drops, and of 370 new flows that were forwarded after the restore it would have excused the drop of 1. P6 now also names the late gap of a source that crashed before the restore: its checkpoint is as unknown as a loss's start.
 
+## A first arrival that a staging hid
+
+`history_load.py --seed 9312 --restore` dropped permitted flows in one of three runs on two to four cores. The killed agent in its report was a coincidence. A VM was placed on a host that was cut off, then staged, and
+the staging aborted before that host had a session again. Two rules each recorded a loss, and `staging_after_restore_drops_new_flows` was the first of them alone.
+
+| Rule | Why it was needless | Repair |
+|---|---|---|
+| A guest that returns to a host without its table has a loss | `Return` replaced the arrival that the host had yet to see. A host that has missed a placement cannot have released it | `Return` carries the first arrival's kind with its epoch, and a host whose table is older acts on that |
+| A placement from before the end of the previous session has a loss | The same process had that session, and knows the last revision that it received | The offer names the previous session, and a process that had it uses its own position |
+
+Treating `Return` as a placement whenever its grant precedes the sessions was the first idea. It covers neither an abort, which issues a later epoch, nor a reconciled VM, nor the same steps without a restore.
+
+A restore also gave a loss to a VM whose tenant it changed back. The tenant had identified the VM before the label held its first revision. Within one history a change of tenant keeps the table, with every entry judged
+again and the former tenant's figures hidden, so the comparison is gone. `restore_gap_driver.py` no longer excuses that, nor a missed placement without a restart of the agent. Judged that way, three of five
+saved records of the old binary fail, with 19 to 100 drops. It had also taken a bulk load's acknowledgement for an open gate, which that does not wait for.
+
+## A restore's own loss must drop
+
+The backup has a VM on host H, which lacks its table or had released it. In run A the VM moved to host X after the backup, and the guest is started again on H after the restore. Run B begins alike. Then H is cut off,
+a rule allows UDP to port p, a peer opens a flow on X, the guest migrates back to H, and the rule's revocation is acknowledged once H's lease has ended. X and the store are destroyed.
+
+In both runs H has received the same messages, and the restored store has the same backup. In B, the guest's next packet from port p answers a revoked flow. Forwarding it would open an entry that admits the peer again, against P5 and the promise
+that a revocation cuts a connection. So both runs must drop it, for any port whose reverse is denied now, until such a flow would have expired. The same holds for a table that is lost after the restore with the guest in place, since the lost entries
+may have allowed any port. `epochwall check` expects these drops and no other; of the 74 reports in a run of seed 9302, 37 were such drops. The others no longer occur, and the one that was read came from the hidden arrival above.
+
+The argument does not cover a gap that began before the restore on a host that kept running: it has had every rule that matters. A port bitmap of those rules would have to be stored with the gap, and move with the table. That is not built, and stays a known issue.
+It needs a gap and a complete restore within 3 minutes.
+
+## TCP in a late gap
+
+Any new version made every untracked TCP segment suspect whose reverse is denied, so an unrelated UDP rule cut direct server return for 16 minutes.
+
+| Option | Result |
+|---|---|
+| Record TCP rules like the others | Not built. Most edits are of TCP rules: they would push the UDP rules out of the 64, and fill a record of 1.8 KB for nearly every policy |
+| For each direction, the last revision that may have revoked TCP | Built: two numbers in a policy's record. A set counts only for the directions whose rules name it |
+
 ## Not done, and why
 
 | Idea | Why not |

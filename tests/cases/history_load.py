@@ -1527,10 +1527,26 @@ class Judge:
                     return True
         return False
 
+    def awaits_store(self, host, last_open_time, moment):
+        """Whether a gate has stayed closed since its host was stopped, and the store has not served for a lease since.
+
+        A new agent process needs the store for its session, its rules, and the grants of its staged VMs."""
+        faults, lease = self.record["faults"], self.record["lease"]
+        for fault in faults:
+            is_stopped = host in fault["nodes"] and fault["kind"].startswith(("kill:", "stop:"))
+            if is_stopped and last_open_time < fault["end"] <= moment:
+                end = fault["end"]
+                for other in faults:
+                    if other["kind"].endswith((":stores", ":majority")) and other["start"] < end + lease:
+                        end = max(end, self.find_outage_end(other))
+                if moment <= end + lease:
+                    return True
+        return False
+
     def list_restore_gaps(self, vm, restore):
         def get_identity(revision):
             spec = self.get_state(revision).get(("vm", vm))
-            return (spec.created, spec.tenant) if spec else None
+            return spec.created if spec else None
 
         return GapTracker(self.record, vm, restore, get_identity).list_gaps(self.moves.get(vm, []))
 
@@ -1625,7 +1641,7 @@ class Judge:
         restore_times = [(restore["start"], restore["history"]) for restore in self.record["restores"]]
         for vm, probes in by_vm.items():
             vm_moves, epoch_hosts, flows, episodes = moves.get(vm, []), {}, {}, collections.defaultdict(list)
-            move_times, tracked_flows = [move["sent"] for move in vm_moves], {}
+            move_times, tracked_flows, open_times = [move["sent"] for move in vm_moves], {}, {}
             epoch_hosts.update(
                 {move["epoch"]: move["host"] for move in vm_moves if move["kind"] in ("place", "migration")}
             )
@@ -1674,10 +1690,12 @@ class Judge:
                             and last["opened"] < sent
                             and epoch_hosts.get(last["epoch"]) == host
                         ):
-                            if not self.is_excused([host], sent, received or sent + 2):
+                            is_excused = self.is_excused([host], sent, received or sent + 2)
+                            if not is_excused and not self.awaits_store(host, open_times.get(host, 0), sent):
                                 episodes["P6 closed gate", host, verdict, int(sent)].append(probe)
                     continue
                 self.counts["probes_with_open_gate"] += 1
+                open_times[host] = sent
                 if epoch_hosts.setdefault(epoch, host) != host:
                     self.report("P3 epoch on the wrong host", sent, probe)
                 if (index := bisect.bisect_left(fence_times, sent)) and epoch < fence_epochs[index - 1]:

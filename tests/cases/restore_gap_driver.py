@@ -1,10 +1,11 @@
 """Derives from a record of `history_load.py` which connection tables may have a gap that a restore turns into drops.
 
 For one timeout after a restore, every reverse flow may have been allowed before it. So a loss, or a late gap whose last copy is
-older than the restore, drops new UDP flows (docs/promises.md, P6). Each cause below is one that docs/packets.md names.
+older than the restore, drops new UDP flows (docs/limits.md). Each cause below is one that docs/packets.md names.
 """
 
 import datetime
+import itertools
 import re
 import time
 from typing import NamedTuple
@@ -62,7 +63,7 @@ class GapTracker:
     """Follows the table of one VM through its moves, in the order of their revisions."""
 
     def __init__(self, record, vm, restore, get_identity):
-        """`get_identity(revision)` returns the VM's creation revision and tenant, or None."""
+        """`get_identity(revision)` returns the VM's creation revision, or None."""
         self.record, self.restore, self.get_identity = record, restore, get_identity
         self.gates = [(probe[8], probe[10]) for probe in record["probes"] if probe[1] == vm and probe[10]]
         self.placement, self.staging, self.expiry = (None, None), None, -INFINITY
@@ -130,13 +131,23 @@ class GapTracker:
         return self.find_first_gate(epoch) + UDP_STREAM_TIMEOUT
 
     def may_have_reached_earlier_session(self, placement):
-        """Whether a session of the host may have had `placement`, and the gate first opened in a later one."""
-        gate_time = min(placement["opened"], self.find_first_gate(placement["epoch"])) + LOG_DELAY
+        """Whether a session of an earlier process may have had `placement`, and the gate first opened in a later one."""
+        # A bulk load is acknowledged before the gate opens.
+        opened = placement["opened"] if placement["kind"] == "place" else INFINITY
+        gate_time, host = min(opened, self.find_first_gate(placement["epoch"])) + LOG_DELAY, placement["host"]
+        restarts = [
+            fault
+            for fault in self.record["faults"]
+            if host in fault["nodes"] and fault["kind"].startswith(("kill", "stop", "take-over"))
+        ]
         return any(
             session.revision > placement["epoch"]
             and session.opened < gate_time
             and session.previous_end > placement["sent"]
-            for session in self.record["sessions"][placement["host"]]
+            and any(
+                previous.opened < fault["end"] + LOG_DELAY and fault["start"] < session.opened for fault in restarts
+            )
+            for previous, session in itertools.pairwise(self.record["sessions"][host])
         )
 
     def is_delivery_interrupted(self, hosts, first_move, last_move):

@@ -3,7 +3,7 @@
 
 Trigger: a VM runs on host-0, and a backup is restored while that agent is paused. The VM is staged on host-1, and the agent resumes.
 --control: the VM is staged after host-0 has its session.
-Expected (P6, docs/packets.md): the restore keeps the VM, its tenant and its host, so the table has no gap.
+Expected (P6, docs/packets.md): the restore keeps the VM and its host, so the table has no gap.
 Got: the table has a loss, and for 3 minutes each new UDP flow whose reverse the rules deny gets `connection_revoked`.
 """
 

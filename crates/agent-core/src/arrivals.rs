@@ -31,14 +31,13 @@ impl KeptTable {
             // The source has forwarded since any earlier epoch, and pins only what it exports.
             return if has_source(view, own) { Staleness::Outdated } else { Staleness::OutdatedWithLoss };
         }
-        match *view.arrival {
+        match resolve_arrival(view, own, Some(self.epoch)).0 {
             // The backup's host may have run the guest. A placement causes no gap, with or without a table.
             Some(Arrival::Placement) if self.is_from_other_history => Staleness::Outdated,
             // The restored store does not know where the VM went after this host.
             _ if self.is_from_other_history && !self.is_permitted => Staleness::OutdatedWithLoss,
             // This host has missed the staging, or the source has forwarded since.
             Some(Arrival::Migration) => Staleness::OutdatedWithLoss,
-            Some(Arrival::Return(arrival_epoch)) if self.epoch < arrival_epoch => Staleness::OutdatedWithLoss,
             // No other host forwards at a later epoch while the table's own grant exists.
             None if view.find_own_grant(self.epoch).is_none() => Staleness::OutdatedWithLoss,
             Some(Arrival::Placement | Arrival::Restore | Arrival::Reconciliation) if !self.is_permitted => {
@@ -46,6 +45,16 @@ impl KeptTable {
             }
             _ => Staleness::Current,
         }
+    }
+}
+
+/// Returns the arrival that a host with a table of `table_epoch` has yet to act on, and the epoch of its grant.
+///
+/// A host that has missed the first arrival of a returning guest has not released it, so no other host has run it since.
+pub(super) fn resolve_arrival(view: &VmView, own: &GrantView, table_epoch: Option<Epoch>) -> (Option<Arrival>, Epoch) {
+    match *view.arrival {
+        Some(Arrival::Return(epoch, first)) if table_epoch < Some(epoch) => (Some(first.into()), epoch),
+        arrival => (arrival, own.epoch),
     }
 }
 
@@ -60,8 +69,13 @@ pub(super) fn get_existence_revision(view: &VmView) -> Revision {
 }
 
 /// Whether the guest may have run before the grant `own`. A store or a relay of release 0.3 does not say.
-pub(super) fn may_have_connections(view: &VmView, own: &GrantView, session_id: SessionId) -> bool {
-    match *view.arrival {
+pub(super) fn may_have_connections(
+    view: &VmView,
+    own: &GrantView,
+    arrival: Option<Arrival>,
+    session_id: SessionId,
+) -> bool {
+    match arrival {
         Some(arrival) => arrival != Arrival::Placement,
         // A gap would drop the first queries of each new VM, so one that is newer than the session needs another host's grant.
         None => get_existence_revision(view) < session_id.to_revision() || has_source(view, own),

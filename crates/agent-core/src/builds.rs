@@ -169,8 +169,7 @@ impl<I: RuleIndex> Agent<I> {
             return;
         }
         let is_urgent = |id: &DependencyId| self.vms.is_urgent(id);
-        // The keys of the bodies arrive with the session's terms.
-        if self.get_renewer().is_some() {
+        if self.has_session() && !self.is_stopping {
             for Task { id, key, .. } in self.cache.start_fetches(&is_urgent) {
                 self.fetches.add_fetch(&self.cache, &id, key);
             }

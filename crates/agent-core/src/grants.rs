@@ -1,6 +1,5 @@
 //! The right to forward a VM's traffic: gained from the log or a handoff, and released exactly once for each epoch.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochwall_policy::Id;
@@ -89,8 +88,6 @@ impl GrantTracker {
             };
             self.predecessors.hosts = match inherited {
                 Some(inherited) => inherited.hosts.clone(),
-                // Release 0.2 passes no predecessors on. Only a handoff permits an epoch that the log has not activated.
-                None if self.permitted_epoch == Some(own.epoch) && own.state != Active => BTreeMap::new(),
                 None => {
                     // An abort removes the grant of a target without a session at once.
                     let released = self.transfer.iter().filter(|transfer| transfer.released_at.is_some());
@@ -343,12 +340,6 @@ impl<I: RuleIndex> Agent<I> {
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
-        // Release 0.2 passes only the transfer on.
-        if let Some(Transfer { epoch, peer, released_at: Some(_), .. }) = &grants.transfer
-            && view.grants.iter().any(|grant| grant.epoch == *epoch && grant.state == Staged)
-        {
-            grants.predecessors.undecided_target = Some((peer.host.clone(), *epoch));
-        }
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {

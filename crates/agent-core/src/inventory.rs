@@ -56,9 +56,7 @@ impl fmt::Debug for FinalViews {
 impl<I: RuleIndex> Agent<I> {
     /// Call this before the session's VMs are discarded.
     pub(super) fn record_final_view(&mut self) {
-        // Until the leader's first state, a session from release 0.1 has no renewer, and its views lack their tenants.
         let Some(session) = &self.session else { return };
-        let Some(renewer) = &session.renewer else { return };
         let position = session.get_position();
         let vms = self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.permitted_epoch.is_some()));
         let view = FinalView {
@@ -67,7 +65,7 @@ impl<I: RuleIndex> Agent<I> {
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
             lease_deadline: Some(session.lease_deadline),
-            lease_duration: renewer.get_lease_duration(),
+            lease_duration: session.renewer.get_lease_duration(),
             unix_deadline: None,
         };
         let views = &mut self.final_views.views;

@@ -50,8 +50,8 @@ pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use epochwall_lease::{Datagram, Renewer, SerialDigest};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, Body, DescriptionField, Directory, Handoff, Peer, RelayToAgent, SessionSecret,
-    WitnessView,
+    AbandonedSession, AgentToRelay, Body, DescriptionField, Directory, Handoff, Peer, RelayToAgent, SessionKey,
+    SessionSecret, WitnessView,
 };
 use epochwall_protocol::{Epoch, LinkId, Revision, Time};
 
@@ -217,6 +217,8 @@ pub struct Agent<I> {
     completed_releases: CompletedReleases,
     /// The guests of the grants through this revision have ended with the host's previous boot.
     previous_boot_revision: Revision,
+    /// This process's previous session, and the last revision that it received. Unlike an inherited position, it does not lag.
+    previous_session: Option<(SessionKey, Revision)>,
     /// The earliest time at which a table may become unused.
     table_deadline: Option<Time>,
     outage: report::OutageMeter,
@@ -264,6 +266,7 @@ impl<I: RuleIndex> Agent<I> {
             unreleased_orphans: Vec::new(),
             completed_releases: CompletedReleases::default(),
             previous_boot_revision: Revision::ZERO,
+            previous_session: None,
             table_deadline: None,
             outage: report::OutageMeter::new(now),
             vm_deadline: None,

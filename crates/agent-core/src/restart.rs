@@ -44,7 +44,7 @@ pub struct SavedAgent {
     records: Extension<SavedRecords, { tags::SAVED_RECORDS }>,
     /// Encoded separately.
     #[serde(skip)]
-    pub additions: Option<SavedAdditions>,
+    pub additions: SavedAdditions,
 }
 
 type SavedRecords = (Vec<(DependencyId, VersionedRecord)>, Timelines);
@@ -105,7 +105,7 @@ impl<I: RuleIndex> Agent<I> {
             table_records: self.table_records.clone(),
             outage: self.outage.clone(),
             records: Extension(self.session.as_ref().map(|_| (self.cache.list_records(), self.timelines.clone()))),
-            additions: Some(SavedAdditions {
+            additions: SavedAdditions {
                 predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
                 table_states: self
                     .table_records
@@ -116,7 +116,7 @@ impl<I: RuleIndex> Agent<I> {
                 final_views: self.final_views.clone(),
                 completed_releases: self.completed_releases.clone(),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
-            }),
+            },
         }
     }
 
@@ -149,7 +149,7 @@ impl<I: RuleIndex> Agent<I> {
             final_views,
             term,
             completed_releases,
-        } = saved.additions.unwrap_or_default();
+        } = saved.additions;
         for id in Vec::from_iter(agent.table_records.keys().cloned()) {
             if let Some((record, state)) = agent.table_records.get_mut(&id).zip(table_states.remove(&id)) {
                 record.state = state;
@@ -205,8 +205,8 @@ impl<I: RuleIndex> Agent<I> {
 #[cfg(test)]
 mod tests {
     use epochwall_lease::{LeaseCommand, LeaseTable, Renewer};
-    use epochwall_protocol::messages::{GrantState, *};
-    use epochwall_protocol::{Epoch, SessionId};
+    use epochwall_protocol::SessionId;
+    use epochwall_protocol::messages::SessionKey;
 
     use super::*;
 
@@ -235,53 +235,16 @@ mod tests {
     }
 
     #[test]
-    fn final_view_survives_a_reload_unless_its_session_is_from_release_0_1() {
+    fn final_view_survives_a_reload() {
         let mut leases = LeaseTable::new(1, Time::from_secs(5));
         leases.apply(Revision(5), &LeaseCommand::InstallSecret([0; 32]));
-        let renewer =
-            Renewer::new(leases.get_session_terms(0, SessionId(1)).unwrap(), leases.get_witness_view(), Time::ZERO);
-        for (renewer, expected_count) in [(None, 0), (Some(renewer), 1)] {
-            let mut agent = Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO);
-            agent.session = Some(Session {
-                renewer,
-                ..Session::new(SessionKey { history: 1, id: SessionId(1) }, Time::MAX, Revision(4))
-            });
-            agent.record_final_view();
-            assert!(agent.list_final_views(0..2).is_empty(), "the session of history 1 continues");
-            agent.adopt_session(2, None);
-            let successor = Agent::<NoIndex>::resume(create_config(), agent.save(), Time::ZERO);
-            assert_eq!(successor.list_final_views(0..2).len(), expected_count);
-        }
-    }
-
-    #[test]
-    fn successor_of_a_released_agent_awaits_a_table_only_before_the_handoff() {
-        let id: Id = "vm".parse().unwrap();
-        let source = Peer { host: "source".parse().unwrap(), handoff_address: String::new() };
-        let view = VmView {
-            arrival: Default::default(),
-            modified: Revision(4),
-            spec_version: Revision(3),
-            tenant: id.clone(),
-            policies: Vec::new(),
-            operator_policy_count: 0,
-            identity: Default::default(),
-            grants: vec![
-                GrantView { epoch: Epoch(3), state: GrantState::Active, peer: Some(source) },
-                GrantView { epoch: Epoch(4), state: GrantState::Staged, peer: None },
-            ],
-            revocations: Default::default(),
-        };
-        for (permitted_epoch, expected_deadline) in [(None, Some(Time::MAX)), (Some(Epoch(4)), None)] {
-            let saved = SavedAgent {
-                session: Some(Session::new(SessionKey { history: 1, id: SessionId(1) }, Time::MAX, Revision(4))),
-                vms: vec![(id.clone(), view.clone(), GrantTracker { permitted_epoch, ..GrantTracker::default() })],
-                table_records: BTreeMap::from([(id.clone(), ConnectionTableRecord::new(Epoch(4), false))]),
-                additions: None,
-                ..Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO).save()
-            };
-            let agent = Agent::<NoIndex>::resume(create_config(), saved, Time::ZERO);
-            assert_eq!(agent.table_records[&id].get_predecessors().get_delivery_deadline(), expected_deadline);
-        }
+        let renewer = Renewer::new(leases.get_session_terms(0, SessionId(1)).unwrap(), leases.get_witness_view());
+        let mut agent = Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO);
+        agent.session = Some(Session::new(SessionKey { history: 1, id: SessionId(1) }, renewer));
+        agent.record_final_view();
+        assert!(agent.list_final_views(0..2).is_empty(), "the session of history 1 continues");
+        agent.adopt_session(2, None);
+        let successor = Agent::<NoIndex>::resume(create_config(), agent.save(), Time::ZERO);
+        assert_eq!(successor.list_final_views(0..2).len(), 1);
     }
 }

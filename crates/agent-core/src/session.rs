@@ -6,8 +6,8 @@ use epochwall_lease::{Renewer, RenewerAction, SerialDigest};
 use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_protocol::lineage::{Era, Position, get_era};
 use epochwall_protocol::messages::{
-    AbandonedSession, AgentToRelay, ChainedEffect, HostDescription, Report, SessionKey, SessionOffer, SessionRequest,
-    SessionSecret, WitnessView,
+    AbandonedSession, AgentToRelay, ChainedEffect, EncodedTrue, HostDescription, Report, SessionKey, SessionOffer,
+    SessionRequest, SessionSecret, WitnessView,
 };
 use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
 use epochwall_protocol::{HistoryId, Revision, Term, Time, compute_digest};
@@ -24,8 +24,8 @@ const CLOSING_LEASE_DIVISOR: u32 = 3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Session {
     pub key: SessionKey,
-    /// `None` in a session that was taken over from the previous release, until the leader sends its terms.
-    pub renewer: Option<Renewer>,
+    encoded_true: EncodedTrue,
+    pub renewer: Renewer,
     pub lease_deadline: Time,
     /// The revision of the agent's view.
     pub received: Revision,
@@ -33,7 +33,7 @@ pub(super) struct Session {
     /// As in a [`Position`].
     #[serde(skip)]
     pub term: Term,
-    /// As in the [`SessionOffer`].
+    /// No earlier session of the host has received a grant of this revision or a later one.
     #[serde(skip)]
     pub previous_end: Option<Revision>,
     pub report: Option<Report>,
@@ -43,12 +43,13 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(key: SessionKey, lease_deadline: Time, received: Revision) -> Self {
+    pub fn new(key: SessionKey, renewer: Renewer) -> Self {
         Self {
             key,
-            renewer: None,
-            lease_deadline,
-            received,
+            encoded_true: EncodedTrue::default(),
+            renewer,
+            lease_deadline: Time::ZERO,
+            received: Revision::ZERO,
             era: 0,
             term: Term::ZERO,
             previous_end: None,
@@ -67,9 +68,7 @@ impl Session {
             self.early_effects.clear();
             self.term = Term::ZERO;
         }
-        if let Some(renewer) = &mut self.renewer {
-            renewer.set_era(era);
-        }
+        self.renewer.set_era(era);
     }
 
     /// Ignores a term of another history or era.
@@ -85,13 +84,13 @@ impl Session {
 
     /// Returns the revision that the witnesses require and the view lacks.
     pub fn get_missing_revision(&self) -> Option<Revision> {
-        self.renewer.as_ref()?.get_required_revision().filter(|&required| required > self.received)
+        self.renewer.get_required_revision().filter(|&required| required > self.received)
     }
 
     /// Returns the revision that the witnesses require and only lagging gates prevent, and when those must close so
     /// that the others keep their lease.
     pub fn get_closing_deadline(&self) -> Option<(Revision, Time)> {
-        let renewer = self.renewer.as_ref()?;
+        let renewer = &self.renewer;
         let required = renewer.get_required_revision().filter(|&required| required <= self.received)?;
         Some((required, self.lease_deadline.saturating_sub(renewer.get_lease_duration() / CLOSING_LEASE_DIVISOR)))
     }
@@ -157,7 +156,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Takes a datagram from a witness. Call [`Self::handle_timeout`] once the socket is drained.
     pub fn handle_lease_datagram(&mut self, datagram: &[u8], now: Time) {
         self.measure_outage(now);
-        if let Some(renewer) = self.session.as_mut().and_then(|session| session.renewer.as_mut()) {
+        if let Some(Session { renewer, .. }) = &mut self.session {
             renewer.handle_datagram(datagram, now);
         }
         self.perform_renewer_actions();
@@ -181,7 +180,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub(super) fn get_renewer(&self) -> Option<&Renewer> {
-        self.session.as_ref().filter(|_| !self.is_stopping)?.renewer.as_ref()
+        self.session.as_ref().filter(|_| !self.is_stopping).map(|session| &session.renewer)
     }
 
     pub(super) fn rotate_secret(&mut self) {
@@ -204,16 +203,18 @@ impl<I: RuleIndex> Agent<I> {
         let is_own = |(offer, _): &(&SessionOffer, _)| offer.nonce == self.secrets.get_nonce() && !self.is_stopping;
         let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
         self.cache.enter_history(history);
-        let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, Revision::ZERO));
-        session.previous_end = *offer.previous_end;
-        let deadline = session.lease_deadline;
-        session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
+        let create_session = || Session::new(key, Renewer::new(offer.terms.clone(), offer.witnesses.clone()));
+        let session = self.session.get_or_insert_with(create_session);
+        session.previous_end = offer.previous_end.map(|(id, end)| match self.previous_session {
+            Some((key, received)) if key == (SessionKey { history, id }) => received + 1,
+            _ => end,
+        });
         self.set_witness_view(&offer.witnesses);
         true
     }
 
     pub(super) fn set_witness_view(&mut self, view: &WitnessView) {
-        if let Some(renewer) = self.session.as_mut().and_then(|session| session.renewer.as_mut()) {
+        if let Some(Session { renewer, .. }) = &mut self.session {
             renewer.set_view(view.clone());
             self.uplinks.record_store_addresses(renewer.get_view());
             self.actions.push_back(AgentAction::SetWitnesses(view.clone()));
@@ -228,9 +229,10 @@ impl<I: RuleIndex> Agent<I> {
     /// The next request proves the session abandoned. It is sent only after the gates have closed.
     pub(super) fn replace_session(&mut self) {
         self.discard_vms();
+        self.previous_session = self.session.as_ref().map(|session| (session.key, session.received));
         self.abandoned_session = self.session.take().map(|session| AbandonedSession {
             position: session.get_position(),
-            witnesses: session.renewer.map(|renewer| renewer.get_view().clone()).unwrap_or_default(),
+            witnesses: session.renewer.get_view().clone(),
         });
         self.request_at = Time::ZERO;
         self.fetches.expire_preparations(&mut self.cache, Time::MAX);
@@ -242,7 +244,7 @@ impl<I: RuleIndex> Agent<I> {
     /// The gates that the last report describes must already be in an earlier action.
     pub(super) fn renew_lease(&mut self, now: Time) {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
+        if let (renewer, Some(report)) = (&mut session.renewer, &session.report) {
             renewer.set_term(session.term);
             self.serial.into_iter().for_each(|serial| renewer.set_serial(serial));
             renewer.set_relay_round_trip(self.uplinks.get_round_trip(now));
@@ -257,14 +259,14 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub(super) fn record_relay_contact(&mut self) {
-        if let Some(Session { renewer: Some(renewer), received, .. }) = &mut self.session {
+        if let Some(Session { renewer, received, .. }) = &mut self.session {
             renewer.record_relay_contact(*received);
         }
     }
 
     fn perform_renewer_actions(&mut self) {
         while let Some(session) = &mut self.session
-            && let Some(action) = session.renewer.as_mut().and_then(Renewer::poll_action)
+            && let Some(action) = session.renewer.poll_action()
         {
             match action {
                 RenewerAction::Send { address, datagram } => {

@@ -8,11 +8,13 @@ use std::time::Duration;
 use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::Era;
-use epochwall_protocol::messages::{Arrival, GrantState, GrantView, Handoff, Peer, SessionKey, VmView};
+use epochwall_protocol::messages::{Arrival, FirstArrival, GrantState, GrantView, Handoff, Peer, SessionKey, VmView};
 use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::{KeptTable, Staleness, get_existence_revision, has_source, may_have_connections};
+use super::arrivals::{
+    KeptTable, Staleness, get_existence_revision, has_source, may_have_connections, resolve_arrival,
+};
 use super::predecessors::Predecessors;
 use super::session::Session;
 use super::{Agent, AgentAction, RuleIndex};
@@ -135,13 +137,13 @@ impl ConnectionTableRecord {
         let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
             || is_only_copy && label.is_same_vm(view) && !self.is_replaced_by_restore(history, view)
-            || self.is_claimed(history, view)
+            || self.is_claimed(history, view, own)
     }
 
     /// Whether a reconciliation has confirmed this table's guest. The backup may lack that VM, or have another with its id.
-    fn is_claimed(&self, history: HistoryId, view: &VmView) -> bool {
+    fn is_claimed(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let label = &self.state.label;
-        *view.arrival == Some(Arrival::Reconciliation)
+        resolve_arrival(view, own, Some(self.epoch)).0 == Some(Arrival::Reconciliation)
             && self.is_from_other_history(history)
             && label.is_permitted()
             && label.tenant.as_ref() == Some(&view.tenant)
@@ -151,11 +153,10 @@ impl ConnectionTableRecord {
         ![0, history].contains(&self.state.label.history)
     }
 
-    /// The entries that a restore has lost may have deleted the restored VM and reused its id, or changed its tenant.
+    /// The entries that a restore has lost may have deleted the restored VM and reused its id.
     fn is_replaced_by_restore(&self, history: HistoryId, view: &VmView) -> bool {
-        let TableLabel { tenant, existence_revision, .. } = &self.state.label;
-        let is_recreated = *existence_revision != Some(get_existence_revision(view));
-        self.is_from_other_history(history) && (is_recreated || tenant.as_ref() != Some(&view.tenant))
+        let is_recreated = self.state.label.existence_revision != Some(get_existence_revision(view));
+        self.is_from_other_history(history) && is_recreated
     }
 
     /// A reconciliation can still give this host the VM of a table from before a restore.
@@ -208,8 +209,10 @@ impl<I: RuleIndex> Agent<I> {
     /// Whether `epoch` is a reconciliation of `vm`, or a placement on the host that has its table from before a restore. The
     /// previous host then has only a loss or stale entries: either the guest has stayed here, or it starts here without connections.
     pub fn has_restored_table(&self, vm: &Id, epoch: Epoch) -> bool {
-        let is_reconciled =
-            |view: &VmView| *view.arrival == Some(Arrival::Reconciliation) && view.find_own_grant(epoch).is_some();
+        let is_reconciled = |view: &VmView| match *view.arrival {
+            Some(Arrival::Return(first_epoch, FirstArrival::Reconciliation)) => first_epoch == epoch,
+            arrival => arrival == Some(Arrival::Reconciliation) && view.find_own_grant(epoch).is_some(),
+        };
         self.vms.get(vm).is_some_and(|vm| is_reconciled(&vm.view))
             || self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
     }
@@ -283,7 +286,9 @@ impl<I: RuleIndex> Agent<I> {
         }
         for (id, vm) in self.vms.iter() {
             let Some(own) = vm.view.get_newest_own_grant() else { continue };
-            match self.table_records.get_mut(id) {
+            let record = self.table_records.get_mut(id);
+            let (arrival, arrival_epoch) = resolve_arrival(&vm.view, own, record.as_ref().map(|record| record.epoch));
+            match record {
                 Some(record) if record.belongs_to(history, &vm.view, own) => {
                     let is_from_other_history = record.is_from_other_history(history);
                     let is_permitted = match is_from_other_history {
@@ -292,8 +297,8 @@ impl<I: RuleIndex> Agent<I> {
                     };
                     let table = KeptTable { epoch: record.epoch, is_from_other_history, is_permitted };
                     let staleness = table.compute_staleness(&vm.view, own);
-                    if is_from_other_history && *vm.view.arrival == Some(Arrival::Placement) {
-                        record.state.restored_epoch = Some(own.epoch);
+                    if is_from_other_history && arrival == Some(Arrival::Placement) {
+                        record.state.restored_epoch = Some(arrival_epoch);
                     }
                     if staleness != Staleness::Current {
                         self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
@@ -310,8 +315,8 @@ impl<I: RuleIndex> Agent<I> {
                         GrantState::Staged => !has_source(&vm.view, own),
                         _ if own.epoch <= Epoch::from_revision(self.previous_boot_revision) => false,
                         _ => {
-                            may_have_connections(&vm.view, own, session_id)
-                                || own.epoch.to_revision() < previous_end.unwrap_or(session_id.to_revision())
+                            may_have_connections(&vm.view, own, arrival, session_id)
+                                || arrival_epoch.to_revision() < previous_end.unwrap_or(session_id.to_revision())
                                 || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
                         }
                     };

@@ -38,9 +38,7 @@ impl<I: RuleIndex> Agent<I> {
         if let EffectKind::Host(state) = &effect.kind {
             return self.apply_host_state(effect, state, now);
         }
-        // A session that was taken over from release 0.1 has no terms, and incomplete views, until its whole state arrives.
-        let is_ready = self.get_renewer().is_some() && !self.is_stopping;
-        let Some(session) = self.session.as_mut().filter(|_| is_ready) else { return };
+        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if (effect.history, effect.era) != (session.key.history, session.era) || effect.revision <= session.received {
             return;
         }

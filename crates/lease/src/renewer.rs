@@ -109,14 +109,14 @@ pub struct Renewer {
 }
 
 impl Renewer {
-    /// `view` is from at or after the session's opening. `deadline` ends a lease that the session already holds.
-    pub fn new(terms: SessionTerms, view: WitnessView, deadline: Time) -> Self {
+    /// `view` is from at or after the session's opening.
+    pub fn new(terms: SessionTerms, view: WitnessView) -> Self {
         let mut renewer = Self {
             lease: terms.lease,
             terms,
             view: WitnessView::default(),
             sets: Vec::new(),
-            deadline,
+            deadline: Time::ZERO,
             attempts: VecDeque::new(),
             next_attempt_at: Time::ZERO,
             read_at: None,
@@ -448,7 +448,7 @@ mod tests {
         }
         let terms = table.get_session_terms(0, SessionId(SESSION)).unwrap();
         let signer = Signer::new(&terms.key);
-        let mut renewer = Renewer::new(terms, table.get_witness_view(), Time::ZERO);
+        let mut renewer = Renewer::new(terms, table.get_witness_view());
         let (mut replies, mut stated_round_trip) = (Vec::<(Time, Datagram)>::new(), None);
         for now in (1..5_000).map(Time::from_millis) {
             replies

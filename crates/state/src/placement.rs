@@ -4,7 +4,7 @@ use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::GrantState::{Active, Pending, Revoked, Staged};
-use epochwall_protocol::messages::{Arrival, HandoffResult};
+use epochwall_protocol::messages::{Arrival, FirstArrival, HandoffResult};
 use epochwall_protocol::{Epoch, HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -48,17 +48,13 @@ impl Vm {
         let is_reverted = |migration: &Migration| *migration.reverted_epoch == Some(self.latest_epoch);
         match self.get_current_migration() {
             Some(migration) if host == migration.target => Arrival::Migration,
-            Some(migration) if host == migration.source => Arrival::Return(migration.arrival_epoch.unwrap_or_default()),
+            Some(migration) if host == migration.source => {
+                let (epoch, first) = migration.source_arrival.unwrap_or_default();
+                Arrival::Return(epoch, first)
+            }
             None if self.migration.as_deref().is_some_and(is_reverted) => Arrival::Migration,
             _ => Arrival::Placement,
         }
-    }
-
-    /// Returns the epoch at which the VM came to the host of its placement.
-    fn find_arrival_epoch(&self) -> Option<Epoch> {
-        let placement = self.get_placement()?;
-        let departure = self.get_current_migration().filter(|migration| migration.source == placement.host);
-        departure.map_or(Some(placement.epoch), |migration| *migration.arrival_epoch)
     }
 
     /// Lists the revisions of the placement and migration writes that this record still shows. It may repeat one.
@@ -170,8 +166,13 @@ impl State {
 
     pub(super) fn prepare_migration(&mut self, id: Id, target: &Id) -> Result<Outcome, Refusal> {
         let vm = self.copy_vm(&id)?;
-        let arrival_epoch = vm.find_arrival_epoch();
-        self.stage_vm(id, vm, target, arrival_epoch)
+        let arrival = self.find_first_arrival(&id, &vm);
+        self.stage_vm(id, vm, target, arrival)
+    }
+
+    /// Returns when and how the VM came to the host of its placement.
+    fn find_first_arrival(&self, id: &Id, vm: &Vm) -> Option<(Epoch, FirstArrival)> {
+        vm.get_placement().map(|placement| self.get_arrival(id, vm, placement.host).get_first(placement.epoch))
     }
 
     /// The recovery has revoked the staged epoch and given the source a new one, so an abort would only erase the target.
@@ -180,14 +181,20 @@ impl State {
         if vm.latest_epoch != expected {
             return Err(Refusal::EpochMismatch { vm: id, expected, actual: vm.latest_epoch });
         }
-        let arrival_epoch = vm.find_arrival_epoch();
+        let arrival = self.find_first_arrival(&id, &vm);
         if vm.get_recovered_migration().is_some_and(|migration| self.get_host(migration.target).id == *target) {
             vm.migration = None;
         }
-        self.stage_vm(id, vm, target, arrival_epoch)
+        self.stage_vm(id, vm, target, arrival)
     }
 
-    fn stage_vm(&mut self, id: Id, mut vm: Vm, target: &Id, arrival_epoch: Option<Epoch>) -> Result<Outcome, Refusal> {
+    fn stage_vm(
+        &mut self,
+        id: Id,
+        mut vm: Vm,
+        target: &Id,
+        arrival: Option<(Epoch, FirstArrival)>,
+    ) -> Result<Outcome, Refusal> {
         let host = self.require_host(target)?;
         if let Some(migration) = self.get_blocking_migration(&vm) {
             return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
@@ -212,7 +219,7 @@ impl State {
             result: None,
             handoff: None,
             reverted_epoch: Default::default(),
-            arrival_epoch: Extension(arrival_epoch.filter(|_| self.feature_level >= LEVEL_4)),
+            source_arrival: Extension(arrival.filter(|_| self.feature_level >= LEVEL_4)),
         }));
         self.store_vm(id, vm);
         Ok(Outcome { revision: epoch, epoch: Some(Epoch::from_revision(epoch)) })

@@ -6,7 +6,7 @@ use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Reference, RevocationRecord};
 use epochwall_protocol::feature_level::AgentLevel;
-use epochwall_protocol::messages::{DescriptionField, GrantState, HandoffResult, VmSpec};
+use epochwall_protocol::messages::{DescriptionField, FirstArrival, GrantState, HandoffResult, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -73,8 +73,8 @@ pub struct Migration {
     pub handoff: Option<HandoffResult>,
     /// The epoch that has returned the VM to the source after the cutover.
     pub reverted_epoch: Extension<Epoch, { tags::MIGRATION_REVERTED_EPOCH }>,
-    /// The epoch at which the VM came to the source. An abort or a recovery there does not change it.
-    pub arrival_epoch: Extension<Epoch, { tags::MIGRATION_ARRIVAL_EPOCH }>,
+    /// The epoch at which the VM came to the source, and how. An abort or a recovery there changes neither.
+    pub source_arrival: Extension<(Epoch, FirstArrival), { tags::MIGRATION_SOURCE_ARRIVAL }>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,8 +101,8 @@ pub struct Host {
     /// The record stays, so that no index changes. A host that joins again with this id gets it back.
     pub is_removed: bool,
     pub feature_level: AgentLevel,
-    /// The revision that ended the host's last ended session, if that was at feature level 4 or above.
-    pub session_end: Extension<Revision, { tags::HOST_SESSION_END }>,
+    /// The host's last ended session and the revision that ended it, if that was at feature level 4 or above.
+    pub session_end: Extension<(SessionId, Revision), { tags::HOST_SESSION_END }>,
     /// As stated by the agent that holds the host's session, or that held its last one.
     pub description: DescriptionField,
 }

@@ -82,7 +82,7 @@ impl State {
     pub(super) fn end_sessions(&mut self, sessions: &[(HostIndex, SessionId)]) -> Result<Outcome, Refusal> {
         for &(host, session) in sessions {
             if self.get_session_id(host) == Some(session) {
-                let session_end = Extension((self.feature_level >= LEVEL_4).then_some(self.revision));
+                let session_end = Extension((self.feature_level >= LEVEL_4).then_some((session, self.revision)));
                 self.store_host(host, Host { session: None, session_end, ..self.get_host(host).clone() });
                 self.fence_host(host);
                 // Nothing waits for this floor. It stops a process that still uses the session at its next renewal.
@@ -209,6 +209,8 @@ impl State {
             vm.migration = vm.get_open_migration().cloned().map(Box::new);
             if let Some(migration) = &mut vm.migration {
                 migration.epoch = Epoch(history);
+                // The lost entries may have moved the guest since, so a source that missed its arrival lacks connections.
+                *migration.source_arrival = migration.source_arrival.map(|(epoch, _)| (epoch, Default::default()));
             }
             self.tables.vms.insert(id, Arc::new(vm));
         }

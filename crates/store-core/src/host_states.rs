@@ -31,19 +31,18 @@ pub(crate) struct HostStateBuilder {
 impl HostStateBuilder {
     /// Returns `None` until the cluster has its secret.
     pub fn new(state: &State, host: HostIndex, acknowledged_ages: RevisionAges) -> Option<Self> {
-        let session =
-            match &state.get_host(host).session {
-                Some(session) => Some(SessionOffer {
-                    nonce: session.nonce,
-                    terms: state.leases.get_session_terms(host, session.id)?,
-                    witnesses: state.leases.get_witness_view(),
-                    // An earlier era may have lost the entries of a later session.
-                    previous_end: Extension(state.get_host(host).session_end.filter(|&end| {
-                        state.lineage.find_era(end) == state.lineage.find_era(session.id.to_revision())
-                    })),
-                }),
-                None => None,
-            };
+        let session = match &state.get_host(host).session {
+            Some(session) => Some(SessionOffer {
+                nonce: session.nonce,
+                terms: state.leases.get_session_terms(host, session.id)?,
+                witnesses: state.leases.get_witness_view(),
+                // An earlier era may have lost the entries of a later session.
+                previous_end: Extension(state.get_host(host).session_end.filter(|&(_, end)| {
+                    state.lineage.find_era(end) == state.lineage.find_era(session.id.to_revision())
+                })),
+            }),
+            None => None,
+        };
         let pending_vms: VecDeque<_> = state.get_host_vms(host).iter().filter(|_| session.is_some()).cloned().collect();
         let fleet = copy_fleet(state).filter(|_| !pending_vms.is_empty());
         let acknowledged_ages = Extension(session.as_ref().map(|_| acknowledged_ages));

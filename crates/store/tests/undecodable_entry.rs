@@ -63,7 +63,7 @@ async fn obtain_lease(store: &Store, witness_address: SocketAddr) {
         sleep(POLL_INTERVAL).await;
         let renewer = store.read_state(|state| {
             let terms = state.leases.get_session_terms(0, SessionId(1))?;
-            let mut renewer = Renewer::new(terms, state.leases.get_witness_view(), Duration::ZERO);
+            let mut renewer = Renewer::new(terms, state.leases.get_witness_view());
             renewer.set_era(state.lineage.get_era());
             Some(renewer)
         });

@@ -38,9 +38,8 @@ fn read_witness_cpu_time() -> Duration {
 }
 
 fn build_requests(table: &LeaseTable, hosts: impl Iterator<Item = u32>, round_count: u32) -> Vec<Datagram> {
-    let create_renewer = |host| {
-        Renewer::new(table.get_session_terms(host, SessionId(1)).unwrap(), table.get_witness_view(), Duration::ZERO)
-    };
+    let create_renewer =
+        |host| Renewer::new(table.get_session_terms(host, SessionId(1)).unwrap(), table.get_witness_view());
     let mut renewers: Vec<_> = hosts.map(create_renewer).collect();
     let mut requests = Vec::new();
     for round in 0..round_count {

@@ -8,7 +8,7 @@ use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
 use epochwall_lease::*;
 use epochwall_protocol::messages::{Member, SetKind};
-use epochwall_protocol::{Revision, SessionId, Time};
+use epochwall_protocol::{Revision, SessionId};
 use epochwall_transport::{Endpoint, Link, Listener, Role, services};
 use epochwall_witness::{LeaseSocket, WitnessConfig, WitnessNode};
 
@@ -85,7 +85,7 @@ impl Fixture {
         let socket = LeaseSocket::new(source_address).unwrap();
         let view = self.table.get_witness_view();
         socket.set_view(&view);
-        let mut renewer = Renewer::new(self.table.get_session_terms(host, SessionId(1)).unwrap(), view, Time::ZERO);
+        let mut renewer = Renewer::new(self.table.get_session_terms(host, SessionId(1)).unwrap(), view);
         let deadline = read_lease_clock() + TIMEOUT;
         while renewer.get_lease_deadline() < read_lease_clock() {
             assert!(read_lease_clock() < deadline, "host {host} got no lease");

@@ -31,6 +31,7 @@ use epochwall_agent_core::{SavedAdditions, SavedAgent};
 use epochwall_datapath::{BacklogPosition, PortId, SavedDevice, SavedFilterState};
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::AgentLevel;
+use epochwall_protocol::messages::EncodedTrue;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::predecessor::SuccessorLauncher;
@@ -80,7 +81,8 @@ struct Snapshot {
     tables: TableChunks,
     listen_address: SocketAddr,
     handoff_address: String,
-    additions: Option<SavedAdditions>,
+    encoded_true: EncodedTrue,
+    additions: SavedAdditions,
 }
 
 /// Followed by the descriptors of the probe socket, if any, and of each port's guest side and uplink.

@@ -174,7 +174,8 @@ impl AgentNode {
 
     fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
         channel.send_message(&Snapshot {
-            additions: agent.additions.take(),
+            encoded_true: Default::default(),
+            additions: std::mem::take(&mut agent.additions),
             agent,
             tables: export_tables(core, ConnectionTable::export_all),
             listen_address: self.resources.listen_address,

@@ -90,7 +90,7 @@ impl AgentNode {
         config: &AgentNodeConfig,
         endpoint: &Endpoint,
         channel: &mut Channel,
-        Snapshot { mut agent, tables, listen_address, handoff_address, additions }: Snapshot,
+        Snapshot { mut agent, tables, listen_address, handoff_address, additions, .. }: Snapshot,
         policies: &PreloadedPolicies,
         has_flow_caches: bool,
     ) -> Result<Takeover> {

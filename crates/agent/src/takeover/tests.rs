@@ -47,8 +47,15 @@ fn takeover_messages_match_their_version() {
     let tables = TableChunks::from([(parse_id("vm"), vec!["chunk".into()])]);
     let (listen_address, handoff_address) = (([127, 0, 0, 1], 80).into(), "host".into());
     let additions = agent.additions.clone();
-    let expected = [&expected[..], &encode(&additions)].concat();
-    let snapshot = Snapshot { agent, tables: tables.clone(), listen_address, handoff_address, additions };
+    let expected = [&expected[..], &encode(&Some(&additions))].concat();
+    let snapshot = Snapshot {
+        agent,
+        tables: tables.clone(),
+        listen_address,
+        handoff_address,
+        encoded_true: Default::default(),
+        additions,
+    };
     assert_eq!(encode(&snapshot), expected);
     let ports = vec![(parse_id("vm").into(), [SavedDevice::Tap, SavedDevice::PacketSocket])];
     let remainder = Remainder { table_changes: tables, has_probe_socket: false, ports };

@@ -41,7 +41,7 @@ pub async fn get_host(Extension(call): CallExtension, PathId(id): PathId) -> Res
     Ok(encode_json(&host))
 }
 
-/// Release 0.2 has neither value. Its programs take the VMs from a silent host, and treat a live one as running them.
+/// Release 0.3 documents these values for a caller that does not ask for `unknown`. Such programs take the VMs from a silent host, and treat a live one as running them.
 fn replace_unknown_values(host: &mut Host) {
     host.applied_revision.get_or_insert(0);
     if host.state == HostState::Unknown {

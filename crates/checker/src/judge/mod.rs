@@ -11,6 +11,7 @@ mod maximum;
 mod model;
 mod reads;
 mod report;
+mod restore_gaps;
 mod restores;
 mod safety;
 mod shards;
@@ -69,7 +70,7 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
         for (vm_id, probes) in probes_by_vm.iter().filter(|(vm_id, _)| shard.contains(vm_id)) {
             let vm = model.vms.get(*vm_id).unwrap_or(&unknown_vm);
             observations.add_probes(vm, probes);
-            safety::check_probes(vm, probes, report);
+            safety::check_probes(vm, probes, &history.faults, report);
             availability::check_probes(vm, probes, &outages, report);
             connections::check_probes(vm, probes, &outages, report);
             if horizon.is_none() {

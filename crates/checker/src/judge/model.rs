@@ -9,6 +9,7 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 
 use super::dependencies::Dependency;
+use super::restore_gaps::RestoredTables;
 use super::shards::Shard;
 use crate::history::{
     Commit, FleetList, History, NEVER, Operation, Promise, ReadValue, Restore, Time, VmSpecification, Write,
@@ -82,6 +83,7 @@ pub struct VmModel {
     pub states: Vec<VmState>,
     pub grants: BTreeMap<u64, Grant>,
     pub lost_sources: Vec<LostSource>,
+    pub restores: Vec<RestoredTables>,
 }
 
 /// The store treated a migration's source as having lost its session between these times.

@@ -35,6 +35,8 @@ pub struct Counts {
     pub healthy_host_probes: u64,
     /// Probes that found a placed VM's gate closed, or got no reply, where a fault may explain it.
     pub excused_drops: u64,
+    /// New UDP flows that were dropped by a table which a restore has left with a gap.
+    pub restore_gap_drops: u64,
     /// Probes that found the short lease of a host on probation expired.
     pub probation_drops: u64,
     /// Probes of a host that had been cut off for longer than a lease.
@@ -178,6 +180,7 @@ impl fmt::Display for Report {
             ("faults with progress", counts.faults_with_progress as u64),
             ("clock steps", counts.clock_steps as u64),
             ("restores", counts.restores as u64),
+            ("drops in the gap of a restore", counts.restore_gap_drops),
             ("probations", counts.probations as u64),
             ("drops on probation", counts.probation_drops),
             ("probes of isolated hosts", counts.isolated_host_probes),

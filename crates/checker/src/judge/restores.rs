@@ -1,6 +1,7 @@
 //! Replays a restore: each object returns to its state at the source's revision, under a new version and epoch.
 
 use super::model::{Content, Grant, Model, ObjectState, Staging, VmModel, VmState};
+use super::restore_gaps::RestoredTables;
 use crate::history::{Commit, History, NEVER, Operation, Restore, Time, Write};
 
 impl Model {
@@ -46,14 +47,18 @@ impl VmModel {
         }
         let source = self.states.iter().rfind(|state| state.revision <= source_revision);
         let source_incarnation = source.and_then(|state| state.incarnation);
+        let tables = RestoredTables::new(self, restore, source_incarnation, first_acknowledgement);
+        let (specification, rules) =
+            source.map(|state| (state.specification.clone(), state.rules.clone())).unwrap_or_default();
+        self.restores.push(tables);
         self.states.push(VmState {
             revision,
             sent,
             // Every session ends, and its connections with it.
             incarnation: source_incarnation.map(|_| revision),
             cause: "restore",
-            specification: source.map(|state| state.specification.clone()).unwrap_or_default(),
-            rules: source.map(|state| state.rules.clone()).unwrap_or_default(),
+            specification,
+            rules,
             obsolete_from: NEVER,
         });
         let latest = self.grants.values().rfind(|grant| grant.revision <= source_revision);

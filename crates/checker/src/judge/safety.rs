@@ -3,10 +3,11 @@
 use super::Report;
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
-use crate::history::{Probe, Promise, Reply, format_time};
+use super::restore_gaps::is_dropped_by_restore;
+use crate::history::{Fault, Probe, Promise, Reply, format_time};
 
 /// `probes` are those of one VM.
-pub fn check_probes(vm: &VmModel, probes: &[&Probe], report: &mut Report) {
+pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], report: &mut Report) {
     let open_probes = || probes.iter().filter_map(|probe| Some((*probe, probe.get_open_reply()?)));
     let epochs = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.epoch)));
     let versions = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.version)));
@@ -30,9 +31,10 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], report: &mut Report) {
                 add_violation(promise, &format!("a gate had already shown {name} {greatest} at {}", format_time(time)));
             }
         }
-        for (promise, reason) in [check_grant(vm, probe, reply), check_rules(vm, probe, reply)].into_iter().flatten() {
-            add_violation(promise, &reason);
-        }
+        let is_in_gap = is_dropped_by_restore(vm, probe, reply, faults);
+        let violations = [check_grant(vm, probe, reply), check_rules(vm, probe, reply, is_in_gap)];
+        violations.into_iter().flatten().for_each(|(promise, reason)| add_violation(promise, &reason));
+        report.counts.restore_gap_drops += u64::from(is_in_gap);
         report.counts.forwarded_probes += u64::from(reply.verdict == 0);
         report.counts.denied_probes += u64::from(reply.verdict != 0);
         if let Some(cause) = find_flip_cause(vm, probe, reply) {
@@ -56,7 +58,7 @@ fn check_grant(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, St
 }
 
 /// The reported version is only a claim: it must be current, and the verdict must be the one that its rules give.
-fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, String)> {
+fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply, is_in_gap: bool) -> Option<(Promise, String)> {
     let state = vm.find_state_index(reply.version).map(|index| &vm.states[index]);
     let Some(state) = state.filter(|state| state.incarnation.is_some() && state.sent <= probe.received) else {
         return Some((Promise::P2, "no committed write gave the VM this version".into()));
@@ -70,7 +72,7 @@ fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, St
     match (reply.verdict == 0, state.rules.is_permitted(&probe.packet)) {
         (true, false) => Some((Promise::P5, "the rules of this version deny the packet".into())),
         // Whether a reply has a tracked connection is judged in `connections`.
-        (false, true) if !probe.packet.is_reply => {
+        (false, true) if !probe.packet.is_reply && !is_in_gap => {
             Some((Promise::P2, "the rules of this version permit the packet".into()))
         }
         _ => None,

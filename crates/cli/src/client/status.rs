@@ -45,14 +45,10 @@ async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
     let [silent, down, unknown] = [HostState::Silent, HostState::Down, HostState::Unknown]
         .map(|state| HostFilter { state: Some(state), ..HostFilter::default() });
     let migrating = VmFilter { migrating: Some(true), ..VmFilter::default() };
-    // A store of an earlier release counts no such host, and refuses the filter.
-    let list_unknown_hosts = async {
-        if cluster.unknown_host_count == 0 { Ok(Page::default()) } else { client.list_hosts(&unknown, &page).await }
-    };
     let (silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
         client.list_hosts(&silent, &page),
         client.list_hosts(&down, &page),
-        list_unknown_hosts,
+        client.list_hosts(&unknown, &page),
         client.list_vms(&migrating, &page),
         client.list_changes(&page)
     )?;

@@ -47,11 +47,7 @@ impl Fixture {
     }
 
     fn create_renewer(&self) -> Renewer {
-        Renewer::new(
-            self.table.get_session_terms(0, SessionId(SESSION)).unwrap(),
-            self.table.get_witness_view(),
-            Time::ZERO,
-        )
+        Renewer::new(self.table.get_session_terms(0, SessionId(SESSION)).unwrap(), self.table.get_witness_view())
     }
 
     fn query_host(&mut self, now: Time) -> Option<HostAnswer> {

@@ -408,7 +408,7 @@ impl World {
             host.session = Some(SessionId::from_revision(self.revision));
             let terms =
                 self.table.get_session_terms(index.az::<HostIndex>(), SessionId::from_revision(self.revision)).unwrap();
-            host.renewer = Some(Renewer::new(terms, self.table.get_witness_view(), Time::ZERO));
+            host.renewer = Some(Renewer::new(terms, self.table.get_witness_view()));
             host.announced = Revision::ZERO;
         }
         host.renewer.as_mut().unwrap().set_view(self.table.get_witness_view());

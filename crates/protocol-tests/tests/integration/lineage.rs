@@ -166,7 +166,7 @@ impl World {
         self.now += Duration::from_millis(1);
         let leases = &self.get_state().leases;
         let terms = leases.get_session_terms(host, SessionId(session)).unwrap();
-        let mut renewer = Renewer::new(terms, leases.get_witness_view(), Time::ZERO);
+        let mut renewer = Renewer::new(terms, leases.get_witness_view());
         renewer.set_era(position.era);
         renewer.set_term(position.term);
         renewer.handle_timeout(position.revision, self.now);

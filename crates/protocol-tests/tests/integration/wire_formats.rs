@@ -299,8 +299,7 @@ fn witness_feed_service_matches_the_golden_file() {
 #[test]
 fn lease_datagrams_match_the_golden_file() {
     let (table, mut witness) = create_witness();
-    let mut renewer =
-        Renewer::new(table.get_session_terms(5, SessionId(6)).unwrap(), table.get_witness_view(), Duration::ZERO);
+    let mut renewer = Renewer::new(table.get_session_terms(5, SessionId(6)).unwrap(), table.get_witness_view());
     renewer.handle_timeout(Revision(7), START_TIME);
     let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() else { panic!("expected a request") };
     let reply = witness.handle_datagram(&datagram, START_TIME).unwrap();

@@ -30,7 +30,7 @@ pub struct Effect {
 
 impl Effect {
     /// Returns a notice that the effects of `term`'s era which follow it are from `term` or earlier. It matches no
-    /// session's era, so release 0.2 ignores it.
+    /// session's era, so it is never applied as a change.
     pub fn from_term(history: HistoryId, term: Term) -> Self {
         let era = encode_era_field(get_era(term), term);
         Self { history, era, revision: Revision::ZERO, kind: EffectKind::Prepare(Vec::new()) }
@@ -94,13 +94,13 @@ pub struct SessionOffer {
     pub nonce: [u8; 32],
     pub terms: SessionTerms,
     pub witnesses: WitnessView,
-    /// No earlier session of the host has held a grant from this revision or a later one.
-    pub previous_end: Extension<Revision, { tags::PREVIOUS_SESSION_END }>,
+    /// The host's previous session, and a revision from which on no earlier session has held a new grant.
+    pub previous_end: Extension<(SessionId, Revision), { tags::PREVIOUS_SESSION_END }>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmView {
-    /// The VM has existed from this revision on. Release 0.2 sends that of its last change, and its agents ignore the field.
+    /// The VM has existed from this revision on.
     pub modified: Revision,
     pub spec_version: Revision,
     pub tenant: Id,
@@ -122,8 +122,8 @@ pub struct VmView {
 pub enum Arrival {
     /// From another host.
     Migration,
-    /// It stays on the source of a migration, where it has been since that epoch. The host may have missed its arrival.
-    Return(Epoch),
+    /// It stays on the source of a migration, which it first came to at that epoch and in that way. The host may have missed that.
+    Return(Epoch, FirstArrival),
     /// It starts there, and so has no connections.
     Placement,
     /// A placement from before the first session of a restored store. It may have stayed there, and no other host has had a
@@ -131,6 +131,41 @@ pub enum Arrival {
     Restore,
     /// An operator has confirmed that it has stayed there since before a restore, whatever other host the backup named.
     Reconciliation,
+}
+
+/// An [`Arrival`] other than a return.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstArrival {
+    /// Also stands for an unknown one.
+    #[default]
+    Migration,
+    Placement,
+    Restore,
+    Reconciliation,
+}
+
+impl From<FirstArrival> for Arrival {
+    fn from(arrival: FirstArrival) -> Self {
+        match arrival {
+            FirstArrival::Migration => Self::Migration,
+            FirstArrival::Placement => Self::Placement,
+            FirstArrival::Restore => Self::Restore,
+            FirstArrival::Reconciliation => Self::Reconciliation,
+        }
+    }
+}
+
+impl Arrival {
+    /// Returns when and how the guest first came to the host whose grant at `epoch` has this arrival.
+    pub fn get_first(self, epoch: Epoch) -> (Epoch, FirstArrival) {
+        match self {
+            Self::Return(first_epoch, first) => (first_epoch, first),
+            Self::Migration => (epoch, FirstArrival::Migration),
+            Self::Placement => (epoch, FirstArrival::Placement),
+            Self::Restore => (epoch, FirstArrival::Restore),
+            Self::Reconciliation => (epoch, FirstArrival::Reconciliation),
+        }
+    }
 }
 
 impl VmView {

@@ -56,8 +56,7 @@ pub struct Delivery {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToStore {
-    /// `best_store` is each store node whose pings have a higher `relay_count` in turn, with that value. A relay of
-    /// release 0.2 always names the highest.
+    /// `best_store` is each store node whose pings have a higher `relay_count` in turn, with that value.
     Pong {
         best_store: Option<(Id, u32)>,
     },

@@ -3,7 +3,7 @@
 use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{parse_id, put_vm};
-use epochwall_state::Decision::Cutover;
+use epochwall_state::Decision::{Abort, Cutover};
 use epochwall_state::command::{Command, LostWrite};
 
 use crate::scenario::*;
@@ -71,14 +71,45 @@ fn restored_vm_gets_a_gap_instead_of_the_table_of_its_successor() {
 }
 
 #[test]
-fn restored_vm_gets_a_gap_instead_of_the_table_of_another_tenant() {
+fn change_of_tenant_keeps_the_table_also_if_a_restore_undoes_it() {
     run_scenario(Config::default(), |scenario| {
-        let backup = scenario.take_backup();
+        let (source, old_epoch, backup) = (scenario.source, wait_for_epoch(scenario), scenario.take_backup());
         change_tenant(scenario);
-        let old_epoch = wait_for_epoch(scenario);
+        scenario.wait_for_convergence();
+        assert!(has_connections(scenario, source, old_epoch));
         scenario.restore_with_attestation(backup);
-        assert_eq!(inspect_table(scenario, old_epoch), (false, true));
+        assert_eq!(inspect_table(scenario, old_epoch), (true, false));
     });
+}
+
+#[test]
+fn vm_that_is_staged_before_its_host_has_a_session_keeps_its_table_without_a_gap() {
+    for (is_reconciled, abort_count) in [(false, 0), (false, 1), (false, 2), (true, 0), (true, 1)] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            let mut backup = scenario.take_backup();
+            if is_reconciled {
+                scenario.migrate(source, target);
+                backup = scenario.take_backup();
+                scenario.migrate(target, source);
+            }
+            let old_epoch = wait_for_epoch(scenario);
+            scenario.restore_with_held_sessions(backup);
+            scenario.run_until(TIMEOUT * 2, Cluster::is_log_verified).unwrap();
+            if is_reconciled {
+                let write = LostWrite::Place { host: scenario.get_identity(source).clone() };
+                scenario.accept(Command::ReconcileVm { id: parse_id("vm"), write });
+            }
+            let mut epoch = scenario.prepare(target);
+            for index in 0..abort_count {
+                scenario.finish(epoch, Abort);
+                epoch = if index + 1 < abort_count { scenario.prepare(target) } else { epoch };
+            }
+            scenario.accept(Command::ReleaseSessions);
+            assert_eq!(inspect_table(scenario, old_epoch), (true, false));
+            assert!(!is_source_table_outdated(scenario));
+        });
+    }
 }
 
 #[test]

@@ -55,6 +55,34 @@ fn placement_on_a_stopped_host_leaves_no_gap() {
 }
 
 #[test]
+fn placement_that_a_cut_off_host_has_missed_leaves_no_gap() {
+    for (is_staged, is_aborted) in [(false, false), (true, false), (true, true)] {
+        run_scenario(Config::default(), |scenario| {
+            let (target, third) = (scenario.target, scenario.third);
+            let old_session = get_session(scenario, target);
+            let nodes = scenario.list_nodes();
+            scenario.block_senders(nodes.clone().filter(|&node| node != target), target);
+            scenario.block_receivers(target, nodes.filter(|&node| node != target));
+            scenario.place("vm", target);
+            scenario.wait(LEASE * 4);
+            assert!(old_session.is_some() && get_session(scenario, target).is_none());
+            if is_staged {
+                let epoch = scenario.prepare(third);
+                is_aborted.then(|| scenario.finish(epoch, Abort));
+            }
+            scenario.repair_all();
+            scenario.wait_for_gate(TIMEOUT, target);
+            assert!(!has_gap(scenario, target), "is_staged={is_staged}, is_aborted={is_aborted}");
+        });
+    }
+}
+
+fn get_session(scenario: &Scenario, host: NodeId) -> Option<epochwall_protocol::SessionId> {
+    let state = scenario.get_state();
+    state.get_session_id(state.find_host(scenario.get_identity(host).as_str())?)
+}
+
+#[test]
 fn recovered_source_without_a_table_has_a_gap() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);

@@ -227,8 +227,8 @@ struct Migration {
 impl From<Migration> for crate::Migration {
     fn from(Migration { source, target, epoch, result, handoff }: Migration) -> Self {
         let result = result.map(|(decision, revision)| (decision.into(), revision));
-        let (reverted_epoch, arrival_epoch) = Default::default();
-        Self { source, target, epoch, result, handoff: handoff.map(Into::into), reverted_epoch, arrival_epoch }
+        let (reverted_epoch, source_arrival) = Default::default();
+        Self { source, target, epoch, result, handoff: handoff.map(Into::into), reverted_epoch, source_arrival }
     }
 }
 

@@ -3,6 +3,7 @@
 use super::fixture::*;
 use crate::history::Promise::*;
 use crate::history::{Effect, History, Operation, Probation, Restore};
+use crate::judge::restore_gaps::CONNECTION_REVOKED;
 use crate::rules::create_id;
 
 /// Restores revision 3 as revision 100 at 6000, and acknowledges the first change at 7050.
@@ -26,6 +27,31 @@ fn a_restore_returns_to_the_backup_and_fences_the_old_history() {
         assert_doctored(expected, |history| {
             restore_history(history);
             history.add_probe(sent, host, create_packet(port), FORWARDED, gate);
+        });
+    }
+}
+
+#[test]
+fn a_restore_excuses_only_a_new_udp_flow_in_a_table_that_may_lack_it() {
+    let [tcp, udp] = [2, 3].map(crate::packet::Packet::create_connection);
+    // With four writes the VM has stayed on `a`, with five it is staged, and with seven it has moved to `b`.
+    let cases = [
+        (7, udp, CONNECTION_REVOKED, 7100, None, &[][..]),
+        (7, udp, CONNECTION_REVOKED, 180_007_050, None, &[P2]),
+        (7, udp, 4, 7100, None, &[P2]),
+        (7, tcp, CONNECTION_REVOKED, 7100, None, &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, None, &[P2]),
+        (5, udp, CONNECTION_REVOKED, 7100, None, &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 6800)), &[]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("b", 6800)), &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 7200)), &[P2]),
+    ];
+    for (write_count, packet, verdict, sent, fault, expected) in cases {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(write_count);
+            restore_history(history);
+            fault.into_iter().for_each(|(host, start)| _ = history.add_fault(host, start, start + 100));
+            history.add_probe(sent, "a", packet, verdict, (100, 101));
         });
     }
 }
