@@ -26,6 +26,8 @@ const OPERATOR_STEP_LIMIT: usize = 3;
 
 /// One seed in this many is [dense](Run::is_dense).
 const DENSE_SEED_PERIOD: u64 = 8;
+/// For each step of a run.
+const LATE_RELEASE_PROBABILITY: f64 = 0.02;
 
 const RACED_EVENTS: [&str; 9] = [
     "floor proposals",
@@ -207,6 +209,9 @@ impl Run {
             }
             if self.profile == Profile::Unrestricted && self.cluster.random.random_bool(race_probability) {
                 self.race_next_event()?;
+            }
+            if self.profile == Profile::Unrestricted && self.cluster.random.random_bool(LATE_RELEASE_PROBABILITY) {
+                self.release_after_abort()?;
             }
             let limit = choose(&mut self.cluster.random, &[latency, latency * 4, latency * 20, lease / 10, lease / 2]);
             let gap = self.cluster.generate_duration(limit);

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
 use super::{Run, choose};
-use crate::cluster::Author;
+use crate::cluster::{Author, Fault};
 use crate::workload::{Edit, LARGE_RULE_COUNT, add_rule, load_bulk, parse_id, put_policy, put_vm};
 
 pub(super) const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
@@ -118,6 +118,25 @@ impl Run {
             Request { idempotency: self.cluster.random.random_bool(0.3).then_some(idempotency), ..command.into() };
         self.requests.push(request.clone());
         self.cluster.submit(request);
+    }
+
+    /// Aborts a migration while its source hears no relay, and then releases the VM there. The target must refuse the handoff.
+    pub(super) fn release_after_abort(&mut self) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        let migration = cluster.oracle.ledger.vms.iter().find_map(|(id, vm)| {
+            let source = cluster
+                .list_hosts()
+                .find(|&node| Some(cluster.get_identity(node)) == vm.placement.as_ref().map(|(_, host)| host))?;
+            Some((id.clone(), vm.get_undecided_migration()?.0, source))
+        });
+        let Some((id, epoch, source)) = migration.filter(|_| cluster.is_log_verified()) else { return Ok(()) };
+        let faults = Vec::from_iter((0..cluster.list_hosts().start).map(|node| Fault::Blocked(node, source)));
+        faults.iter().for_each(|&fault| cluster.inject(fault));
+        cluster.submit(Command::FinishMigration { id: id.clone(), epoch, decision: Decision::Abort }.into());
+        cluster.run_for(cluster.config.latency * 30)?;
+        _ = cluster.release_vm(source, &id, epoch);
+        faults.iter().for_each(|&fault| cluster.repair(fault));
+        Ok(())
     }
 
     /// A retry, usually of a recent request.

@@ -8,6 +8,7 @@ fn random_runs_keep_every_promise_and_recover() {
     for seed in 0..500 {
         total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
+    println!("{total:?}");
     let paths = [
         "address set writes",
         "admitted handoffs",
