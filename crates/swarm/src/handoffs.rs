@@ -8,6 +8,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::messages::Handoff;
 use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 
+use crate::hosts::HostState;
 use crate::worker::{Event, Worker};
 use crate::{HostLocation, Swarm};
 
@@ -122,6 +123,9 @@ impl Worker {
     }
 
     pub(crate) fn handle_peer_message(&mut self, index: usize, link: LinkId, message: PeerMessage, now: Time) {
+        if self.hosts[index].state != HostState::Running {
+            return;
+        }
         let Transfers { outgoing, incoming } = &mut self.hosts[index].transfers;
         match (message, outgoing.get(&link).map(|transfer| (transfer.vm.clone(), transfer.epoch))) {
             (PeerMessage::Open(transfer), _) => drop(incoming.insert(link, *transfer)),

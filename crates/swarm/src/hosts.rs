@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::deferred_edits::DeferredEdits;
 use crate::handoffs::Transfers;
-use crate::relays::to_relay_link;
+use crate::relays::{RelayInput, RelayState, to_relay_link};
 use crate::timelines::read_unix_time_ms;
 use crate::worker::{Event, Worker};
 
@@ -35,9 +35,16 @@ impl RuleIndex for EmptyIndex {
     }
 }
 
-struct Uplink {
-    link: LinkId,
-    relay_index: usize,
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum HostState {
+    Running,
+    Paused,
+    Killed,
+}
+
+pub(crate) struct Uplink {
+    pub link: LinkId,
+    pub relay_index: usize,
     /// It differs from the state machine's count, because that gets deferred updates as one.
     update_count: u64,
 }
@@ -45,7 +52,10 @@ struct Uplink {
 pub(crate) struct SimulatedHost {
     /// Boxed, so that the rest of a thread's hosts is dense.
     pub agent: Box<Agent<EmptyIndex>>,
-    uplinks: SmallVec<[Uplink; 2]>,
+    pub state: HostState,
+    /// Set until the host has recovered.
+    pub restarted_at: Option<Time>,
+    pub uplinks: SmallVec<[Uplink; 2]>,
     pub transfers: Transfers,
     deferred_edits: DeferredEdits,
     pub open_gates: BTreeSet<Id>,
@@ -73,32 +83,41 @@ impl Worker {
         let interval_count = (now - start_time).as_micros() / START_INTERVAL.as_micros();
         let due_count = usize::try_from(interval_count).unwrap_or(usize::MAX) / self.swarm.plan.threads.len();
         for host_index in self.hosts.len()..due_count.min(self.get_plan().hosts.len()) {
-            let plan = self.get_plan();
-            let config = AgentConfig {
-                host: plan.hosts[host_index].id.clone(),
-                failure_domain: plan.hosts[host_index].rack.clone(),
-                zone: Some(plan.zone.clone()),
-                handoff_address: self.swarm.plan.handoff_address.clone(),
-                seed_addresses: vec![plan.relays[host_index % plan.relays.len()].address.clone()],
-                random_seed: rand::random(),
-            };
-            self.hosts.push(SimulatedHost {
-                agent: Box::new(Agent::new(config, Vec::new(), now)),
-                uplinks: SmallVec::new(),
-                transfers: Transfers::default(),
-                deferred_edits: DeferredEdits::default(),
-                open_gates: BTreeSet::new(),
-                first_lease_unix_time_ms: None,
-                last_opening_unix_time_ms: None,
-                unenforced_revisions: VecDeque::new(),
-                last_sampled_revision: Revision::ZERO,
-            });
+            self.hosts.push(self.create_host(host_index, now));
             self.update_host(host_index, now, |_| ());
+        }
+    }
+
+    pub(crate) fn create_host(&self, host_index: usize, now: Time) -> SimulatedHost {
+        let plan = self.get_plan();
+        let config = AgentConfig {
+            host: plan.hosts[host_index].id.clone(),
+            failure_domain: plan.hosts[host_index].rack.clone(),
+            zone: Some(plan.zone.clone()),
+            handoff_address: self.swarm.plan.handoff_address.clone(),
+            seed_addresses: vec![plan.relays[host_index % plan.relays.len()].address.clone()],
+            random_seed: rand::random(),
+        };
+        SimulatedHost {
+            agent: Box::new(Agent::new(config, Vec::new(), now)),
+            state: HostState::Running,
+            restarted_at: None,
+            uplinks: SmallVec::new(),
+            transfers: Transfers::default(),
+            deferred_edits: DeferredEdits::default(),
+            open_gates: BTreeSet::new(),
+            first_lease_unix_time_ms: None,
+            last_opening_unix_time_ms: None,
+            unenforced_revisions: VecDeque::new(),
+            last_sampled_revision: Revision::ZERO,
         }
     }
 
     /// Passes an event to a host's state machine, and carries out what it decides.
     pub(crate) fn update_host(&mut self, index: usize, now: Time, handle_event: impl FnOnce(&mut Agent<EmptyIndex>)) {
+        if self.hosts[index].state != HostState::Running {
+            return;
+        }
         handle_event(&mut self.hosts[index].agent);
         loop {
             while let Some(action) = self.hosts[index].agent.poll_action() {
@@ -122,7 +141,7 @@ impl Worker {
     }
 
     pub(crate) fn handle_host_timeout(&mut self, index: usize, now: Time) {
-        if self.hosts[index].deferred_edits.is_due(now) {
+        if self.hosts[index].state == HostState::Running && self.hosts[index].deferred_edits.is_due(now) {
             self.apply_deferred_edits(index, now);
         }
         self.update_host(index, now, |agent| agent.handle_timeout(now));
@@ -153,9 +172,10 @@ impl Worker {
         let Some(&mut Uplink { relay_index, update_count, .. }) = self.hosts[index].find_uplink(link) else { return };
         if let Some(report) = &report {
             self.record_enforcement(index, report.get_enforced_revision());
+            self.record_recovery(index, report, now);
         }
         let message = AgentToRelay::Report { update_count, report };
-        self.relays[relay_index].relay.handle_agent_message(to_relay_link(index, link), message, now);
+        self.send_to_relay(relay_index, RelayInput::AgentMessage(to_relay_link(index, link), message), now);
     }
 
     fn perform_action(&mut self, index: usize, action: AgentAction<EmptyIndex>, now: Time) {
@@ -172,7 +192,7 @@ impl Worker {
             }
             AgentAction::Send(link, message) => {
                 let Some(&mut Uplink { relay_index, .. }) = host.find_uplink(link) else { return };
-                self.relays[relay_index].relay.handle_agent_message(to_relay_link(index, link), message, now);
+                self.send_to_relay(relay_index, RelayInput::AgentMessage(to_relay_link(index, link), message), now);
             }
             AgentAction::SendToWitness { address, datagram } => {
                 self.hosts_by_number.extend(parse_host_number(&datagram).map(|number| (number, index)));
@@ -202,24 +222,29 @@ impl Worker {
 
     /// A host reaches only the relays of its own thread.
     fn open_uplink(&mut self, host_index: usize, link: LinkId, address: &str, now: Time) {
-        let Some(relay_index) = self.get_plan().relays.iter().position(|relay| relay.address == address) else {
+        let relay_index = self.get_plan().relays.iter().position(|relay| relay.address == address);
+        let Some(relay_index) = relay_index.filter(|&index| !matches!(self.relays[index].state, RelayState::Killed))
+        else {
             self.statistics.counters.refused_uplinks += 1;
             return self.swarm.send_event(self.thread_index, Event::UplinkClosed { host_index, link });
         };
         let id = self.get_plan().hosts[host_index].id.clone();
         self.hosts[host_index].uplinks.push(Uplink { link, relay_index, update_count: 0 });
-        self.relays[relay_index].relay.handle_agent_link_opened(to_relay_link(host_index, link), id, now);
+        self.send_to_relay(relay_index, RelayInput::AgentOpened(to_relay_link(host_index, link), id), now);
     }
 
     pub(crate) fn close_uplink(&mut self, host_index: usize, link: LinkId, now: Time) {
         let uplinks = &mut self.hosts[host_index].uplinks;
         if let Some(position) = uplinks.iter().position(|uplink| uplink.link == link) {
             let relay_index = uplinks.remove(position).relay_index;
-            self.relays[relay_index].relay.handle_agent_link_closed(to_relay_link(host_index, link), now);
+            self.send_to_relay(relay_index, RelayInput::AgentClosed(to_relay_link(host_index, link)), now);
         }
     }
 
     pub(crate) fn send_to_host(&mut self, (index, link): (usize, LinkId), message: RelayToAgent, now: Time) {
+        if self.hosts[index].state != HostState::Running {
+            return;
+        }
         let Some(uplink) = self.hosts[index].find_uplink(link) else { return };
         if let RelayToAgent::Update(effects) = &message {
             uplink.update_count += 1;

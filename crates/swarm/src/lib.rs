@@ -8,6 +8,7 @@
 
 mod contents;
 mod deferred_edits;
+mod faults;
 mod handoffs;
 mod hosts;
 mod lease_socket;
@@ -86,7 +87,7 @@ impl Swarm {
     fn run_command(&self, command: Command) -> Result<Statistics> {
         let send_command = |thread_index| {
             let (sender, receiver) = oneshot::channel();
-            self.send_event(thread_index, Event::Command(command, sender));
+            self.send_event(thread_index, Event::Command(command.clone(), sender));
             receiver
         };
         let receivers = Vec::from_iter((0..self.event_senders.len()).map(send_command));

@@ -8,11 +8,12 @@ use anyhow::Result;
 use az::WrappingAs;
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{RelayToAgent, StoreToRelay};
+use epochwall_protocol::messages::{AgentToRelay, RelayToAgent, StoreToRelay};
 use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
 use epochwall_protocol::{LinkId, Location, Revision, Time};
 use epochwall_relay_core::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, Relay, RelayAction, RelayConfig};
 use epochwall_transport::{Backoff, Endpoint, ExpectedPeer, Link, Role, Sender, TransportConfig, decode, services};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::Swarm;
@@ -32,8 +33,24 @@ pub(crate) enum StoreLinkEvent {
     Closed,
 }
 
+pub(crate) enum RelayInput {
+    Store(LinkId, StoreLinkEvent),
+    AgentOpened(LinkId, Id),
+    AgentMessage(LinkId, AgentToRelay),
+    AgentClosed(LinkId),
+}
+
+pub(crate) enum RelayState {
+    Running,
+    /// Holds what a real relay's sockets would.
+    Paused(Vec<RelayInput>),
+    Killed,
+}
+
 pub(crate) struct SimulatedRelay {
     pub relay: Relay,
+    pub state: RelayState,
+    store_tasks: JoinSet<()>,
     store_senders: HashMap<LinkId, Sender>,
     pub last_sampled_revision: Revision,
 }
@@ -53,9 +70,10 @@ impl SimulatedRelay {
         let plan = &thread.relays[relay_index];
         let endpoint =
             Endpoint::new(&TransportConfig::from_directory(&swarm.plan.certificate_directory, plan.id.as_str()))?;
+        let mut store_tasks = JoinSet::new();
         for (store_index, address) in (0..).zip(swarm.plan.store_addresses.clone()) {
             let (swarm, endpoint) = (swarm.clone(), endpoint.clone());
-            tokio::spawn(async move {
+            store_tasks.spawn(async move {
                 let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
                 for link in FIRST_STORE_LINK + (store_index << u32::BITS).. {
                     let send_event =
@@ -76,7 +94,23 @@ impl SimulatedRelay {
         };
         let config =
             RelayConfig { location, capacity: DEDICATED_CAPACITY, body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES };
-        Ok(Self { relay: Relay::new(config), store_senders: HashMap::new(), last_sampled_revision: Revision::ZERO })
+        Ok(Self {
+            relay: Relay::new(config),
+            state: RelayState::Running,
+            store_tasks,
+            store_senders: HashMap::new(),
+            last_sampled_revision: Revision::ZERO,
+        })
+    }
+
+    pub fn kill(&mut self) {
+        self.state = RelayState::Killed;
+        self.store_tasks.abort_all();
+        self.store_senders.clear();
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.relay.get_next_deadline().filter(|_| matches!(self.state, RelayState::Running))
     }
 }
 
@@ -91,7 +125,19 @@ async fn read_store_link(Link { peer, sender, mut receiver, .. }: Link, send_eve
 }
 
 impl Worker {
-    pub(crate) fn handle_store_link_event(&mut self, index: usize, link: LinkId, event: StoreLinkEvent, now: Time) {
+    pub(crate) fn send_to_relay(&mut self, index: usize, input: RelayInput, now: Time) {
+        let SimulatedRelay { relay, state, .. } = &mut self.relays[index];
+        match (state, input) {
+            (RelayState::Killed, _) => {}
+            (RelayState::Paused(inputs), input) => inputs.push(input),
+            (_, RelayInput::Store(link, event)) => self.handle_store_link_event(index, link, event, now),
+            (_, RelayInput::AgentOpened(link, host)) => relay.handle_agent_link_opened(link, host, now),
+            (_, RelayInput::AgentMessage(link, message)) => relay.handle_agent_message(link, message, now),
+            (_, RelayInput::AgentClosed(link)) => relay.handle_agent_link_closed(link, now),
+        }
+    }
+
+    fn handle_store_link_event(&mut self, index: usize, link: LinkId, event: StoreLinkEvent, now: Time) {
         match event {
             StoreLinkEvent::Opened(id, sender) => {
                 self.relays[index].store_senders.insert(link, sender);
@@ -143,6 +189,9 @@ impl Worker {
 
     /// Returns whether the relay had any work.
     fn run_relay_round(&mut self, index: usize, now: Time) -> bool {
+        if !matches!(self.relays[index].state, RelayState::Running) {
+            return false;
+        }
         if self.relays[index].relay.get_next_deadline().is_some_and(|deadline| deadline <= now) {
             self.relays[index].relay.handle_timeout(now);
         }

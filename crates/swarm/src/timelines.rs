@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use az::SaturatingAs;
 use epochwall_harness::swarm::Timelines;
-use epochwall_protocol::messages::Delivery;
+use epochwall_protocol::messages::{Delivery, Report};
 use epochwall_protocol::{Revision, Time};
 use parking_lot::Mutex;
 
@@ -71,10 +71,20 @@ impl Worker {
         }
     }
 
+    /// A restarted host has recovered once it has a lease, and the rules of each of its VMs.
+    pub(crate) fn record_recovery(&mut self, host_index: usize, report: &Report, now: Time) {
+        let host = &mut self.hosts[host_index];
+        let has_recovered = |_: &mut _| host.agent.has_lease(now) && report.statuses.iter().all(|vm| vm.is_ready);
+        if let Some(restarted_at) = host.restarted_at.take_if(has_recovered) {
+            self.recovery_times_ms.add_value((now - restarted_at).as_millis().saturating_as());
+        }
+    }
+
     pub(crate) fn take_timelines(&mut self) -> Timelines {
         Timelines {
             first_leases: self.hosts.iter().filter_map(|host| host.first_lease_unix_time_ms).collect(),
             last_gate_openings: self.hosts.iter().filter_map(|host| host.last_opening_unix_time_ms).collect(),
+            recovery_times_ms: std::mem::take(&mut self.recovery_times_ms),
             wide_changes: std::mem::take(&mut self.wide_changes)
                 .into_iter()
                 .map(|(revision, timeline)| (revision.0, timeline))

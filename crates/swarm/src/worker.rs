@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use az::SaturatingAs;
 use epochwall_clock::read_authority_clock;
-use epochwall_harness::swarm::{Command, ThreadPlan, ThreadStatistics, Timelines, WideChangeTimeline};
+use epochwall_harness::swarm::{Command, Histogram, ThreadPlan, ThreadStatistics, Timelines, WideChangeTimeline};
 use epochwall_protocol::{LinkId, Revision, Time};
 use epochwall_transport::Timer;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -17,9 +17,9 @@ use tokio::sync::oneshot;
 
 use crate::Swarm;
 use crate::handoffs::PeerMessage;
-use crate::hosts::SimulatedHost;
+use crate::hosts::{HostState, SimulatedHost};
 use crate::lease_socket::LeaseSocket;
-use crate::relays::{SimulatedRelay, StoreLinkEvent};
+use crate::relays::{RelayInput, SimulatedRelay, StoreLinkEvent};
 
 /// The hosts' timers and datagrams are handled at this interval, so that one wake-up serves many.
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
@@ -53,6 +53,7 @@ pub(crate) struct Worker {
     /// The index in `hosts` for each number that the store has given to a host.
     pub hosts_by_number: HashMap<u32, usize>,
     pub wide_changes: BTreeMap<Revision, WideChangeTimeline>,
+    pub recovery_times_ms: Histogram,
     pub statistics: ThreadStatistics,
 }
 
@@ -71,6 +72,7 @@ impl Worker {
             lease_socket: LeaseSocket::new()?,
             hosts_by_number: HashMap::new(),
             wide_changes: BTreeMap::new(),
+            recovery_times_ms: Histogram::default(),
             statistics: ThreadStatistics::default(),
             swarm,
         })
@@ -85,7 +87,7 @@ impl Worker {
         let (mut tick_at, mut accounted_until) = (read_authority_clock(), read_authority_clock());
         loop {
             events.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(EVENT_BATCH_SIZE));
-            events.drain(..).for_each(|event| self.handle_event(event, read_authority_clock()));
+            events.drain(..).try_for_each(|event| self.handle_event(event, read_authority_clock()))?;
             let now = read_authority_clock();
             if now >= tick_at && self.run_tick(now) {
                 let lag_us: u64 = (read_authority_clock() - tick_at).as_micros().saturating_as();
@@ -95,7 +97,7 @@ impl Worker {
             let has_relay_work = self.run_relays();
             let now = read_authority_clock();
             self.statistics.busy_time += now - std::mem::replace(&mut accounted_until, now);
-            let relay_deadlines = self.relays.iter().filter_map(|relay| relay.relay.get_next_deadline());
+            let relay_deadlines = self.relays.iter().filter_map(SimulatedRelay::get_next_deadline);
             let deadline = relay_deadlines.fold(tick_at, Time::min);
             if has_relay_work || deadline <= now {
                 // The runtime reads the ready links before it resumes this task.
@@ -140,11 +142,11 @@ impl Worker {
         true
     }
 
-    fn handle_event(&mut self, event: Event, now: Time) {
+    fn handle_event(&mut self, event: Event, now: Time) -> Result<()> {
         match event {
-            Event::Command(command, sender) => drop(sender.send(self.run_command(command, now))),
+            Event::Command(command, sender) => drop(sender.send(self.run_command(command, now)?)),
             Event::StoreLink { relay_index, link, event } => {
-                self.handle_store_link_event(relay_index, link, event, now)
+                self.send_to_relay(relay_index, RelayInput::Store(link, event), now)
             }
             Event::UplinkClosed { host_index, link } => {
                 self.close_uplink(host_index, link, now);
@@ -152,20 +154,23 @@ impl Worker {
             }
             Event::Peer { host_index, link, message } => self.handle_peer_message(host_index, link, message, now),
         }
+        Ok(())
     }
 
-    fn run_command(&mut self, command: Command, now: Time) -> (ThreadStatistics, Timelines) {
+    fn run_command(&mut self, command: Command, now: Time) -> Result<(ThreadStatistics, Timelines)> {
         let mut timelines = Timelines::default();
         match command {
             Command::StartHosts => self.start_time = Some(now),
             Command::ReadStatistics => {}
+            Command::InjectFault(action, nodes) => self.inject_fault(action, &nodes, now)?,
             Command::TakeTimelines => timelines = self.take_timelines(),
         }
+        let has_lease = |host: &&SimulatedHost| host.state != HostState::Killed && host.agent.has_lease(now);
         let statistics = ThreadStatistics {
-            leased_host_count: self.hosts.iter().filter(|host| host.agent.has_lease(now)).count(),
+            leased_host_count: self.hosts.iter().filter(has_lease).count(),
             open_gate_count: self.hosts.iter().map(|host| host.open_gates.len()).sum(),
             ..self.statistics.clone()
         };
-        (statistics, timelines)
+        Ok((statistics, timelines))
     }
 }

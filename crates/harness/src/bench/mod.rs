@@ -115,7 +115,7 @@ pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig
         None => Ok(Statistics::default()),
     };
     let start_seconds = start_time.elapsed().as_secs_f64();
-    let faults = Faults::new(&workload, &manifest, local_cluster.clone(), &config.faulty)?;
+    let faults = Faults::new(&workload, &manifest, local_cluster.clone(), swarm.clone(), &config.faulty)?;
     eprintln!(
         "Loading {} policies with {} rules, and {} VMs on {} hosts",
         workload.policies.len(),
@@ -188,6 +188,7 @@ pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig
         });
         findings.record_content_mismatches(swarm_statistics.content_mismatch_count);
         let timelines = &swarm_statistics.timelines;
+        swarm_report.iter_mut().for_each(|report| report.recoveries = HostSpread::new(&timelines.recovery_times_ms, 0));
         report.phases =
             PhaseReports::new(phase_records, &history.samples, timelines, driver.start_unix_time_ms).await?;
         // A workload may end with a store outage, and its latencies are still worth reporting.

@@ -30,6 +30,8 @@ pub struct SwarmReport {
     first_leases: HostSpread,
     /// From the first request of the load until each simulated host had opened its last gate.
     pub last_gate_openings: HostSpread,
+    /// From each restart of a simulated host until it had a lease and the rules of every VM.
+    pub recoveries: HostSpread,
     /// The phases whose latencies may be the swarm's and not the cluster's.
     pub saturated_phase_count: usize,
 }
@@ -81,6 +83,7 @@ impl fmt::Display for SwarmReport {
         )?;
         writeln!(formatter, "swarm: first lease: {}", self.first_leases)?;
         writeln!(formatter, "swarm: last gate: {}", self.last_gate_openings)?;
+        writeln!(formatter, "swarm: recovery after a restart: {}", self.recoveries)?;
         writeln!(formatter, "swarm: saturated in {} phases", self.saturated_phase_count)
     }
 }

@@ -35,11 +35,21 @@ pub struct RelayPlan {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FaultAction {
+    Kill,
+    Pause,
+    Resume,
+    Restart,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     StartHosts,
     ReadStatistics,
     /// Also fills [`Statistics::timelines`], and forgets the wide changes in it.
     TakeTimelines,
+    /// Applies to these hosts and relays.
+    InjectFault(FaultAction, Vec<Id>),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -110,6 +120,8 @@ impl Counters {
 pub struct Timelines {
     pub first_leases: Histogram,
     pub last_gate_openings: Histogram,
+    /// For each restart of a host, the milliseconds until it had a lease and the rules of every VM.
+    pub recovery_times_ms: Histogram,
     /// A sample, by revision.
     pub wide_changes: BTreeMap<u64, WideChangeTimeline>,
 }
@@ -125,6 +137,7 @@ impl Timelines {
     pub fn merge(&mut self, other: Self) {
         self.first_leases.merge(&other.first_leases);
         self.last_gate_openings.merge(&other.last_gate_openings);
+        self.recovery_times_ms.merge(&other.recovery_times_ms);
         for (revision, other) in other.wide_changes {
             let timeline = self.wide_changes.entry(revision).or_default();
             timeline.relay_arrivals.merge(&other.relay_arrivals);

@@ -5,8 +5,8 @@ mod partition;
 mod process;
 
 pub use self::messages::{
-    Command, Counters, Histogram, RelayPlan, Statistics, SwarmPlan, ThreadPlan, ThreadStatistics, Timelines,
-    WideChangeTimeline,
+    Command, Counters, FaultAction, Histogram, RelayPlan, Statistics, SwarmPlan, ThreadPlan, ThreadStatistics,
+    Timelines, WideChangeTimeline,
 };
 pub(crate) use self::partition::HostPartition;
 pub(crate) use self::process::SwarmProcess;

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_client::Client;
+use epochwall_policy::Id;
 use parking_lot::Mutex;
 
 use super::{Command, RelayPlan, Statistics, SwarmPlan, ThreadPlan, ThreadStatistics};
@@ -93,16 +94,28 @@ impl SwarmProcess {
         self.plan.threads.iter().flat_map(|thread| &thread.relays)
     }
 
+    /// Lists the relays and the hosts whose role is in `roles`, each with its zone in the workload.
+    pub fn list_nodes(&self, roles: &[Role]) -> Vec<(&Id, Option<&str>)> {
+        let mut nodes = Vec::new();
+        for thread in &self.plan.threads {
+            let zone = thread.hosts[0].zone.as_deref();
+            let relays = thread.relays.iter().map(|relay| &relay.id).filter(|_| roles.contains(&Role::Relay));
+            let hosts = thread.hosts.iter().map(|host| &host.id).filter(|_| roles.contains(&Role::Agent));
+            nodes.extend(relays.chain(hosts).map(|id| (id, zone)));
+        }
+        nodes
+    }
+
     pub async fn run_command(&self, command: Command) -> Result<Statistics> {
-        let pipes = self.pipes.clone();
+        let (pipes, request) = (self.pipes.clone(), serde_json::to_string(&command)?);
         let exchange_lines = tokio::task::spawn_blocking(move || {
             let ((input, output), mut line) = (&mut *pipes.lock(), String::new());
-            writeln!(input, "{}", serde_json::to_string(&command)?)?;
+            writeln!(input, "{request}")?;
             ensure!(output.read_line(&mut line)? > 0, "its process has exited");
             Ok(serde_json::from_str(&line)?)
         });
         let result = async { tokio::time::timeout(COMMAND_TIMEOUT, exchange_lines).await?? };
-        result.await.with_context(|| format!("the swarm did not answer {command:?}"))
+        result.await.with_context(|| format!("the swarm did not answer {:.60}", format!("{command:?}")))
     }
 
     /// Returns once the leader lists every relay, so that no host has to change its relays.

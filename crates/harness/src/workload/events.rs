@@ -164,7 +164,7 @@ impl EventKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultSelector {
     pub target: FaultTarget,
-    /// A node id, a rack, `all`, or `any` or `current` for one node or rack.
+    /// A node id, a rack, a zone, `all`, or for one node, rack or zone `any`, `current` or `first`, which is always the same.
     #[serde(deserialize_with = "deserialize_name")]
     pub name: String,
 }
@@ -175,7 +175,11 @@ impl FaultSelector {
     }
 
     pub fn is_any(&self) -> bool {
-        self.name == "any" || self.name == "current"
+        self.name == "any" || self.name == "current" || self.is_first()
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.name == "first"
     }
 }
 
@@ -184,6 +188,8 @@ impl FaultSelector {
 pub enum FaultTarget {
     Host,
     Rack,
+    /// Its hosts and relays.
+    Zone,
     Relay,
     StoreLeader,
     StoreFollower,

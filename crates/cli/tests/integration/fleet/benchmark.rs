@@ -108,6 +108,15 @@ fn a_swarm_confirms_every_kind_of_region_event_and_its_real_hosts_are_probed() {
 }
 
 #[test]
+fn simulated_relays_and_a_zone_fail_and_return() {
+    let options = "--swarm --real-hosts 3 --swarm-threads 3 --scenario region --hosts 60 --lease-ms 2000 \
+        --phase narrow,seconds=2,changes=20,stutter-relay-at=0,restart-relays-at=1.9 \
+        --phase narrow,seconds=1,changes=20,kill-zone-at=0,return-at=0.1";
+    let report = run_clean_benchmark(options, &[]);
+    assert!(report["swarm"]["recoveries"]["host_count"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn a_short_production_run_has_no_violation_and_records_revisions() {
     let samples = tempfile::NamedTempFile::new().unwrap();
     let options =

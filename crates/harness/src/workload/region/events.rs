@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::phases::{PhasePlan, round_to_integer};
+use super::phases::{PhaseFault, PhasePlan, round_to_integer};
 use super::{BLOCK_LIST, BLOCK_LIST_SIZE, to_blocked_address};
 use crate::workload::event_generator::{EventGenerator, weigh_by_rank};
 use crate::workload::fleet_generator::{INITIAL_PRIORITIES, LARGEST_GROUP_INDEX, WIDE_POLICY_INDEX, format_rule_id};
@@ -20,6 +20,8 @@ use crate::workload::{Disk, Event, EventKind, FaultSelector, FaultTarget, Vm, fo
 /// A refresh removes half as many prefixes from the block list, and adds the other half.
 pub(super) const REFRESH_SIZE: u32 = 25_000;
 const PRECOPY_MS: Range<u64> = 200..2000;
+/// A stuttering relay alternates between pauses of this length and running for as long.
+const STUTTER_MS: u64 = 200;
 
 /// A policy's changes alternate between adding a rule and removing its oldest one.
 #[derive(Default)]
@@ -109,7 +111,7 @@ impl<'a> RegionGenerator<'a> {
             let target_host = fleet.hosts.choose_multiple(random, 2).find(|host| host.id != vm.host)?.id.clone();
             Some(EventKind::Migrate { vm: vm.id.clone(), target_host, precopy_ms: random.random_range(PRECOPY_MS) })
         });
-        self.add_leader_faults(plan);
+        plan.faults.iter().for_each(|&(time_ms, fault)| self.add_fault(plan, time_ms, fault));
     }
 
     fn add_arrivals(&mut self, start_ms: u64, rate: f64, label: &str, create: impl Fn(&mut Self) -> Option<EventKind>) {
@@ -180,19 +182,38 @@ impl<'a> RegionGenerator<'a> {
         Some(&self.generator.fleet.vms[index])
     }
 
-    /// The node returns in the last millisecond of the phase.
-    fn add_leader_faults(&mut self, plan: &PhasePlan) {
-        let selector = FaultSelector { target: FaultTarget::StoreLeader, name: "current".into() };
-        let (start_ms, last_ms) = (plan.phase.start_ms, plan.phase.duration_ms - 1);
-        if let Some(time_ms) = plan.leader_pause_ms {
-            let kind = EventKind::Pause { selector: selector.clone(), duration_ms: last_ms - time_ms };
-            self.generator.push_event(start_ms + time_ms, "pause_leader", kind);
+    fn add_fault(&mut self, plan: &PhasePlan, time_ms: u64, fault: PhaseFault) {
+        let start_ms = plan.phase.start_ms + time_ms;
+        let end_ms = plan.phase.start_ms + plan.return_ms.unwrap_or(plan.phase.duration_ms - 1);
+        let select_nodes = |target| match target {
+            FaultTarget::StoreLeader => ("leader", FaultSelector { target, name: "current".into() }),
+            FaultTarget::Zone => ("zone", FaultSelector { target, name: "first".into() }),
+            _ => ("relay", FaultSelector { target, name: "first".into() }),
+        };
+        match fault {
+            PhaseFault::Kill(target) => self.add_kill(select_nodes(target), start_ms..end_ms),
+            PhaseFault::Pause(target) => self.add_pause(select_nodes(target), start_ms..end_ms),
+            PhaseFault::StutterRelay => {
+                for index in 0..(end_ms - start_ms) / (2 * STUTTER_MS) {
+                    let pause_ms = start_ms + index * 2 * STUTTER_MS;
+                    self.add_pause(select_nodes(FaultTarget::Relay), pause_ms..pause_ms + STUTTER_MS);
+                }
+            }
+            PhaseFault::RestartRelays => {
+                let selector = FaultSelector { target: FaultTarget::Relay, name: "all".into() };
+                self.add_kill(("relays", selector), start_ms..if plan.return_ms.is_some() { end_ms } else { start_ms });
+            }
         }
-        if let Some(time_ms) = plan.leader_kill_ms {
-            let kill =
-                self.generator.push_event(start_ms + time_ms, "kill_leader", EventKind::Kill { selector }).id.clone();
-            let kind = EventKind::Restart { kill, disk: Disk::Current, snapshot_time_ms: None };
-            self.generator.push_event(start_ms + last_ms, "restart_leader", kind);
-        }
+    }
+
+    fn add_pause(&mut self, (name, selector): (&str, FaultSelector), times_ms: Range<u64>) {
+        let kind = EventKind::Pause { selector, duration_ms: times_ms.end - times_ms.start };
+        self.generator.push_event(times_ms.start, &format!("pause_{name}"), kind);
+    }
+
+    fn add_kill(&mut self, (name, selector): (&str, FaultSelector), times_ms: Range<u64>) {
+        let kill = self.generator.push_event(times_ms.start, &format!("kill_{name}"), EventKind::Kill { selector });
+        let kind = EventKind::Restart { kill: kill.id.clone(), disk: Disk::Current, snapshot_time_ms: None };
+        self.generator.push_event(times_ms.end, &format!("restart_{name}"), kind);
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
 
 use crate::workload::scenario::MAX_EVENT_COUNT;
-use crate::workload::{Phase, PhaseKind, ScenarioConfig};
+use crate::workload::{FaultTarget, Phase, PhaseKind, ScenarioConfig};
 
 /// The rates below are those of this many hosts.
 const FULL_HOST_COUNT: f64 = 100_000.0;
@@ -59,6 +59,12 @@ enum Setting {
     MigrationsPerHour,
     KillLeaderAt,
     PauseLeaderAt,
+    KillRelayAt,
+    PauseRelayAt,
+    StutterRelayAt,
+    RestartRelaysAt,
+    KillZoneAt,
+    ReturnAt,
 }
 
 /// `PRESET[,SETTING=NUMBER]...`
@@ -95,6 +101,14 @@ impl FromStr for PhaseArgument {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum PhaseFault {
+    Kill(FaultTarget),
+    Pause(FaultTarget),
+    StutterRelay,
+    RestartRelays,
+}
+
 /// Rates are per second, and times count from the start of the phase.
 #[derive(Clone, Debug, Default)]
 pub struct PhasePlan {
@@ -109,8 +123,9 @@ pub struct PhasePlan {
     pub migration_rate: f64,
     /// The migrations empty one host after another.
     pub is_drain: bool,
-    pub leader_kill_ms: Option<u64>,
-    pub leader_pause_ms: Option<u64>,
+    pub faults: Vec<(u64, PhaseFault)>,
+    /// When the faults end. By default, that is the last millisecond of the phase.
+    pub return_ms: Option<u64>,
 }
 
 #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
@@ -149,8 +164,9 @@ impl PhasePlan {
     }
 
     fn apply_setting(&mut self, setting: Setting, value: f64) {
+        let time_ms = round_to_integer(value * 1000.0);
         match setting {
-            Setting::Seconds => self.phase.duration_ms = round_to_integer(value * 1000.0),
+            Setting::Seconds => self.phase.duration_ms = time_ms,
             Setting::Changes => self.change_rate = value,
             Setting::WideChanges => self.wide_change_rate = value,
             Setting::Patches => self.patch_rate = value,
@@ -158,8 +174,14 @@ impl PhasePlan {
             Setting::Vms => self.vm_churn_rate = value,
             Setting::GroupVms => self.group_creation_rate = value,
             Setting::MigrationsPerHour => self.migration_rate = value / 3600.0,
-            Setting::KillLeaderAt => self.leader_kill_ms = Some(round_to_integer(value * 1000.0)),
-            Setting::PauseLeaderAt => self.leader_pause_ms = Some(round_to_integer(value * 1000.0)),
+            Setting::KillLeaderAt => self.faults.push((time_ms, PhaseFault::Kill(FaultTarget::StoreLeader))),
+            Setting::PauseLeaderAt => self.faults.push((time_ms, PhaseFault::Pause(FaultTarget::StoreLeader))),
+            Setting::KillRelayAt => self.faults.push((time_ms, PhaseFault::Kill(FaultTarget::Relay))),
+            Setting::PauseRelayAt => self.faults.push((time_ms, PhaseFault::Pause(FaultTarget::Relay))),
+            Setting::StutterRelayAt => self.faults.push((time_ms, PhaseFault::StutterRelay)),
+            Setting::RestartRelaysAt => self.faults.push((time_ms, PhaseFault::RestartRelays)),
+            Setting::KillZoneAt => self.faults.push((time_ms, PhaseFault::Kill(FaultTarget::Zone))),
+            Setting::ReturnAt => self.return_ms = Some(time_ms),
         }
     }
 
@@ -192,7 +214,13 @@ pub fn plan_phases(config: &ScenarioConfig) -> Result<Vec<PhasePlan>> {
             argument.settings.iter().for_each(|&(setting, value)| plan.apply_setting(setting, value));
             let duration_ms = plan.phase.duration_ms * u64::from(percent) / 100;
             ensure!(duration_ms > 0, "the phase {:?} lasts 0 ms", argument.text);
-            for time_ms in plan.leader_kill_ms.into_iter().chain(plan.leader_pause_ms) {
+            let fault_times_ms = plan.faults.iter().map(|&(time_ms, _)| time_ms);
+            ensure!(
+                plan.return_ms.is_none() || fault_times_ms.clone().max().is_some_and(|ms| Some(ms) < plan.return_ms),
+                "--phase {}: return-at must follow a fault",
+                argument.text
+            );
+            for time_ms in fault_times_ms.chain(plan.return_ms) {
                 ensure!(
                     time_ms < duration_ms && !is_region,
                     "--phase {}: a fault needs a single phase that lasts longer than its time, {time_ms} ms",

@@ -52,3 +52,14 @@ fn phases_take_settings_and_refuse_bad_ones() {
         assert!(generate_phases(20, &[text]).is_err(), "{text}");
     }
 }
+
+#[test]
+fn faults_of_a_phase_end_at_its_return_time() {
+    let workload = generate_phases(20, &["narrow,stutter-relay-at=1,kill-zone-at=2,return-at=3"]).unwrap();
+    workload.validate().unwrap();
+    assert_eq!(count_events(&workload, 0, "pause_relay"), 5);
+    assert_eq!(workload.events.iter().find(|event| event.label == "restart_zone").unwrap().time_ms, 3000);
+    for text in ["narrow,return-at=1", "narrow,kill-relay-at=2,return-at=1", "narrow,kill-relay-at=2,return-at=10"] {
+        assert!(generate_phases(20, &[text]).is_err(), "{text}");
+    }
+}
