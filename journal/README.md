@@ -99,6 +99,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Keeping connections through an agent's crash](crash-tables.md)
 - [Gaps instead of rule histories](table-gaps.md)
 - [When every relay is suspect](suspect-relays.md)
+- [Choosing relays](relay-selection.md)
 - [Revocation records](revocation-records.md)
 - [What passes without a rule](control-exemptions.md)
 - [Flow logs](flow-logs.md)

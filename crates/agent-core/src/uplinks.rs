@@ -1,38 +1,36 @@
 //! Keeps links to the host's two best relays. The leader chooses between them for each effect, so no change waits for
 //! the agent to notice a failure. This only restores the redundancy afterwards.
 
+mod dialing;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use az::Az;
 use epochwall_lease::PingMeter;
 use epochwall_pacing::{add_jitter, compute_backoff};
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{AgentToRelay, Directory, SetKind, WitnessView};
 use epochwall_protocol::timing::{
-    AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
-    RELAY_AVOIDANCE_DURATION, RELAY_REMOVAL_TIMEOUT, RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
-    SESSION_RETRY_INTERVAL, SESSION_TIMEOUT, SESSION_TIMEOUT_LIMIT,
+    AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, FETCH_CHECK_INTERVAL, RELAY_AVOIDANCE_DURATION, RELAY_REMOVAL_TIMEOUT,
+    RETRANSMISSION_DELAY_LIMIT, SESSION_RETRY_INTERVAL, SESSION_TIMEOUT, SESSION_TIMEOUT_LIMIT,
 };
 use epochwall_protocol::{LinkId, Time};
 
+use self::dialing::Failure;
 use super::relay_ranking::{compute_score, rank_relays};
 use super::{AgentAction, AgentConfig};
 
 const LINK_COUNT: usize = 2;
-/// The most concurrent attempts to connect.
-const ATTEMPT_LIMIT: usize = 6;
-/// A seed that the directory does not list is tried only after each listed relay has failed this often.
-const UNLISTED_FAILURE_COUNT: u32 = 2;
 /// A host below its floor waits for its relays for at most this fraction of its lease.
 const SUSPICION_LEASE_DIVISOR: u32 = 4;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Uplink {
     id: LinkId,
     address: String,
+    dialed_at: Time,
     /// When the relay last sent anything. `None` until the link is established.
     heard_at: Option<Time>,
     /// The relay has answered a ping, which follows the subscription. A full relay closes the link before that.
@@ -48,6 +46,8 @@ struct Uplink {
     refused_until: Time,
     /// The role that was last announced on this link.
     is_primary: Option<bool>,
+    /// The relay has had no room for this host as a primary, so another working link takes that role.
+    prefers_secondary_role: bool,
     update_count: u64,
     needs_report: bool,
 }
@@ -85,16 +85,12 @@ pub(super) struct Uplinks {
     /// The working links come first, best first.
     links: Vec<Uplink>,
     next_link: LinkId,
-    /// For each address that failed, the number of consecutive failures and the time of the next attempt.
-    failures: BTreeMap<String, (u32, Time)>,
-    /// For each address, the attempts that ended without admission since the host last had [`LINK_COUNT`] working links.
-    refusal_counts: BTreeMap<String, u32>,
-    /// The last attempt skipped a better relay because of `refusal_counts`, so the next one follows the ranking alone.
-    is_rank_order_next: bool,
+    /// By address.
+    failures: BTreeMap<String, Failure>,
     /// Without a working link, the next attempt waits until this time.
     next_attempt_at: Time,
-    /// With one, when the link that is missing will be opened.
-    second_link_at: Option<Time>,
+    /// With one, the search among the other relays waits until this time.
+    next_search_at: Time,
     /// The link that delivered the last update, which is the one that the leader considers working.
     active_link: Option<LinkId>,
     /// When the links become suspect, while the witnesses require a revision that no update has brought.
@@ -123,10 +119,8 @@ impl Uplinks {
             links: Vec::new(),
             next_link: 0,
             failures: BTreeMap::new(),
-            refusal_counts: BTreeMap::new(),
-            is_rank_order_next: false,
             next_attempt_at: Time::ZERO,
-            second_link_at: None,
+            next_search_at: Time::ZERO,
             active_link: None,
             suspect_at: None,
             session_timeout: None,
@@ -239,6 +233,7 @@ impl Uplinks {
         for link in self.links.iter_mut().filter(|link| link.is_working(now)) {
             link.suspect_until = now + RELAY_REMOVAL_TIMEOUT;
         }
+        self.postpone_search(now);
         self.schedule_selection(now);
     }
 
@@ -262,7 +257,14 @@ impl Uplinks {
         }
         let old = std::mem::replace(&mut self.directory, directory);
         self.ranking = rank_relays(config, &self.directory);
-        self.failures.retain(|address, _| self.ranking.contains(address));
+        // A relay that joins the directory is running, whatever an earlier attempt found.
+        let is_listed = |directory: &Directory, address: &str| directory.relays.iter().any(|it| it.address == address);
+        let has_joined = |address: &str| is_listed(&self.directory, address) && !is_listed(&old, address);
+        self.failures.retain(|address, _| self.ranking.contains(address) && !has_joined(address));
+        // Every host gets this directory within a second, and one with both links is in no hurry to reach a new relay.
+        if self.count_working_links(now) >= LINK_COUNT {
+            self.postpone_search(now);
+        }
         self.schedule_selection(now);
         (old.revoked_serials != self.directory.revoked_serials).then(|| self.directory.revoked_serials.clone())
     }
@@ -270,23 +272,7 @@ impl Uplinks {
     pub fn handle_link_closed(&mut self, id: LinkId, now: Time) {
         let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
         let link = self.links.remove(index);
-        let working_count = self.links.iter().filter(|other| other.is_working(now)).count();
-        // An attempt that fails while the host reaches no relay says nothing about this one.
-        if !link.is_admitted && (link.heard_at.is_some() || working_count > 0) {
-            let refusal_count = self.refusal_counts.entry(link.address.clone()).or_default();
-            *refusal_count = refusal_count.saturating_add(1);
-            // The missing link has had its delay, and a full relay does not restart it, unless it has refused before.
-            if link.heard_at.is_some() && *refusal_count == 1 && working_count < LINK_COUNT {
-                self.second_link_at = Some(self.next_attempt_at);
-                self.is_rank_order_next = false;
-            }
-        }
-        let random = self.derive_random(now);
-        let (count, retry_at) = self.failures.entry(link.address).or_default();
-        // A relay that is full accepts the link and closes it, so only a link that has carried something ends the series.
-        *count = if link.update_count > 0 { 0 } else { count.saturating_add(1) };
-        let backoff = compute_backoff(CONNECT_INTERVAL, 2, count.saturating_sub(1), CONNECT_BACKOFF_LIMIT);
-        *retry_at = now + add_jitter(backoff, random);
+        self.record_failure(link, now);
         self.schedule_selection(now);
     }
 
@@ -376,12 +362,12 @@ impl Uplinks {
             actions.push_back(AgentAction::Disconnect(id));
         }
         self.close_surplus_links(now, actions);
-        self.assign_roles(actions);
+        self.assign_roles(now, actions);
         let connect_at = self.open_link(now, actions);
 
         let list_times =
             |link: &Uplink| [link.suspect_until, link.pinged_at.map_or(now, |time| time + RELAY_REMOVAL_TIMEOUT)];
-        let retry_times = self.failures.values().map(|&(_, time)| time);
+        let retry_times = self.failures.values().map(|failure| failure.retry_at);
         let urgent_at = self
             .links
             .iter()
@@ -415,141 +401,25 @@ impl Uplinks {
         if !best_links.iter().all(|link| link.is_working(now) && link.is_admitted) {
             return;
         }
-        self.refusal_counts.clear();
         let worst_rank = get_rank(&best_links[LINK_COUNT - 1]);
         let is_surplus = |link: &mut Uplink| link.heard_at.is_some() || get_rank(link) > worst_rank;
         for link in self.links.extract_if(LINK_COUNT.., is_surplus) {
             if !link.is_working(now) && link.heard_at.is_some() {
-                self.failures.insert(link.address, (1, now + RELAY_REMOVAL_TIMEOUT));
+                let retry_at = now + RELAY_REMOVAL_TIMEOUT;
+                self.failures.insert(link.address, Failure { count: 1, retry_at, ..Failure::default() });
             }
             actions.push_back(AgentAction::Disconnect(link.id));
         }
     }
 
-    fn assign_roles<I>(&mut self, actions: &mut VecDeque<AgentAction<I>>) {
+    fn assign_roles<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+        let primary_index = self.links.iter().position(|link| link.is_working(now) && !link.prefers_secondary_role);
         for (index, link) in self.links.iter_mut().filter(|link| link.heard_at.is_some()).enumerate() {
-            let is_primary = index == 0;
+            let is_primary = index == primary_index.unwrap_or(0);
             if link.is_primary.replace(is_primary) != Some(is_primary) {
                 actions.push_back(AgentAction::Send(link.id, AgentToRelay::Subscribe { is_primary }));
             }
         }
-    }
-
-    /// Opens the next link if one is due. Returns when to call again.
-    ///
-    /// A failure makes many agents reconnect at once. So each opens one link at once, and the other after a random time
-    /// that leaves the relays to the agents without any.
-    fn open_link<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) -> Option<Time> {
-        let attempt_count = self.links.iter().filter(|link| link.heard_at.is_none()).count();
-        let has_working_link = self.links.first().is_some_and(|link| link.is_working(now));
-        if has_working_link {
-            self.inherited_addresses.clear();
-        }
-        let planned_at = self.second_link_at.take();
-        let address = self.choose_address(has_working_link, now).filter(|_| attempt_count < ATTEMPT_LIMIT)?.clone();
-        let due_at = match has_working_link {
-            true => *self
-                .second_link_at
-                .insert(planned_at.unwrap_or_else(|| now + add_jitter(SECOND_LINK_DELAY, self.derive_random(now)))),
-            // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
-            false if attempt_count > 0 => self.next_attempt_at + CONNECT_INTERVAL * attempt_count.az::<u32>(),
-            false => self.next_attempt_at,
-        };
-        if now < due_at {
-            return Some(due_at);
-        }
-        let failure_count = self.failures.get(&address).map_or(0, |&(count, _)| count);
-        self.next_attempt_at =
-            now + add_jitter(CONNECT_INTERVAL, self.derive_random(now)) * (1 + 4 * failure_count.min(3)) / 4;
-        self.second_link_at = None;
-        self.is_rank_order_next = has_working_link && self.choose_second_address(true, now) != Some(&address);
-        self.inherited_addresses.retain(|other| *other != address);
-        actions.push_back(AgentAction::Connect { link: self.next_link, address: address.clone() });
-        self.links.push(Uplink {
-            id: self.next_link,
-            address,
-            heard_at: None,
-            is_admitted: false,
-            pinged_at: None,
-            pings: PingMeter::default(),
-            suspect_until: Time::ZERO,
-            avoided_until: Time::ZERO,
-            refused_until: Time::ZERO,
-            is_primary: None,
-            update_count: 0,
-            needs_report: true,
-        });
-        self.next_link += 1;
-        Some(self.next_attempt_at)
-    }
-
-    fn find_link(&self, address: &str) -> Option<&Uplink> {
-        self.links.iter().find(|link| link.address == address)
-    }
-
-    fn is_available(&self, address: &str, now: Time) -> bool {
-        self.failures.get(address).is_none_or(|&(_, time)| now >= time)
-    }
-
-    /// Returns one of the first [`LINK_COUNT`] usable relays that has no link. Unless `is_rank_order`, the relays with
-    /// the lowest `refusal_counts` come first.
-    fn choose_second_address(&self, is_rank_order: bool, now: Time) -> Option<&String> {
-        let is_usable = |address: &&String| match self.find_link(address) {
-            Some(link) => link.is_working(now) || link.heard_at.is_none(),
-            None => self.is_available(address, now),
-        };
-        let listed_count = self.directory.relays.len();
-        let listed = &self.ranking[..if listed_count == 0 { self.ranking.len() } else { listed_count }];
-        let mut usable = Vec::from_iter(listed.iter().filter(is_usable));
-        if !is_rank_order {
-            // A pending attempt keeps its count, so that retries in rank order do not hold up the other relays.
-            let is_established = |address| self.find_link(address).is_some_and(|link| link.heard_at.is_some());
-            usable.sort_by_key(|&address| self.refusal_counts.get(address).filter(|_| !is_established(address)));
-        }
-        usable.into_iter().take(LINK_COUNT).find(|address| self.find_link(address).is_none())
-    }
-
-    fn choose_address(&self, has_working_link: bool, now: Time) -> Option<&String> {
-        let find_link = |address: &String| self.find_link(address);
-        let is_available = |address: &String| self.is_available(address, now);
-        let listed_count = self.directory.relays.len();
-        if has_working_link {
-            if self.links.iter().filter(|link| link.is_working(now)).count() >= LINK_COUNT {
-                return self.choose_second_address(false, now);
-            }
-            // The two orders alternate. By rank alone, the best relays take turns for as long as they refuse, because a
-            // backoff ends while others are tried. By refusals alone, a restarted relay waits for every unreachable one.
-            let orders = [self.is_rank_order_next, !self.is_rank_order_next];
-            return orders.into_iter().find_map(|is_rank_order| self.choose_second_address(is_rank_order, now));
-        }
-        if let Some(address) = self.inherited_addresses.iter().find(|address| find_link(address).is_none()) {
-            return Some(address);
-        }
-        // A few unreachable relays must not take turns, so those that have failed least come first.
-        let count_failures = |&(rank, address): &(usize, &String)| {
-            let handicap = if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
-            self.failures.get(address).map_or(0, |&(count, _)| count).saturating_add(handicap)
-        };
-        let stores = self
-            .store_addresses
-            .iter()
-            .filter(|_| self.is_below_floor || listed_count == 0)
-            .map(|address| (0, address));
-        let candidates = self
-            .ranking
-            .iter()
-            .enumerate()
-            .chain(stores.filter(|(_, address)| !self.ranking[..listed_count].contains(address)))
-            .filter(|(_, address)| find_link(address).is_none() && is_available(address));
-        // A host below its floor has no time to try each relay. A store node's own relay depends on no other link.
-        let is_fallback = |address: &String| {
-            let entry = self.directory.relays.iter().find(|relay| relay.address == *address);
-            entry.map_or(self.store_addresses.contains(address), |relay| !relay.is_preferred)
-        };
-        let needs_fallback = self.is_below_floor && !self.links.iter().any(|link| is_fallback(&link.address));
-        let get_rank =
-            |candidate: &(usize, &String)| (count_failures(candidate), needs_fallback && !is_fallback(candidate.1));
-        candidates.min_by_key(get_rank).map(|(_, address)| address)
     }
 
     /// Differs between hosts and between times, and is the same in a replay.

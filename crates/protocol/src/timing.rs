@@ -76,9 +76,11 @@ pub const AGENT_PING_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An agent without a working link tries one more relay after this long, and retries a failed one no sooner on average.
 pub const CONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// That delay doubles with each failure of the same relay, up to this mean.
-pub const CONNECT_BACKOFF_LIMIT: Duration = Duration::from_millis(3200);
-/// The mean time after which an agent with one working link opens another, so that agents without any go first.
-pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
+pub const CONNECT_BACKOFF_LIMIT: Duration = Duration::from_millis(800);
+/// The same limit if the relay completes each handshake and then closes the link, as a full one does.
+pub const REFUSAL_BACKOFF_LIMIT: Duration = Duration::from_millis(3200);
+/// The mean interval at which an agent with a working link tries one of the relays that would improve its links.
+pub const RELAY_SEARCH_INTERVAL: Duration = Duration::from_millis(1500);
 /// The interval at which an agent repeats a request to open or end its session.
 pub const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// An agent without a session whose relays have no leader tries others after this long on average. That doubles up to the limit.

@@ -304,3 +304,62 @@ fn retries_of_the_best_relays_do_not_keep_a_host_from_the_others() {
         }
     }
 }
+
+#[test]
+fn second_link_follows_the_admission_of_the_first() {
+    for host_number in 0..20 {
+        let admissions = list_admissions(host_number, &build_directory(8), Time::from_millis(1_200), |_, _| {
+            RelayResponse::Admission
+        });
+        assert!(admissions.len() >= 2, "host_number {host_number}: {admissions:?}");
+    }
+}
+
+#[test]
+fn host_with_one_link_returns_to_its_best_relay_within_two_seconds() {
+    let mut directory = build_directory(12);
+    Arc::make_mut(&mut directory).relays[2..].iter_mut().for_each(|relay| relay.is_preferred = false);
+    let started_at = Time::from_secs(27);
+    let get_response = |relay, now| match relay {
+        0 if (Time::from_secs(20)..started_at).contains(&now) => RelayResponse::Reset,
+        0 | 1 => RelayResponse::Admission,
+        _ => RelayResponse::Timeout,
+    };
+    for host_number in 0..20 {
+        let admissions = list_admissions(host_number, &directory, started_at + Duration::from_secs(2), get_response);
+        assert_eq!(admissions.len(), 3, "host_number {host_number}: {admissions:?}");
+    }
+}
+
+#[test]
+fn host_on_two_store_nodes_finds_the_relay_with_room_behind_full_ones() {
+    let mut directory = build_directory(9);
+    let relays = &mut Arc::make_mut(&mut directory).relays;
+    relays[..2].iter_mut().for_each(|relay| relay.is_preferred = false);
+    let started_at = Time::from_secs(20);
+    let get_response = |relay, now| match relay {
+        2 if now < started_at => RelayResponse::Reset,
+        0..=2 => RelayResponse::Admission,
+        _ => RelayResponse::Full,
+    };
+    for host_number in 0..20 {
+        // Seven relays, each after the longest interval of the search.
+        let admissions = list_admissions(host_number, &directory, started_at + Duration::from_secs(17), get_response);
+        assert!(matches!(admissions[..], [_, _, (_, 2)]), "host_number {host_number}: {admissions:?}");
+    }
+}
+
+#[test]
+fn host_without_a_link_returns_to_its_restarted_relays_before_it_has_tried_every_other() {
+    let mut directory = build_directory(40);
+    Arc::make_mut(&mut directory).relays[2..].iter_mut().for_each(|relay| relay.is_preferred = false);
+    let started_at = Time::from_secs(23);
+    let get_response = |relay, now| match relay < 2 && !(Time::from_secs(20)..started_at).contains(&now) {
+        true => RelayResponse::Admission,
+        false => RelayResponse::Reset,
+    };
+    for host_number in 0..20 {
+        let admissions = list_admissions(host_number, &directory, started_at + Duration::from_secs(2), get_response);
+        assert!(admissions.iter().any(|&(time, _)| time >= started_at), "host_number {host_number}: {admissions:?}");
+    }
+}

@@ -62,11 +62,26 @@ fn restarted_host_keeps_its_gate_if_its_store_node_hangs_while_the_relays_are_fu
     run_scenario(create_restart_config(), |scenario| pause_store_node_after_restart(scenario, 2));
 }
 
-/// A known issue. It needs a long `SECOND_LINK_DELAY` jitter and a renewal just before the pause, so few seeds show it.
+/// A gate closes only if a renewal just precedes the pause, so few seeds would show a late second link.
 #[test]
-#[should_panic(expected = "P6: the healthy host-0 closed the gate")]
 fn host_keeps_its_gate_if_its_relay_hangs_before_its_second_link_opens() {
     for seed in 0..1000 {
         run_scenario_once(create_restart_config(), seed, |scenario| pause_store_node_after_restart(scenario, 1));
+    }
+}
+
+#[test]
+fn hosts_beyond_the_primaries_of_their_best_relay_are_its_secondaries() {
+    // The relays have room for every link, but only if each takes as many hosts in both roles.
+    let config =
+        Config { host_count: 4, relay_count: 2, relay_capacity: 2, embedded_relay_capacity: 0, ..Config::default() };
+    for relay_index in 0..config.relay_count {
+        run_scenario(config.clone(), |scenario| {
+            scenario.populate_hosts();
+            scenario.wait(LEASE * 4);
+            let relay = scenario.list_dedicated_relays().nth(relay_index).unwrap();
+            scenario.inject(Fault::Paused(relay));
+            scenario.enforce_change("shared", millis(100));
+        });
     }
 }
