@@ -15,6 +15,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Commit latency and elections](commit-latency.md)
 - [The Raft log's files](raft-log.md)
 - [Replacing a failed leader](leader-failover.md)
+- [Which voter leads](leader-placement.md)
 - [Voters that return with old disks](returning-voters.md)
 - [A log that lost entries, and restores](lost-history.md)
 - [The term in the revision](term-strides.md)

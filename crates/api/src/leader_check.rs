@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::extract::Request;
-use epochwall_store_core::Reach;
 use http_body_util::Full;
 use tokio::time::{sleep, timeout};
 
@@ -16,9 +15,6 @@ use crate::dispatch::{FORWARDED_TERM_HEADER, get_leader_url};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// In a request for `/healthz`, holds the result of [`compute_reach_key`], and asks for the node's [`Reach`]. The response has
-/// the result of [`format_reach`] in it.
-pub const REACH_HEADER: &str = "epochwall-reach";
 
 pub async fn check_leaders(api: Arc<Api>) {
     let mut statuses = api.store.get_consensus().watch_status();
@@ -65,24 +61,4 @@ async fn check_leader(api: &Api, term: u64, url: &str) -> anyhow::Result<()> {
     let status = response.ok().with_context(|| format!("no answer within {CHECK_TIMEOUT:?}"))??.status();
     ensure!(status.is_success(), "the server there answers {status}, so it is not the leader");
     Ok(())
-}
-
-/// Returns a value that only the store nodes of this cluster know, or `None` until it has a secret.
-pub fn compute_reach_key(api: &Api) -> Option<String> {
-    let digest = api.store.read_state(|state| state.leases.compute_keyed_digest("reach", &[]))??;
-    Some(format!("{:032x}", u128::from_le_bytes(*digest.first_chunk()?)))
-}
-
-pub fn format_reach(reach: Reach) -> String {
-    format!("{},{}", reach.relay_count, reach.has_witnesses)
-}
-
-/// Returns `None` if the store node at `url` does not answer.
-pub async fn fetch_reach(api: Arc<Api>, url: String) -> Option<Reach> {
-    let request = Request::get(format!("{}/healthz", url.trim_end_matches('/')));
-    let request = request.header(REACH_HEADER, compute_reach_key(&api)?).body(Full::default()).ok()?;
-    let response =
-        timeout(CHECK_TIMEOUT, api.peers.reload_pools().get_exclusive().request(request)).await.ok()?.ok()?;
-    let (relay_count, has_witnesses) = response.headers().get(REACH_HEADER)?.to_str().ok()?.split_once(',')?;
-    Some(Reach { relay_count: relay_count.parse().ok()?, has_witnesses: has_witnesses.parse().ok()? })
 }

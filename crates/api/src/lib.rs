@@ -102,8 +102,7 @@ pub async fn serve(
         store,
     });
     tokio::spawn(leader_check::check_leaders(api.clone()));
-    let checker = api.clone();
-    tokio::spawn(api.store.clone().check_own_api(move |url| leader_check::fetch_reach(checker.clone(), url)));
+    tokio::spawn(api.store.clone().run_handovers());
     let connection_gauge = api.metrics.connections.clone();
     server::accept_connections(
         listener,

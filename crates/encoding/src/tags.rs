@@ -59,6 +59,8 @@ define_tags! {
     CONFIRMATION_PREPARING = 120,
 
     // Whole states and leadership, from 150.
+    STORE_HAS_CAPACITY = 150,
+    RELAY_CAPACITY = 151,
 
     // Zones, from 170.
 

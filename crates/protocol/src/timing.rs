@@ -20,7 +20,7 @@ pub const RELAY_DISCONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 pub const RELAY_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A relay replaces a link on which a store node has sent nothing for this long.
 pub const STORE_LINK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A leader hands over once another voter has reached far more relays for this long.
+/// A leader hands over once another voter has had better relays for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_millis(300);
 /// The same once only another voter has heard the witnesses, which reach the store nodes one by one when they start.
 pub const WITNESS_HANDOVER_DELAY: Duration = Duration::from_secs(1);

@@ -196,10 +196,10 @@ impl Relay {
 
     pub fn handle_store_message(&mut self, link: LinkId, message: StoreToRelay, now: Time) {
         match message {
-            StoreToRelay::Ping { relay_count } => {
-                self.stores.record_ping(link, relay_count, now);
-                let best_store = self.stores.select_better_store(link, now);
-                self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Pong { best_store }));
+            StoreToRelay::Ping { relay_count, has_capacity } => {
+                let mut pong = self.stores.answer_ping(link, relay_count, has_capacity, now).unwrap_or_default();
+                *pong.capacity = Some(self.config.capacity);
+                self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Pong(pong)));
                 let notices = self.stores.list_era_notices(link).into_iter();
                 self.actions.extend(notices.map(|(link, notice)| RelayAction::SendToStore(link, notice)));
             }

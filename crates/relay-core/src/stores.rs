@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Era, Position, get_era};
-use epochwall_protocol::messages::RelayToStore;
+use epochwall_protocol::messages::{HasCapacity, Pong, RelayToStore};
 use epochwall_protocol::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, STORE_CATCH_UP_DURATION};
 use epochwall_protocol::{HistoryId, LinkId, Revision, Term, Time};
 
@@ -13,8 +13,8 @@ struct StoreLink {
     id: Id,
     opened_at: Time,
     pinged_at: Time,
-    /// The number of dedicated relays that answer this store node.
-    relay_count: u32,
+    /// The fields of its last ping.
+    reach: Option<(u32, HasCapacity)>,
     /// The link of the store node that the last answer to this one's ping named.
     named_link: Option<LinkId>,
     /// The history and era in which this store node last announced its leadership.
@@ -36,7 +36,7 @@ impl StoreLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, now: Time) {
         self.links.insert(
             link,
-            StoreLink { id, opened_at: now, pinged_at: now, relay_count: 0, named_link: None, led_era: None },
+            StoreLink { id, opened_at: now, pinged_at: now, reach: None, named_link: None, led_era: None },
         );
     }
 
@@ -45,11 +45,23 @@ impl StoreLinks {
         self.leader_link.take_if(|current| *current == link);
     }
 
-    pub fn record_ping(&mut self, link: LinkId, relay_count: u32, now: Time) {
-        if let Some(store) = self.links.get_mut(&link) {
-            store.pinged_at = now;
-            store.relay_count = relay_count;
-        }
+    /// Names each other store node in turn. A leader may be unable to hand over to the best one.
+    pub fn answer_ping(
+        &mut self,
+        link: LinkId,
+        relay_count: u32,
+        has_capacity: HasCapacity,
+        now: Time,
+    ) -> Option<Pong> {
+        let own = self.links.get_mut(&link)?;
+        (own.pinged_at, own.reach) = (now, Some((relay_count, has_capacity)));
+        let own = &self.links[&link];
+        let others = self.list_connected(now).filter(|(_, store)| store.id != own.id && store.reach.is_some());
+        let (&named_link, store) = others.min_by_key(|(other, _)| Some(**other) <= own.named_link)?;
+        let (relay_count, has_capacity) = store.reach?;
+        let pong = Pong { other_store: Some((store.id.clone(), relay_count)), has_capacity, ..Pong::default() };
+        self.links.get_mut(&link)?.named_link = Some(named_link);
+        Some(pong)
     }
 
     /// Returns false for a leader that a later one has replaced.
@@ -109,17 +121,6 @@ impl StoreLinks {
     /// Returns whether the store node on `link` may have just started, and still be applying its log.
     pub fn is_new(&self, link: LinkId, now: Time) -> bool {
         self.links.get(&link).is_none_or(|store| now < store.opened_at + STORE_CATCH_UP_DURATION)
-    }
-
-    /// Returns each store node with a higher `relay_count` than the one on `link` in turn, and that count. A leader may be
-    /// unable to hand over to the best one.
-    pub fn select_better_store(&mut self, link: LinkId, now: Time) -> Option<(Id, u32)> {
-        let own = self.links.get(&link)?;
-        let better_stores = self.list_connected(now).filter(|(_, store)| store.relay_count > own.relay_count);
-        let (&named_link, store) = better_stores.min_by_key(|(other, _)| Some(**other) <= own.named_link)?;
-        let result = (store.id.clone(), store.relay_count);
-        self.links.get_mut(&link)?.named_link = Some(named_link);
-        Some(result)
     }
 
     fn list_connected(&self, now: Time) -> impl Iterator<Item = (&LinkId, &StoreLink)> {

@@ -27,7 +27,7 @@ use epochwall_policy::Id;
 pub use self::bodies::{BodyCatalog, BodyJob};
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub(crate) use self::host_states::HostStateBuilder;
-pub use self::reach::Reach;
+pub use self::reach::{ApiState, Rank, Reach};
 pub use self::relay_links::RelayLinks;
 pub use self::relay_queues::RelayQueues;
 pub use self::sharded_node::ShardedNode;
@@ -36,7 +36,9 @@ use epochwall_lease::{
     LeaseCommand, LeaseTable, STATUS_TIMEOUT, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
 };
 use epochwall_protocol::lineage::{Era, get_era};
-use epochwall_protocol::messages::{BodyKey, Member, RelayToStore, SetKind, SetStatus, StoreToRelay, encode_refusal};
+use epochwall_protocol::messages::{
+    BodyKey, HasCapacity, Member, RelayToStore, SetKind, SetStatus, StoreToRelay, encode_refusal,
+};
 use epochwall_protocol::timing::{APPLY_WAIT_TIMEOUT, RELAY_PING_INTERVAL};
 use epochwall_protocol::{HostIndex, LinkId, Revision, Term, Time};
 use epochwall_state::command::{Command, Outcome, Refusal, Request};
@@ -93,8 +95,7 @@ pub enum StoreAction {
     ProposeSkip(Era),
     /// No watch of this node will be resolved any more.
     CancelWatches,
-    /// Ask Raft to make this voter the leader.
-    /// The first of these nodes that can lead is the successor.
+    /// These store nodes outrank this leader unless their APIs are worse. The first that can lead is the successor.
     TransferLeadership(Vec<Id>),
     /// The host's whole state is too large for a message, so the host cannot open a session or catch up.
     LogWithheldState {
@@ -206,13 +207,13 @@ impl StoreNode {
         self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action())
     }
 
-    /// See [`Leader::has_embedded_capacity`]. False on a follower, which does not know the relays' capacities.
-    pub fn has_embedded_capacity(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::has_embedded_capacity)
-    }
-
     pub fn get_reach(&self) -> Reach {
         self.reach
+    }
+
+    /// Returns the other store nodes that the relays name, best first.
+    pub fn list_other_reaches(&self, now: Time) -> Vec<(Id, Reach)> {
+        self.relays.list_stores(self.reach, now).into_iter().map(|(id, reach)| (id.clone(), reach)).collect()
     }
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
@@ -227,11 +228,14 @@ impl StoreNode {
                 let refusal = StoreToRelay::Body { message: encode_refusal(&key), key, is_found: false };
                 self.actions.push_back(StoreAction::SendToRelay(link, refusal));
             }
-            self.reach =
-                Reach { relay_count: self.relays.count_dedicated_relays(now), has_witnesses: self.has_witnesses(now) };
-            let relay_count = self.reach.encode();
+            self.reach = Reach {
+                has_capacity: self.get_state().is_some_and(|it| self.relays.has_capacity(it.count_sessions(), now)),
+                has_witnesses: self.has_witnesses(now),
+                relay_count: self.relays.count_dedicated_relays(now),
+            };
+            let (relay_count, has_capacity) = (self.reach.encode_count(), HasCapacity::new(self.reach.has_capacity));
             self.relays.record_pings();
-            let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
+            let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count, has_capacity });
             self.actions.extend(self.relays.list_links().map(create_ping));
             // During a suspension, the relays keep the position from before it, for any later leader.
             if let Some((_, replica)) = self.get_leader().filter(|(leader, _)| leader.get_suspension().is_none()) {
@@ -371,7 +375,7 @@ impl StoreNode {
         }
         let Some(relay) = self.relays.find_link(link) else { return };
         match (message, self.leader.as_mut().zip(self.replica.as_ref())) {
-            (RelayToStore::Pong { best_store }, _) => self.relays.record_pong(link, best_store),
+            (RelayToStore::Pong(pong), _) => self.relays.record_pong(link, pong, now),
             (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key, now + APPLY_WAIT_TIMEOUT),
             (RelayToStore::Hello(hello), Some((leader, replica))) => {
                 leader.handle_hello(replica, link, (relay.id.clone(), relay.is_embedded), hello, now);

@@ -1,34 +1,65 @@
-//! What a store node reaches. Relays pass it between the store nodes, so that the leader can hand over to a better one.
+//! The order in which the voters are fit to lead. Each voter states its own [`Reach`], and relays pass that on.
+//!
+//! A leader hands over only to a voter whose [`Rank`] is greater, so while the network stays as it is, no handovers form a cycle.
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+use std::time::Duration;
+
+use epochwall_protocol::timing::{HANDOVER_DELAY, WITNESS_HANDOVER_DELAY};
+
+/// The fields are in the order of their importance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reach {
-    /// The number of dedicated relays that answer the node.
-    pub relay_count: u32,
-    /// It hears a majority of every dedicated witness set, without which it could wait out no host.
+    /// The relays that answer the node have room for every host. Otherwise it could get no change acknowledged.
+    pub has_capacity: bool,
+    /// It hears a majority of every dedicated witness set. Otherwise it could wait out no host.
     pub has_witnesses: bool,
+    /// The number of dedicated relays that answer it.
+    pub relay_count: u32,
+}
+
+/// What a voter's clients find at its `api-advertise`, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ApiState {
+    /// The certificate has expired or is not trusted, so the voter serves no client at all.
+    InvalidCertificate,
+    /// The port is blocked, or the certificate lacks its name. Some clients may still reach the voter.
+    Impaired,
+    Usable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rank {
+    pub reach: Reach,
+    pub api: ApiState,
+}
+
+impl Rank {
+    /// Returns whether a leader with the rank `other` hands over to a voter with this one. The number of relays decides
+    /// last, and only if it is over twice as high, so that one slow link causes no election.
+    pub fn outranks(self, other: Self) -> bool {
+        let get_tier = |Self { reach, api }: Self| {
+            (api != ApiState::InvalidCertificate, reach.has_capacity, reach.has_witnesses, api == ApiState::Usable)
+        };
+        (get_tier(self), self.reach.relay_count) > (get_tier(other), other.reach.relay_count.saturating_mul(2))
+    }
 }
 
 impl Reach {
-    /// Returns whether no other node is better able to get changes acknowledged. A fleet that the store nodes can serve,
-    /// with `has_embedded_capacity`, needs no dedicated relay.
-    pub fn is_sufficient(self, has_embedded_capacity: bool) -> bool {
-        has_embedded_capacity && self.has_witnesses
+    /// Returns for how long a voter must have this reach before a leader with `own` hands over to it, if their APIs are alike.
+    pub(crate) fn find_handover_delay(self, own: Self) -> Option<Duration> {
+        let outranks =
+            |reach| Rank { reach, api: ApiState::Usable }.outranks(Rank { reach: own, api: ApiState::Usable });
+        let has_better_relays = outranks(Self { has_witnesses: own.has_witnesses, ..self });
+        outranks(self).then_some(if has_better_relays { HANDOVER_DELAY } else { WITNESS_HANDOVER_DELAY })
     }
 
-    /// Returns whether `self` is no less able than `other` to get changes acknowledged. As in a handover for reach, only over twice
-    /// as many relays count.
-    pub fn is_at_least(self, other: Self, has_embedded_capacity: bool) -> bool {
-        self.is_sufficient(has_embedded_capacity)
-            || 2 * self.relay_count >= other.relay_count && self.has_witnesses >= other.has_witnesses
-    }
-
-    /// Returns the `relay_count` of a ping. A relay names the higher ones.
-    pub fn encode(self) -> u32 {
+    /// Returns the `relay_count` of a ping.
+    pub(crate) fn encode_count(self) -> u32 {
         self.relay_count * 2 + u32::from(self.has_witnesses)
     }
 
-    pub fn decode(value: u32) -> Self {
-        Self { relay_count: value / 2, has_witnesses: value % 2 == 1 }
+    pub(crate) fn decode(count: u32, has_capacity: bool) -> Self {
+        Self { has_capacity, has_witnesses: count % 2 == 1, relay_count: count / 2 }
     }
 }
 
@@ -36,14 +67,36 @@ impl Reach {
 mod tests {
     use super::*;
 
+    const FULL: Rank =
+        Rank { reach: Reach { has_capacity: true, has_witnesses: true, relay_count: 2 }, api: ApiState::Usable };
+
     #[test]
-    fn relays_rank_a_node_only_if_the_fleet_needs_them_and_witnesses_always_do() {
-        let [full, without_relays, without_witnesses] =
-            [(2, true), (0, true), (3, false)].map(|(relay_count, has_witnesses)| Reach { relay_count, has_witnesses });
-        assert!(full.is_at_least(full, false) && without_relays.is_at_least(full, true));
-        assert!(!without_relays.is_at_least(full, false));
-        assert!(full.is_at_least(Reach { relay_count: 4, ..full }, false));
-        assert!(!full.is_at_least(Reach { relay_count: 5, ..full }, false));
-        assert!(!without_witnesses.is_at_least(full, false) && !without_witnesses.is_at_least(full, true));
+    fn each_property_outranks_all_later_ones() {
+        let ranks = [
+            Rank { reach: Reach { relay_count: 5, ..FULL.reach }, ..FULL },
+            FULL,
+            Rank { reach: Reach { relay_count: 99, ..FULL.reach }, api: ApiState::Impaired },
+            Rank { reach: Reach { has_witnesses: false, relay_count: 999, ..FULL.reach }, ..FULL },
+            Rank { reach: Reach { has_capacity: false, relay_count: 9_999, ..FULL.reach }, ..FULL },
+            Rank { reach: Reach { relay_count: 99_999, ..FULL.reach }, api: ApiState::InvalidCertificate },
+        ];
+        for (index, rank) in ranks.iter().enumerate() {
+            assert!(ranks.iter().enumerate().all(|(other, it)| rank.outranks(*it) == (index < other)), "{rank:?}");
+        }
+        assert!(!Rank { reach: Reach { relay_count: 4, ..FULL.reach }, ..FULL }.outranks(FULL));
+    }
+
+    /// An irreflexive and transitive relation has no cycle.
+    #[test]
+    fn handovers_form_no_cycle() {
+        let reaches = (0..24).map(|number| Reach::decode(number / 2, number % 2 == 1));
+        let states = [ApiState::InvalidCertificate, ApiState::Impaired, ApiState::Usable];
+        let ranks = Vec::from_iter(reaches.flat_map(|reach| states.map(|api| Rank { reach, api })));
+        for &high in &ranks {
+            assert!(!high.outranks(high), "{high:?}");
+            for &middle in ranks.iter().filter(|&&middle| high.outranks(middle)) {
+                assert!(ranks.iter().all(|&low| !middle.outranks(low) || high.outranks(low)), "{high:?}, {middle:?}");
+            }
+        }
     }
 }

@@ -188,7 +188,7 @@ impl Benchmark {
             }
             if now >= self.node.get_next_deadline() {
                 for link in 0..self.relay_count {
-                    self.node.handle_relay_message(link, RelayToStore::Pong { best_store: None }, now);
+                    self.node.handle_relay_message(link, RelayToStore::Pong(Default::default()), now);
                 }
                 self.stopwatch.measure("leader: timers", || self.node.handle_timeout(now));
             }

@@ -3,11 +3,11 @@
 #![forbid(unsafe_code)]
 
 mod admission;
-mod api_certificates;
 mod bodies;
 mod chunk_pacer;
 mod coordinator;
 mod feature_level;
+mod handovers;
 mod history;
 mod links;
 mod logged_access;

@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Read, Write};
-use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_clock::read_authority_clock;
-use epochwall_consensus::{CommittedEntry, Consensus, MembershipError, StateMachine};
-use epochwall_policy::Id;
+use epochwall_consensus::{CommittedEntry, Consensus, StateMachine};
 use epochwall_protocol::feature_level::FEATURE_LEVEL;
 use epochwall_protocol::lineage::get_era;
 use epochwall_protocol::{LinkId, Term, Time};
@@ -25,9 +23,9 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
-use crate::api_certificates::{ApiAccess, is_worse_successor};
 use crate::bodies::BodyServer;
 use crate::coordinator::Input;
+use crate::handovers::Handovers;
 use crate::history::read_unix_time_us;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 use crate::summary::Summary;
@@ -58,8 +56,7 @@ pub struct Machine {
     next_id: AtomicU64,
     /// Empty once the node has caught up. It is locked after `core`.
     pub(crate) logged_access: Mutex<LoggedAccess>,
-    /// When a follower last reached this node's API, or the node was last seen without followers.
-    pub(crate) api_reached_at: Mutex<Time>,
+    pub(crate) handovers: Handovers,
     pub(crate) endpoint: Endpoint,
     /// The coordinator waits for it.
     pub(crate) timer: Timer,
@@ -110,7 +107,7 @@ impl Machine {
             has_undecodable_entry: AtomicBool::new(false),
             next_id: AtomicU64::new(1),
             logged_access: Mutex::default(),
-            api_reached_at: Mutex::new(read_authority_clock()),
+            handovers: Handovers::new(),
             endpoint,
             timer,
             bodies: BodyServer::new(Handle::current()),
@@ -231,41 +228,8 @@ impl Machine {
                 tracing::error!(%host, size_bytes, "the host's state exceeds 1 GiB and is not sent; move VMs off the host");
             }
             StoreAction::CancelWatches => self.cancel_watches(core),
-            StoreAction::TransferLeadership(voters) => {
-                if let Some(consensus) = self.consensus.get() {
-                    let is_sufficient = core.node.get_reach().is_sufficient(core.node.has_embedded_capacity());
-                    let access = is_sufficient.then(|| self.get_api_access());
-                    self.runtime.spawn(transfer_leadership(consensus.clone(), self.endpoint.clone(), access, voters));
-                }
-            }
+            StoreAction::TransferLeadership(_) => self.handovers.trigger.notify_one(),
         }
-    }
-}
-
-async fn transfer_leadership(
-    consensus: Consensus<Machine>,
-    endpoint: Endpoint,
-    access: Option<ApiAccess>,
-    voters: Vec<Id>,
-) {
-    for voter in voters {
-        if is_worse_successor(&consensus, &endpoint, access, &voter).await {
-            continue;
-        }
-        tracing::warn!(%voter, "another voter reaches more relays or witnesses; transferring the leadership to it");
-        if attempt_transfer(&consensus, &voter).await.is_break() {
-            return;
-        }
-    }
-}
-
-/// Returns `Continue` if no transfer has started, and another voter may be tried.
-pub(crate) async fn attempt_transfer(consensus: &Consensus<Machine>, voter: &Id) -> ControlFlow<()> {
-    let Err(error) = consensus.transfer_leadership(Some(voter)).await else { return ControlFlow::Break(()) };
-    tracing::warn!(%voter, %error, "the leadership was not transferred");
-    match error {
-        MembershipError::Lagging(_) | MembershipError::NotVoter(_) => ControlFlow::Continue(()),
-        _ => ControlFlow::Break(()),
     }
 }
 

@@ -9,7 +9,6 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use epochwall_client::ISOLATED_HEADER;
 use epochwall_client::types::Problem;
-use epochwall_protocol::compute_digest;
 use tokio::time::Instant;
 
 use super::suspension::check_local_tokens;
@@ -18,7 +17,6 @@ use crate::access::read_token_digest;
 use crate::dispatch::{check_addressee, get_election_allowance};
 use crate::error::{ApiError, Result};
 use crate::gateway::authenticate;
-use crate::leader_check::{REACH_HEADER, compute_reach_key, format_reach};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
@@ -29,13 +27,8 @@ pub async fn get_health(State(api): State<Arc<Api>>, headers: HeaderMap) -> Resu
         Some(true) => api.store.record_follower_check(),
         None => {}
     }
-    // A client's check must not wait for the state's lock. The time to compare two digests reveals nothing about the key.
-    let is_store_node = headers.get(REACH_HEADER).is_some_and(|value| {
-        compute_reach_key(&api).is_some_and(|key| compute_digest(key.as_bytes()) == compute_digest(value.as_bytes()))
-    });
-    let reach = is_store_node.then(|| [(REACH_HEADER, format_reach(api.store.get_reach()))]);
     let is_isolated = api.store.get_consensus().is_isolated_leader();
-    Ok((is_isolated.then_some([(ISOLATED_HEADER, "true")]), reach, "ok\n"))
+    Ok((is_isolated.then_some([(ISOLATED_HEADER, "true")]), "ok\n"))
 }
 
 /// Succeeds while this node is an admitted voter, has replayed its log, and reaches a leader.

@@ -169,7 +169,7 @@ impl LeaderFixture {
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             for link in self.responsive_links.clone() {
-                self.node.handle_relay_message(link, RelayToStore::Pong { best_store: None }, self.now);
+                self.node.handle_relay_message(link, RelayToStore::Pong(Default::default()), self.now);
             }
             if self.now >= self.node.get_next_deadline() {
                 self.node.handle_timeout(self.now);

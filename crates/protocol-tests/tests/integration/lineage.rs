@@ -187,7 +187,7 @@ impl World {
             for (link, witness) in (0..).zip(&self.witnesses).take(self.connected_count) {
                 self.node.handle_witness_message(link, &WitnessToStore::Status(witness.get_status(now)), now);
             }
-            self.send(RelayToStore::Pong { best_store: None });
+            self.send(RelayToStore::Pong(Default::default()));
             let (leader, replica) = self.node.get_leader_mut().unwrap();
             leader.record_stored_revision(replica.revision);
             self.node.handle_timeout(now);

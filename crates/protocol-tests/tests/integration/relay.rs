@@ -135,7 +135,11 @@ impl RelayFixture {
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             for link in [LEADER, FOLLOWER] {
-                self.relay.handle_store_message(link, StoreToRelay::Ping { relay_count: 1 }, self.now);
+                self.relay.handle_store_message(
+                    link,
+                    StoreToRelay::Ping { relay_count: 1, has_capacity: Default::default() },
+                    self.now,
+                );
             }
             if self.relay.get_next_deadline().is_some_and(|deadline| self.now >= deadline) {
                 self.relay.handle_timeout(self.now);
@@ -149,7 +153,7 @@ impl RelayFixture {
             match action {
                 RelayAction::SendToStore(_, RelayToStore::Hosts(batch)) => self.batches.push(batch),
                 RelayAction::SendToStore(link, RelayToStore::Fetch(key)) => self.fetches.push((link, key.revision)),
-                RelayAction::SendToStore(_, RelayToStore::Pong { .. }) => {}
+                RelayAction::SendToStore(_, RelayToStore::Pong(_)) => {}
                 RelayAction::SendBodyToAgent(link, message) => self.bodies.push((link, message.len())),
                 action => self.other_actions.push(action),
             }

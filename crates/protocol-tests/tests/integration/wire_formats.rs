@@ -235,7 +235,10 @@ fn store_service_matches_the_golden_file() {
         HostEvent::Abandoned(build_abandoned_session()),
     ];
     let requests = [
-        RelayToStore::Pong { best_store: Some((parse_id("store-0"), 40)) },
+        RelayToStore::Pong(epochwall_protocol::messages::Pong {
+            other_store: Some((parse_id("store-0"), 40)),
+            ..Default::default()
+        }),
         RelayToStore::Hello(Hello { history, term: Term(term), location, capacity: 41 }),
         RelayToStore::Hosts(HostBatch {
             events: vec![(42, HostEvent::Detached)],
@@ -247,7 +250,7 @@ fn store_service_matches_the_golden_file() {
         RelayToStore::EarlierStore,
     ];
     let replies = [
-        StoreToRelay::Ping { relay_count: 49 },
+        StoreToRelay::Ping { relay_count: 49, has_capacity: Default::default() },
         StoreToRelay::Leading { history, term: Term(term) },
         StoreToRelay::Position(POSITION),
         StoreToRelay::Deliver(vec![Delivery::new(build_effect(), vec![(50, 51)])]),

@@ -14,12 +14,16 @@ use crate::{HistoryId, Location, Revision, Term};
 /// A relay's number for a host. The relay's process never gives it to another host.
 pub type Slot = u32;
 
+/// Whether the relays that answer a store node have room for every host.
+pub type HasCapacity = Extension<bool, { tags::STORE_HAS_CAPACITY }>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreToRelay {
     /// `relay_count` is the number of dedicated relays that answer the sender. From feature level 3 it is twice that, plus 1
     /// if the sender hears the dedicated witnesses.
     Ping {
         relay_count: u32,
+        has_capacity: HasCapacity,
     },
     Leading {
         history: HistoryId,
@@ -56,10 +60,7 @@ pub struct Delivery {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToStore {
-    /// `best_store` is each store node whose pings have a higher `relay_count` in turn, with that value.
-    Pong {
-        best_store: Option<(Id, u32)>,
-    },
+    Pong(Pong),
     /// Answers `Leading`. The relay's next batch attaches the hosts whose primary it is, and the others follow within 1.5 s.
     Hello(Hello),
     Hosts(HostBatch),
@@ -73,8 +74,19 @@ pub enum RelayToStore {
 impl RelayToStore {
     /// Returns whether this answers a ping or an effect, which proves that the link works in both directions.
     pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Pong { .. }) || matches!(self, Self::Hosts(batch) if !batch.confirmations.is_empty())
+        matches!(self, Self::Pong(_)) || matches!(self, Self::Hosts(batch) if !batch.confirmations.is_empty())
     }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pong {
+    /// Each other store node in turn, with the `relay_count` of its last ping. A relay of release 0.3 names only those
+    /// with a higher one.
+    pub other_store: Option<(Id, u32)>,
+    /// Of that ping.
+    pub has_capacity: HasCapacity,
+    /// As in [`Hello`], which only a leader gets.
+    pub capacity: Extension<u32, { tags::RELAY_CAPACITY }>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -65,7 +65,7 @@ impl Message {
     fn is_idle(&self) -> bool {
         matches!(
             self,
-            Self::FromRelay(RelayToStore::Pong { .. })
+            Self::FromRelay(RelayToStore::Pong(_))
                 | Self::ToRelay(StoreToRelay::Ping { .. })
                 | Self::FromWitness(WitnessToStore::Status(_) | WitnessToStore::ApprovalAges(_))
                 | Self::ToWitness(

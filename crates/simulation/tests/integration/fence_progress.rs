@@ -88,6 +88,19 @@ fn leader_that_is_cut_off_from_the_witnesses_hands_over() {
 }
 
 #[test]
+fn leader_without_witnesses_hands_over_to_a_voter_with_fewer_relays() {
+    run_scenario(Config { relay_count: 3, ..Config::default() }, |scenario| {
+        let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
+        let (witnesses, relay) = (scenario.list_dedicated_witnesses(), scenario.list_dedicated_relays().start);
+        let followers = scenario.list_stores().filter(|&store| store != leader);
+        scenario.block_receivers(relay, followers);
+        scenario.block_senders(witnesses, leader);
+        scenario.stop_nodes([source], Exit::Crash);
+        scenario.enforce_change("web", LEASE * 2);
+    });
+}
+
+#[test]
 fn leader_stays_when_no_store_node_hears_the_witnesses() {
     run_scenario(Config::default(), |scenario| {
         let (leader, witnesses) = (scenario.get_leader(), scenario.list_dedicated_witnesses());

@@ -35,8 +35,6 @@ pub(super) struct DirectoryPublisher {
     updated_at: Time,
     /// Since this time, the responsive relays have had room for every host.
     sufficient_since: Option<Time>,
-    /// The relays in the store nodes have the capacity for the whole fleet.
-    pub has_embedded_capacity: bool,
 }
 
 impl DirectoryPublisher {
@@ -44,7 +42,6 @@ impl DirectoryPublisher {
         Self {
             relays: BTreeMap::new(),
             current: None,
-            has_embedded_capacity: false,
             publish_at: now + RECONNECT_GRACE / 4,
             updated_at: now,
             sufficient_since: None,
@@ -102,7 +99,6 @@ impl DirectoryPublisher {
         // Hosts that outnumber the store nodes' capacity would overwhelm them with handshakes.
         let embedded_capacity: usize =
             recent.clone().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
-        self.has_embedded_capacity = embedded_capacity >= host_count;
         let listed = recent.filter(|relay| !relay.is_embedded || embedded_capacity >= host_count);
         let capacity: usize =
             listed.clone().filter(|relay| relay.responsive_at == now).map(|relay| relay.capacity).sum();

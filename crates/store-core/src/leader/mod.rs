@@ -120,7 +120,7 @@ pub struct Leader {
     backlog_limit: BacklogLimit,
     tick_at: Time,
     ticked_at: Time,
-    /// When the leader hands over, while another voter reaches far more relays, or the witnesses that this one lacks.
+    /// When the leader hands over, while another voter outranks it.
     handover_at: Option<Time>,
     actions: VecDeque<StoreAction>,
 }
@@ -417,13 +417,9 @@ impl Leader {
         self.actions.extend(self.redirections.plan_notices(&self.reports, &self.routes, &self.directory));
     }
 
-    /// Returns whether the relays in the store nodes can serve the whole fleet.
-    pub fn has_embedded_capacity(&self) -> bool {
-        self.directory.has_embedded_capacity
-    }
-
-    fn plan_handover(&mut self, relays: &RelayLinks, reach: Reach, now: Time) {
-        let candidates = relays.list_better_stores(reach, now);
+    fn plan_handover(&mut self, relays: &RelayLinks, own: Reach, now: Time) {
+        let stores = relays.list_stores(own, now).into_iter();
+        let candidates = Vec::from_iter(stores.filter_map(|(id, reach)| Some((id, reach.find_handover_delay(own)?))));
         self.handover_at = candidates.first().map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + *delay));
         if self.handover_at.take_if(|time| now >= *time).is_some() {
             let stores = candidates.into_iter().map(|(store, _)| store.clone()).collect();

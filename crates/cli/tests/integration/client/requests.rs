@@ -210,8 +210,6 @@ fn health_endpoints_need_no_token_and_survive_malformed_connections() {
     anonymous.get("/v1/identity");
     anonymous.token = "unknown".into();
     assert_eq!(["GET /healthz", "GET /readyz"].map(|request| anonymous.send(request, Null).status), [200, 200]);
-    let health = anonymous.with_header("epochwall-reach", "true").send("GET /healthz", Null);
-    assert!(health.status == 200 && !health.headers.contains_key("epochwall-reach"));
     anonymous.send("GET /metrics", Null).expect(401);
     SHARED.create_tenant("scraper").send("GET /metrics", Null).expect(403);
     assert_contains(

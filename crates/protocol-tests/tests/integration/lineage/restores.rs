@@ -167,7 +167,7 @@ fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
         relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), Time::ZERO);
         relay.handle_store_message(link, StoreToRelay::Leading { history, term: TERM }, Time::ZERO);
     }
-    relay.handle_store_message(0, StoreToRelay::Ping { relay_count: 1 }, Time::ZERO);
+    relay.handle_store_message(0, StoreToRelay::Ping { relay_count: 1, has_capacity: Default::default() }, Time::ZERO);
     let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).collect();
     assert!(actions.iter().any(|action| matches!(action, RelayAction::SendToStore(1, RelayToStore::EarlierStore))));
     assert!(actions.iter().any(|action| {
