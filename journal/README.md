@@ -47,6 +47,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [How a change reaches its hosts](update-stream.md)
 - [Stateless relays, and delivery that is reliable end to end](effect-chains.md)
+- [Large whole states](large-states.md)
 - [A change waits for its own VMs](lagging-ranges.md)
 - [What a wide change costs, and what it costs the others](wide-changes.md)
 - [Sets, groups and fleet policies as dependencies](set-dependencies.md)

@@ -5,22 +5,29 @@ Trigger: host-0 has 900 VMs with 4,096 addresses each, and a link of 6 MB/s. The
 300 times a second. The agent is restarted with SIGTERM.
 Expected (B15, E17): the host gets its whole state, follows the later changes, and forwards for a VM that has no change.
 Got: each state arrives over 256 effects late, so the leader sends another one, and the host gets no lease.
+--slow: the link has 2 MB/s, so the state takes longer than a lease. The host has three times as long.
 --control: no edits.
 """
 
 import itertools
 import signal
+import sys
 import threading
 import time
 
 from delay_driver import DelayNetwork
-from fault_driver import build_rule, read_clock, wait_until
+from fault_driver import build_rule, enter_namespaces, read_clock, wait_until
 from leases_driver import ALLOW_RULE, ALLOWED_PORT, Prober, run_scenario
 from operator_driver import OperatorCluster
 
 VM_COUNT, LOAD_VM_COUNT, BYTE_RATE = 900, 100, 6_000_000
 EDIT_RATE, WRITER_COUNT = 300, 4
 OBSERVATION_SECONDS, RECOVERY_TIMEOUT_SECONDS = 28, 15
+if "--slow" in sys.argv:
+    # `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
+    enter_namespaces()
+    sys.argv.remove("--slow")
+    BYTE_RATE, OBSERVATION_SECONDS, RECOVERY_TIMEOUT_SECONDS = 2_000_000, 56, 45
 
 
 def list_addresses(nic):

@@ -312,6 +312,11 @@ impl<I: RuleIndex> Agent<I> {
         self.reconcile(now);
     }
 
+    /// Call this while a long message arrives.
+    pub fn handle_link_progress(&mut self, link: LinkId, now: Time) {
+        self.uplinks.record_progress(link, now);
+    }
+
     pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToAgent, now: Time) {
         self.measure_outage(now);
         if self.uplinks.record_message(link, now) {

@@ -170,6 +170,12 @@ impl Uplinks {
         is_first
     }
 
+    pub fn record_progress(&mut self, id: LinkId, now: Time) {
+        if self.links.iter().any(|link| link.id == id && link.heard_at.is_some()) {
+            self.record_message(id, now);
+        }
+    }
+
     pub fn record_update(&mut self, id: LinkId, now: Time) {
         let Some(link) = self.links.iter_mut().find(|link| link.id == id) else { return };
         link.update_count += 1;

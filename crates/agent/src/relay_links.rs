@@ -1,11 +1,13 @@
 //! The links to relays. The state machine decides when they open and close.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_protocol::LinkId;
 use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
 use epochwall_transport::{Sender, TransportError, decode, services};
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
 
 use crate::AgentNode;
 
@@ -13,6 +15,8 @@ use crate::AgentNode;
 const INLINE_DECODE_BYTE_LIMIT: usize = 128 << 10;
 /// A longer update is applied in parts, so that a backlog of any length delays a renewal by a few milliseconds of CPU time.
 const EFFECT_BATCH_SIZE: usize = 16;
+/// The state machine hears this often that a long message is arriving, behind which the answers to its pings wait.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Dropping it closes the link.
 pub(crate) struct RelayLink {
@@ -55,14 +59,21 @@ async fn read_messages(
 ) -> Result<std::convert::Infallible, TransportError> {
     let mut link = node.endpoint.connect(address, services::AGENT, services::ANY_RELAY).await?;
     node.core.lock().relay_links.entry(id).and_modify(|entry| entry.sender = Some(link.sender));
-    let mut decodings = JoinSet::new();
+    let (mut decodings, mut progress_at) = (JoinSet::new(), Instant::now());
     loop {
         let mut message: RelayToAgent = tokio::select! {
             biased;
             Some(result) = decodings.join_next() => result.unwrap_or(Err(TransportError::Closed))?,
-            encoded = link.receiver.receive_encoded() => match encoded? {
-                encoded if encoded.len() <= INLINE_DECODE_BYTE_LIMIT => decode(&encoded)?,
-                encoded => {
+            encoded = link.receiver.receive_part() => match encoded? {
+                None => {
+                    if progress_at.elapsed() >= PROGRESS_INTERVAL {
+                        progress_at = Instant::now();
+                        node.update(|agent, now| agent.handle_link_progress(id, now));
+                    }
+                    continue;
+                }
+                Some(encoded) if encoded.len() <= INLINE_DECODE_BYTE_LIMIT => decode(&encoded)?,
+                Some(encoded) => {
                     decodings.spawn_blocking(move || decode(&encoded));
                     continue;
                 }

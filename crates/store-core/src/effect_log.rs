@@ -16,9 +16,7 @@ use super::batch_effects::{SupplementTable, derive_batch_effects};
 /// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
 pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
 /// A host that lacks more effects than this gets its whole state instead, unless that is large and exceeds them.
-const CHAIN_LENGTH_LIMIT: usize = 256;
-/// Bounds the search for the start of a longer chain.
-const BACKLOG_LENGTH_LIMIT: usize = 16_384;
+pub(crate) const CHAIN_LENGTH_LIMIT: usize = 256;
 /// No further effect of an entry is built once its effects take this fraction of the log.
 const ENTRY_LIMIT_DIVISOR: usize = 4;
 
@@ -152,12 +150,10 @@ impl EffectLog {
         self.entries.list_effects(host, received, self.get_last_revision(host))
     }
 
-    /// Returns the oldest [`CHAIN_LENGTH_LIMIT`] of the host's effects after `received`, and the size in bytes of them all.
-    pub fn list_backlog(&self, host: HostIndex, received: Revision) -> Option<(Vec<ChainedEffect>, usize)> {
-        let mut chain = self.entries.list_chain(host, received, self.get_last_revision(host), BACKLOG_LENGTH_LIMIT)?;
-        let size_bytes = chain.iter().map(|link| link.effect.estimate_size_bytes()).sum();
-        chain.truncate(CHAIN_LENGTH_LIMIT);
-        Some((chain, size_bytes))
+    /// Returns the size of the host's effects after `received`, or `None` if some are lost.
+    pub(crate) fn measure_backlog(&self, host: HostIndex, received: Revision) -> Option<usize> {
+        let chain = self.entries.list_chain(host, received, self.get_last_revision(host), usize::MAX)?;
+        Some(chain.iter().map(|link| link.effect.estimate_size_bytes()).sum())
     }
 }
 
@@ -179,7 +175,7 @@ impl RecentEntries {
         Some(&self.0[self.0.binary_search_by_key(&revision, |(other, _)| *other).ok()?].1)
     }
 
-    fn list_chain(
+    pub fn list_chain(
         &self,
         host: HostIndex,
         received: Revision,
@@ -206,7 +202,7 @@ impl EntryEffects {
         self.effects.iter().flat_map(|addressed| &addressed.hosts).map(|&(host, _)| host)
     }
 
-    fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
+    pub(crate) fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
         let index = self.positions.binary_search_by_key(&host, |&(other, _)| other);
         let AddressedEffect { effect, hosts } =
             &self.effects[index.map_or(self.widest_position, |index| self.positions[index].1) as usize];

@@ -123,6 +123,10 @@ impl Inbox {
         Ok(())
     }
 
+    pub(crate) fn count_partial_bytes(&self) -> usize {
+        self.partial_messages.iter().map(Vec::len).sum()
+    }
+
     pub(crate) fn pop_message(&mut self) -> Option<Vec<u8>> {
         let message = self.complete_messages.pop_front();
         if self.complete_messages.is_empty() {

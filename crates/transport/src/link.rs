@@ -129,8 +129,19 @@ impl Receiver {
     /// Like [`Self::receive`], for a message that is forwarded, or passed to [`decode`] on another thread.
     pub async fn receive_encoded(&mut self) -> Result<Bytes, TransportError> {
         loop {
-            if let Some(encoded) = self.pop_message()? {
-                return Ok(encoded.into());
+            if let Some(encoded) = self.receive_part().await? {
+                return Ok(encoded);
+            }
+        }
+    }
+
+    /// Like [`Self::receive_encoded`], but returns `None` whenever a further part of an incomplete message has arrived.
+    pub async fn receive_part(&mut self) -> Result<Option<Bytes>, TransportError> {
+        let partial_bytes = self.inbox.count_partial_bytes();
+        loop {
+            let message = self.pop_message()?;
+            if message.is_some() || self.inbox.count_partial_bytes() > partial_bytes {
+                return Ok(message.map(Bytes::from));
             }
             if let Err(error) = self.connection.read_batch(&mut self.inbox).await {
                 self.read_error = Some(self.connection.close(error));

@@ -406,6 +406,10 @@ impl Floors {
         self.session_change_times.insert(host, now);
     }
 
+    pub fn excuse_silence(&mut self, host: HostIndex, until: Time) {
+        self.session_change_times.insert(host, until);
+    }
+
     pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {
         self.track_session(host, session).is_forced = true;
     }

@@ -317,6 +317,11 @@ impl Fencer {
         self.floors.forget_host(host, self.ticked_at);
     }
 
+    /// Counts the silence of `host` only from `until`. It can still get floors.
+    pub fn excuse_silence(&mut self, host: HostIndex, until: Time) {
+        self.floors.excuse_silence(host, until);
+    }
+
     /// Bars the session, and expires it after the longest lease even without the witnesses' confirmation.
     ///
     /// This is safe only if the host is stopped, or the witnesses that do not confirm are.

@@ -96,6 +96,17 @@ fn link_that_stays_silent_is_closed_and_replaced() {
     assert!(fixture.links.iter().eq(&[1, 2]), "{:?}", fixture.links);
 }
 
+#[test]
+fn link_that_carries_a_long_message_stays_open() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.silent_links.insert(0);
+    for _ in 0..60 {
+        fixture.agent.handle_link_progress(0, fixture.now);
+        fixture.run_for(250);
+    }
+    assert!(fixture.links.iter().eq(&[0, 1]), "{:?}", fixture.links);
+}
+
 /// Relay `n` is in zone `n % 2` and failure domain `n % 4`.
 fn build_directory(relay_count: usize) -> Arc<Directory> {
     let create_entry = |index: usize| DirectoryEntry {

@@ -465,6 +465,10 @@ impl Leader {
 
     fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
         let Self { acknowledgements, probes, reports, routes, states, .. } = self;
+        // A host cannot renew before its state has arrived, and its next session would get one that takes as long.
+        for (host, time) in states.arrival_times.drain(..) {
+            self.fencing.fencer.excuse_silence(host, time);
+        }
         // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
         self.fencing.is_paused = self.verification.is_stopped() || states.are_held;
         let progress = Progress { acknowledgements, probes, reports, routes };

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{ChainedEffect, Effect, MAX_EFFECT_BYTES};
+use epochwall_protocol::messages::{Effect, MAX_EFFECT_BYTES};
 use epochwall_protocol::timing::RETRANSMISSION_DELAY_LIMIT;
 use epochwall_protocol::{HostIndex, Revision, Time};
 use epochwall_state::Tables;
@@ -21,6 +21,8 @@ pub(super) const STATE_BATCH_SIZE: usize = 8;
 const STATE_BATCH_LIMIT: usize = 256;
 /// One event builds this much of a whole state. The rest follows in later events.
 const STATE_STEP_BYTES: usize = 10 << 20;
+/// A whole state may travel on this many routes, and a chain of effects on one.
+const ROUTE_COUNT: usize = 2;
 
 /// A whole state that takes several events to build. It is sent only once it is complete.
 #[derive(Clone, Debug)]
@@ -54,6 +56,8 @@ pub(super) struct States {
     build: Option<Box<StateBuild>>,
     /// Each host whose state exceeded [`MAX_EFFECT_BYTES`], with that size, until it is logged.
     pub withheld_states: VecDeque<(Id, usize)>,
+    /// Each host that a large state has been sent to, with the time by which that should arrive, until the fencer is told.
+    pub arrival_times: Vec<(HostIndex, Time)>,
     pub sent_count: u64,
 }
 
@@ -66,8 +70,12 @@ impl States {
 
     /// Serves a host whose effects after `received` are too many for one retransmission, or have left the effect log.
     pub fn catch_up_host(&mut self, replica: &Replica, shards: &mut ShardLinks, host: HostIndex, received: Revision) {
-        match list_backlog(replica, host, received) {
-            Some(chain) => shards.send_for_host(host, ShardCommand::SendBacklog(host, chain)),
+        // A large state can be too many effects late when it arrives, and so can each further one.
+        let is_large = may_state_exceed(replica, host, LARGE_STATE_BYTES);
+        let backlog_bytes = is_large.then(|| replica.effects.measure_backlog(host, received)).flatten();
+        match backlog_bytes.filter(|&size_bytes| may_state_exceed(replica, host, size_bytes / ROUTE_COUNT)) {
+            // If the backlog doubles, the shard asks again.
+            Some(size_bytes) => shards.send_for_host(host, ShardCommand::KeepBacklog(host, 2 * size_bytes)),
             None => self.queue_state(host),
         }
     }
@@ -161,16 +169,14 @@ impl States {
             self.withheld_states.push_back((id.clone(), size_bytes));
             return ShardCommand::RetryAfter(host, timeout);
         }
-        ShardCommand::SendState { host, effect: Arc::new(effect), timeout, is_large }
+        self.arrival_times.extend(is_large.then_some((host, now + timeout)));
+        ShardCommand::SendState {
+            host,
+            effect: Arc::new(effect),
+            timeout,
+            backlog_limit_bytes: is_large.then_some(ROUTE_COUNT * size_bytes),
+        }
     }
-}
-
-/// Returns the next effects after `received`, or `None` if the host needs its whole state.
-fn list_backlog(replica: &Replica, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
-    // A large state can be too many effects late when it arrives, and so can each further one.
-    may_state_exceed(replica, host, LARGE_STATE_BYTES).then_some(())?;
-    let (chain, size_bytes) = replica.effects.list_backlog(host, received)?;
-    may_state_exceed(replica, host, size_bytes).then_some(chain)
 }
 
 fn get_state_key(replica: &Replica, host: HostIndex) -> StateKey {

@@ -14,6 +14,7 @@ use epochwall_protocol::timing::{
 };
 use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
 
+use super::backlogs::Backlogs;
 use super::hedging::HedgeDelays;
 use super::host_table::{HostTable, Partition};
 use super::messages::{AppliedEntry, ShardEvent};
@@ -66,6 +67,7 @@ pub(super) struct Deliveries {
     partition: Partition,
     pub routes: Routes,
     entries: RecentEntries,
+    backlogs: Backlogs,
     chains: HostTable<Chain>,
     retransmissions: BTreeMap<HostIndex, Retransmission>,
     retransmission_timers: BinaryHeap<Reverse<(Time, HostIndex)>>,
@@ -91,6 +93,7 @@ impl Deliveries {
             partition,
             routes: Routes::new(partition),
             entries,
+            backlogs: Backlogs::default(),
             chains: HostTable::new(
                 partition,
                 hosts.into_iter().map(|(session, last)| Chain::new(session, last)).collect(),
@@ -140,14 +143,17 @@ impl Deliveries {
         if let Some(entry) = &applied.effects {
             self.entries.push_entry(entry.clone());
             self.send_entry(entry, now);
+            self.backlogs.record_entry(entry, |host| self.chains[host].last_revision == revision);
         }
         for &(host, session) in applied.sessions.iter().filter(|(host, _)| partition.contains(*host)) {
             let chain = &mut self.chains[host];
             (chain.session, chain.last_revision) = (session.unwrap_or(SessionId::ZERO), revision);
             self.routes.handle_session_change(host);
+            self.backlogs.remove_backlog(host);
         }
         if applied.ends_every_chain {
             self.chains.iter_mut().for_each(|chain| chain.last_revision = revision);
+            self.backlogs = Backlogs::default();
         }
     }
 
@@ -199,6 +205,7 @@ impl Deliveries {
         }
         chain.received = revision.max(chain.received);
         let is_behind = chain.received < chain.last_revision;
+        self.backlogs.record_received(host, chain.received);
         // The hedges have skipped this host, so its own timer must run until it is current.
         if self.stop_timer(host).is_some() && is_behind {
             self.start_timer(host, now + self.delays.get_backoff(1), 0);
@@ -224,24 +231,46 @@ impl Deliveries {
         self.retransmit_within_budget(host, 0, now);
     }
 
-    /// Sends a whole state on every route, because any of them may lead to the process that opened a session.
-    pub fn send_state(&mut self, host: HostIndex, effect: &Arc<Effect>, is_large: bool) {
-        for route in Vec::from_iter(self.routes.list_routes(host)) {
+    /// Sends a whole state on every route, because any of them may lead to the process that opened a session. A large one
+    /// first takes only the best, because two copies would take twice as long on the host's own link.
+    pub fn send_state(&mut self, host: HostIndex, effect: &Arc<Effect>, backlog_limit_bytes: Option<usize>) {
+        let routes = match backlog_limit_bytes.is_some() && !self.large_states.contains_key(&host) {
+            true => Vec::from_iter(self.routes.choose_route(host, false)),
+            false => Vec::from_iter(self.routes.list_routes(host)),
+        };
+        for route in routes {
             self.add_target(route, effect.revision - Revision::ZERO);
         }
         self.flush_targets(effect);
-        if is_large {
+        if let Some(limit_bytes) = backlog_limit_bytes {
             self.large_states.insert(host, effect.revision);
+            // An earlier state may still arrive, and the host then needs the effects that follow that one.
+            if !self.backlogs.has_backlog(host) {
+                self.start_backlog(host, effect.revision, limit_bytes);
+            }
         }
     }
 
-    /// Sends a part of a chain that is too long for one retransmission.
-    pub fn send_backlog(&mut self, host: HostIndex, chain: &[ChainedEffect], now: Time) {
+    /// Sends the first part of a chain that is too long for one retransmission, and keeps the rest.
+    pub fn send_backlog(&mut self, host: HostIndex, limit_bytes: usize, now: Time) {
+        let Chain { received, last_revision, .. } = self.chains[host];
+        self.start_backlog(host, received, limit_bytes);
         // A new route resumes the host.
-        if let Some(route) = self.routes.get_selected_route(host).filter(|_| !self.is_current(host)) {
-            let effect_count = self.send_chain(host, route, chain, 1, now);
-            self.charge_retransmission(effect_count, now);
+        let Some(route) = self.routes.get_selected_route(host).filter(|_| !self.is_current(host)) else {
+            return self.backlogs.remove_backlog(host);
+        };
+        match self.backlogs.list_effects(host, received, last_revision) {
+            Some(chain) => {
+                let effect_count = self.send_chain(host, route, &chain, 1, now);
+                self.charge_retransmission(effect_count, now);
+            }
+            None => self.retry_after(host, RETRANSMISSION_DELAY_LIMIT, now),
         }
+    }
+
+    fn start_backlog(&mut self, host: HostIndex, start: Revision, limit_bytes: usize) {
+        let chain = self.entries.list_chain(host, start, self.chains[host].last_revision, usize::MAX);
+        self.backlogs.start_backlog(host, start, chain, limit_bytes);
     }
 
     pub fn retry_after(&mut self, host: HostIndex, timeout: Duration, now: Time) {
@@ -317,7 +346,8 @@ impl Deliveries {
         // A new route resumes the host.
         let Some(route) = self.routes.switch_route(host) else { return 0 };
         let Chain { received, last_revision, .. } = self.chains[host];
-        let Some(chain) = self.entries.list_effects(host, received, last_revision) else {
+        let backlog = self.backlogs.list_effects(host, received, last_revision);
+        let Some(chain) = backlog.or_else(|| self.entries.list_effects(host, received, last_revision)) else {
             self.events.push_back(ShardEvent::ChainMissing { host, received });
             return STATE_COST_FACTOR;
         };

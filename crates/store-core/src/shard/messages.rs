@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_protocol::messages::{ChainedEffect, Confirmation, Effect, HostBatch, RelayTiming};
+use epochwall_protocol::messages::{Confirmation, Effect, HostBatch, RelayTiming};
 use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
 use epochwall_state::Change;
 
@@ -57,10 +57,11 @@ pub(crate) enum ShardCommand {
         host: HostIndex,
         effect: Arc<Effect>,
         timeout: Duration,
-        is_large: bool,
+        /// Set for a large state.
+        backlog_limit_bytes: Option<usize>,
     },
-    /// Answers [`ShardEvent::ChainMissing`] with the oldest of the host's missing effects.
-    SendBacklog(HostIndex, Vec<ChainedEffect>),
+    /// Answers [`ShardEvent::ChainMissing`] if the host's missing effects are to be sent in parts, up to this many bytes.
+    KeepBacklog(HostIndex, usize),
     /// Has the shard resume the host after this time, unless it is current by then.
     RetryAfter(HostIndex, Duration),
     Probe(Probe),

@@ -4,6 +4,7 @@
 //! [leader](crate::leader), which alone fences a host, ends a session or acknowledges a change. What a shard reports as
 //! confirmed stays true, so a delay of its messages costs only time.
 
+mod backlogs;
 mod delivery;
 mod hedging;
 mod host_table;
@@ -155,11 +156,11 @@ impl ActiveShard {
             }
             ShardCommand::Report(receipt) => self.handle_receipt(&receipt, now),
             ShardCommand::Confirmations(confirmations) => self.handle_confirmations(&confirmations, now),
-            ShardCommand::SendState { host, effect, timeout, is_large } => {
-                deliveries.send_state(host, &effect, is_large);
+            ShardCommand::SendState { host, effect, timeout, backlog_limit_bytes } => {
+                deliveries.send_state(host, &effect, backlog_limit_bytes);
                 deliveries.retry_after(host, timeout, now);
             }
-            ShardCommand::SendBacklog(host, chain) => deliveries.send_backlog(host, &chain, now),
+            ShardCommand::KeepBacklog(host, limit_bytes) => deliveries.send_backlog(host, limit_bytes, now),
             ShardCommand::RetryAfter(host, timeout) => deliveries.retry_after(host, timeout, now),
             ShardCommand::Probe(probe) => {
                 self.preparations.expire_waits(deliveries, now);

@@ -310,9 +310,37 @@ fn host_with_a_large_state_gets_a_long_chain_in_parts() {
     assert_chain_is_sent_in_parts(600);
 }
 
-/// A known issue: the next state can be as late as the last one.
 #[test]
-#[should_panic(expected = "a whole state follows")]
 fn host_with_a_large_state_gets_a_chain_of_any_length() {
     assert_chain_is_sent_in_parts(17_000);
+}
+
+#[test]
+fn effects_that_follow_a_large_state_outlast_the_effect_log() {
+    let mut fixture = LeaderFixture::with_log_limit(1 << 20);
+    let state_revision = fixture.commit(load_large_vms(100));
+    fixture.run_for(20);
+    fixture.confirm(PRIMARY, &[0, 2], state_revision);
+    assert!(take_state_hosts(&mut fixture).contains(&1));
+    let vm = format!("{}-0", HOSTS[1]);
+    let revisions = Vec::from_iter((0..40).map(|index| fixture.commit(put_member(&vm, &[], 4_095 - index % 2))));
+    assert!(fixture.get_leader().1.effects.find_entry(revisions[0]).is_none());
+    fixture.run_for(20);
+    fixture.deliveries.clear();
+    fixture.confirm(PRIMARY, &[1], state_revision);
+    fixture.run_for(1_000);
+    assert!(list_host_states(&fixture).is_empty());
+    assert!(revisions.iter().all(|&revision| fixture.deliveries.iter().any(|sent| sent.effect.revision == revision)));
+}
+
+#[test]
+fn large_state_takes_both_routes_only_when_it_is_repeated() {
+    let mut fixture = start_state_build();
+    let mut list_links = |duration_ms| {
+        fixture.run_for(duration_ms);
+        let states = fixture.take_sent().into_iter().filter(|&(_, _, previous, _)| previous == Revision::ZERO);
+        Vec::from_iter(states.map(|(link, ..)| link))
+    };
+    assert_eq!(list_links(20), [PRIMARY]);
+    assert_eq!(list_links(2_500).len(), 2);
 }
