@@ -9,6 +9,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The baseline](baseline.md)
 - [What the fixes of release 0.3 cost](cost-of-the-fixes.md)
 - [Code reviews](code-review.md)
+- [Known issues that are limits](limits-that-are-right.md)
 
 ## The store and its log
 

@@ -6,6 +6,7 @@ Expected: the host gets a session in the second restore, after at most the attes
 the store cannot tell this from a newer restore that has replaced it.
 Got: the store stops, and the operator has to restore a third time.
 `--control` does not pause the host. With `--served`, the operator gives up on the host, and the store serves before it returns.
+It has then issued the host's epochs again, so it must stop, offer no attestation, and acknowledge no write.
 """
 
 import glob
@@ -57,6 +58,10 @@ def check_promise(is_control):
             return is_stopped() or status.get("live_host_count") == 1
 
         require(wait_until(has_outcome, 20) is not None, f"the store neither serves nor stops: {status}")
+        if HAS_SERVED and not is_control:
+            write_status, _ = cluster.send_request("PUT", "/v1/policies/acme.late?timeout_ms=2000", {"rules": []})
+            is_safe = is_stopped() and "fence-witnesses" not in status["suspension"] and write_status in (503, 504)
+            return not is_safe, f"a write got {write_status}; suspension: {status['suspension']}"
         if is_stopped() and (match := re.search(r"fence-witnesses (\d+)", status["suspension"])):
             require(not is_control, f"the store asks for an attestation: {status}")
             cluster.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")

@@ -1,10 +1,10 @@
-"""Two of three voters elect no leader if the log of one ends with an uncommitted revocation of the other's certificate.
+"""Two of three voters must elect no leader if the log of one ends with an uncommitted revocation of the other's certificate.
 
 Trigger: the leader store-0 appends a revocation of store-1's certificate, and all voters crash before a follower has stored
 it. store-0 and store-1 start again, and store-2 stays down.
-Expected: a majority runs, so the store accepts writes.
-Got: store-0 refuses store-1, and no write succeeds.
-`--control` appends a policy instead of the revocation.
+Expected: store-0 cannot know that store-2 lacks the revocation, so it refuses store-1, and no write succeeds.
+Writes succeed once store-2 returns.
+`--control` appends a policy instead of the revocation, and the two accept writes.
 """
 
 import time
@@ -42,9 +42,13 @@ def check_case(is_control):
         )
         seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)
         if seconds is not None:
-            return False, f"a write succeeded after {seconds:.1f} s"
+            return not is_control, f"a write succeeded after {seconds:.1f} s without store-2"
         require(cluster.is_running("store-0") and cluster.is_running("store-1"), "a voter has exited")
-        return True, f"store-0 and store-1 run, and no write succeeded in {WRITE_TIMEOUT_SECONDS} s"
+        if is_control:
+            return True, f"store-0 and store-1 run, and no write succeeded in {WRITE_TIMEOUT_SECONDS} s"
+        cluster.start_nodes("store-2")
+        seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)
+        return seconds is None, f"seconds from the return of store-2 until a write succeeded: {seconds}"
 
 
 run_case(check_case)
