@@ -24,6 +24,7 @@ mod reconciliation;
 mod relay;
 mod replay;
 mod requests;
+mod returning_hosts;
 mod revocations;
 mod rule_writes;
 mod shards;

@@ -11,6 +11,18 @@ use epochwall_store_core::leader::Condition;
 use crate::scenario::*;
 
 #[test]
+fn more_hosts_than_a_relay_admits_at_once_all_return() {
+    run_scenario_once(Config { host_count: 28, relay_count: 1, ..Config::default() }, 0, |scenario| {
+        scenario.populate_hosts();
+        let hosts = scenario.list_hosts();
+        scenario.stop_nodes(hosts, Exit::PowerLoss);
+        scenario.enforce_change("shared", LEASE * 3);
+        scenario.repair_all();
+        scenario.wait_for_convergence();
+    });
+}
+
+#[test]
 fn traffic_survives_ten_minutes_without_the_store_the_relays_and_one_witness() {
     for (witness_count, exit) in [(3, Exit::Crash), (3, Exit::PowerLoss), (5, Exit::PowerLoss)] {
         run_scenario_once(Config { witness_count, ..Config::default() }, witness_count as u64, |scenario| {

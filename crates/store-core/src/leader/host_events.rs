@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochwall_policy::Id;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{
     Delivery, Effect, EffectKind, HostBatch, HostEvent, HostState, RelayTiming, Report, RuleChanges, SessionRequest,
@@ -30,6 +31,7 @@ impl Leader {
         if !batch.confirmations.is_empty() {
             self.shards.broadcast_command(&ToShard::from_confirmations(link, batch).0);
         }
+        self.admit_returning_hosts(replica, now);
         self.send_states(replica, event_count, now);
     }
 
@@ -105,10 +107,33 @@ impl Leader {
                 false => self.fencing.record_open_request(host, now),
             };
         }
-        if state.are_sessions_held() {
-            return;
+        // Changes already wait for a host whose earlier session is live, and the state of one without VMs costs little.
+        let is_returning =
+            |&host: &HostIndex| state.get_session_id(host).is_none() && !state.get_host_vms(host).is_empty();
+        let request = match self.routes.find_host(route).filter(is_returning) {
+            Some(host) if self.can_open_sessions(state) => self.returns.queue_request(host, route.relay, request),
+            _ => Some(request),
+        };
+        if let Some(request) = request {
+            self.propose_session(state, id, request, now);
         }
-        if self.get_suspension().is_none() && self.open_timers.claim_proposal(request.nonce, now) {
+    }
+
+    pub(super) fn admit_returning_hosts(&mut self, state: &State, now: Time) {
+        while let Some((host, request)) = self.returns.admit_request(
+            |host| state.get_session_id(host).is_none() && self.routes.list_routes(host).next().is_some(),
+            now,
+        ) {
+            self.propose_session(state, state.get_host(host).id.clone(), request, now);
+        }
+    }
+
+    fn can_open_sessions(&self, state: &State) -> bool {
+        !state.are_sessions_held() && self.get_suspension().is_none()
+    }
+
+    fn propose_session(&mut self, state: &State, id: Id, request: SessionRequest, now: Time) {
+        if self.can_open_sessions(state) && self.open_timers.claim_proposal(request.nonce, now) {
             match state.check_agent_level(&id, *request.feature_level) {
                 Ok(()) => self.propose(Command::OpenSession { host: id, request }),
                 Err(refusal) => self.actions.push_back(StoreAction::LogRefusedSession(refusal)),
@@ -150,6 +175,7 @@ impl Leader {
         };
         self.shards.send_for_host(host, ShardCommand::Report(Box::new(receipt)));
         if self.reports.record_report(host, report) {
+            self.returns.record_report(host, self.reports.get_fetching_hosts().contains(&host), now);
             self.watches.check_host(state, &self.reports, host);
             self.placements.check_host(state, &self.reports, host);
             self.retire_grants(state, host, now);

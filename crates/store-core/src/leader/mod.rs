@@ -17,6 +17,7 @@ mod proposals;
 mod recovery;
 mod redirection;
 mod reports;
+mod returns;
 mod routes;
 mod shard_events;
 mod shards;
@@ -46,6 +47,7 @@ use self::recovery::Recoveries;
 pub(crate) use self::redirection::FETCHING_HOST_LIMIT;
 use self::redirection::Redirections;
 use self::reports::Reports;
+use self::returns::Returns;
 use self::routes::Routes;
 use self::shards::ShardLinks;
 use self::states::{STATE_BATCH_SIZE, StateContext, States};
@@ -98,6 +100,7 @@ pub struct Leader {
     probes: Probes,
     states: States,
     reports: Reports,
+    returns: Returns,
     observations: Observations,
     redirections: Redirections,
     acknowledgements: Acknowledgements,
@@ -138,6 +141,7 @@ impl Leader {
             shards: ShardLinks::new(config.shard_count, generation),
             states: States::default(),
             reports: Reports::default(),
+            returns: Returns::default(),
             observations: Observations::new(now),
             redirections: Redirections::default(),
             preparations: BTreeMap::new(),
@@ -429,6 +433,8 @@ impl Leader {
 
     fn make_proposals(&mut self, state: &State, now: Time) {
         self.open_timers.remove_expired(now);
+        self.returns.remove_expired(now);
+        self.admit_returning_hosts(state, now);
         self.retirement_timers.remove_expired(now);
         if state.is_skip_due() && self.skip_timer.claim_proposal(now) {
             self.actions.push_back(StoreAction::ProposeSkip(state.lineage.get_era()));
