@@ -88,6 +88,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [The cutover gap of a busy VM](cutover-gap.md)
 - [Recovering a migration's source](source-recovery.md)
+- [Evidence that a VM was not released](release-evidence.md)
 - [When the gate moves in a QEMU migration](qemu-switchover.md)
 - [The migration driver observes the guest's state](driver-observes-guest-state.md)
 - [Keeping a stale copy paused](stale-copies.md)

@@ -7,5 +7,5 @@
   the session's reports, so its newest report is then final. If that shows no release, the recovery waits one lease, as with a label. This also covers a graceful reboot.
 - **Tests.** Simulation `source_that_stops_and_loses_its_tables_is_recovered_unless_it_has_released`. Case: `unreleased_source_awaits_isolated_target --previous`.
 - **Cost.** None.
-- **Still open.** After a crash without a label, a release just before the crash leaves the same state everywhere but on the isolated target, whose renewals do not name its VMs. The store therefore has no safe choice.
+- **Was open** until [the source kept evidence in its data directory](../release-evidence.md). After a crash without a label, a release just before the crash leaves the same state everywhere but on the isolated target, whose renewals do not name its VMs. The store therefore has no safe choice.
   An election before the recovery forgets the final report; an entry could keep it, and was not attempted. Expected to fail: the case without arguments.

@@ -25,6 +25,7 @@ mod restart;
 mod rule_versions;
 mod session;
 mod shared_policies;
+mod staged_sources;
 mod tables;
 mod timelines;
 mod turn_scheduler;
@@ -46,6 +47,7 @@ pub use self::inventory::FinalView;
 #[cfg(debug_assertions)]
 pub use self::report::LISTED_STATUS_COUNT;
 pub use self::restart::{SavedAdditions, SavedAgent};
+pub use self::staged_sources::StagedSource;
 pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use epochwall_lease::{Datagram, Renewer, SerialDigest};
 use epochwall_protocol::content::DependencyId;
@@ -214,6 +216,7 @@ pub struct Agent<I> {
     table_records: BTreeMap<Id, tables::ConnectionTableRecord>,
     /// The VMs outside the view whose tables show that no earlier session has released them, each with its table's epoch.
     unreleased_orphans: Vec<(Id, Epoch)>,
+    inherited_sources: staged_sources::InheritedSources,
     completed_releases: CompletedReleases,
     /// The guests of the grants through this revision have ended with the host's previous boot.
     previous_boot_revision: Revision,
@@ -264,6 +267,7 @@ impl<I: RuleIndex> Agent<I> {
             timelines: Default::default(),
             table_records: BTreeMap::new(),
             unreleased_orphans: Vec::new(),
+            inherited_sources: Default::default(),
             completed_releases: CompletedReleases::default(),
             previous_boot_revision: Revision::ZERO,
             previous_session: None,
@@ -408,6 +412,7 @@ impl<I: RuleIndex> Agent<I> {
         self.uplinks.check_session(self.has_session(), now);
         self.uplinks.select_links(now, &mut self.actions);
         self.uplinks.sample_round_trips(now, &mut self.actions);
+        self.prune_inherited_sources(now);
         self.send_reports(now);
         self.send_session_request(now);
         self.renew_lease(now);

@@ -147,6 +147,7 @@ impl<I: RuleIndex> Agent<I> {
             vms.iter().map(|(id, vm)| vm.build_status(id, false, shared)).collect()
         };
         statuses.extend(self.unreleased_orphans.iter().map(|(id, epoch)| build_orphan_status(id, *epoch)));
+        statuses.extend(self.inherited_sources.list_epochs().map(|(id, epoch)| build_orphan_status(id, epoch)));
         Some(statuses)
     }
 

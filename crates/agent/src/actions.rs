@@ -25,11 +25,16 @@ impl AgentNode {
         }
         self.final_view_file.follow_history(&mut core.agent);
         self.release_file.set_releases(core.agent.get_completed_releases());
+        let mut has_changed_transfer = false;
         while let Some(action) = core.agent.poll_action() {
+            has_changed_transfer |= action.changes_transfer();
             self.perform_action(&mut core, action);
         }
         if let Some(delay) = self.position_file.schedule_writing() {
             self.position_timer.set_delay(delay);
+        }
+        if let Some(sources) = has_changed_transfer.then(|| core.agent.list_staged_sources()).flatten() {
+            self.staging_file.set_sources(sources);
         }
         let session = core.agent.get_session_terms().map(|terms| (terms.history, terms.host));
         if session.is_some() && std::mem::replace(&mut core.published_session, session) != session {

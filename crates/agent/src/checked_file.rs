@@ -10,8 +10,12 @@ use serde::de::DeserializeOwned;
 const FILE_MODE: u32 = 0o600;
 
 pub fn write_value(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write_value_with_mode(path, value, WriteMode::ReplaceDurably)
+}
+
+pub fn write_value_with_mode(path: &Path, value: &impl Serialize, mode: WriteMode) -> anyhow::Result<()> {
     let bytes = epochwall_encoding::encode(value);
-    write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, WriteMode::ReplaceDurably)
+    write_file(path, &[&compute_digest(&bytes), &bytes[..]].concat(), FILE_MODE, mode)
 }
 
 /// Returns `None` for a missing or damaged file.

@@ -20,6 +20,7 @@ mod queries;
 mod relay_links;
 mod release_file;
 mod saved_tables;
+mod staging_file;
 mod table_files;
 mod takeover;
 #[cfg(all(test, debug_assertions))]
@@ -127,6 +128,7 @@ pub struct AgentNode {
     position_timer: Timer,
     final_view_file: final_view_file::FinalViewFile,
     release_file: release_file::ReleaseFile,
+    staging_file: staging_file::StagingFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
     /// The history of the last session, and the host's index in it.
@@ -239,8 +241,11 @@ impl AgentNode {
         }
         let release_file = release_file::ReleaseFile::open(&config.data_directory);
         agent.inherit_completed_releases(release_file.get_releases());
+        let staging_file = staging_file::StagingFile::open(&config.data_directory, boot_id);
+        agent.inherit_staged_sources(staging_file.get_sources());
         Ok(Arc::new(Self {
             release_file,
+            staging_file,
             record_file,
             position_file,
             position_timer: Timer::new().context("cannot create a timer")?,
@@ -271,6 +276,7 @@ impl AgentNode {
         tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.final_view_file.write_records());
         tokio::spawn(self.release_file.write_releases());
+        tokio::spawn(self.staging_file.write_sources());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
-use epochwall_agent_core::{Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TransferAdmission};
+use epochwall_agent_core::{
+    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, StagedSource, TableLabel, TransferAdmission,
+};
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::DependencyId;
@@ -23,6 +25,7 @@ pub(super) struct AgentNode {
     /// These last until the machine loses power.
     secrets: Vec<SessionSecret>,
     table_labels: BTreeMap<Id, TableLabel>,
+    staged_sources: Vec<StagedSource>,
     /// The VM of each [`AgentAction::RecordLoss`].
     table_losses: Vec<Id>,
     /// The VM of each [`AgentAction::MarkOutdated`].
@@ -82,6 +85,7 @@ impl Cluster {
                 (agent, tables)
             }
         };
+        agent.inherit_staged_sources(machine.staged_sources.clone());
         if let Some(view) = record {
             agent.inherit_witness_record(view);
         }
@@ -111,9 +115,14 @@ impl Cluster {
                 let saved = agent.save();
                 machine.saved = Some((epochwall_encoding::encode(&(&saved, &saved.additions)), tables));
             }
-            Exit::PowerLoss => machine.secrets.clear(),
+            Exit::PowerLoss => (machine.secrets, machine.staged_sources) = Default::default(),
             Exit::Crash | Exit::Shutdown => machine.table_files = tables,
         }
+    }
+
+    /// Removes the connection tables that the stopped agent of `node` has left, as the restart of a container does.
+    pub fn clear_runtime_directory(&mut self, node: NodeId) {
+        self.get_agent_node(node).table_files.clear();
     }
 
     /// Returns `None` unless the node is running.
@@ -247,6 +256,10 @@ impl Cluster {
             self.oracle.record_acknowledged_revision(node, Revision(revision), self.now);
         }
         while let Some(action) = self.get_process(node).agent.poll_action() {
+            let agent = &self.get_process(node).agent;
+            if let Some(sources) = action.changes_transfer().then(|| agent.list_staged_sources()).flatten() {
+                self.get_agent_node(node).staged_sources = sources;
+            }
             self.perform_action(node, action);
         }
         let AgentProcess { agent, datagrams, .. } = self.get_process(node);

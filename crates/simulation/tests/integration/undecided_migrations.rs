@@ -243,6 +243,31 @@ fn source_that_stops_and_loses_its_tables_is_recovered_unless_it_has_released() 
 }
 
 #[test]
+fn source_that_loses_its_runtime_directory_is_recovered_unless_it_has_released() {
+    for (is_released, exit) in [false, true].into_iter().flat_map(|it| [(it, Exit::Crash), (it, Exit::Shutdown)]) {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+            let epoch = scenario.stage(target);
+            scenario.block_senders(relays.clone(), target);
+            scenario.block_receivers(target, relays);
+            if is_released {
+                scenario.release(source, epoch);
+                scenario.wait_for_gate(LEASE, target);
+            }
+            scenario.inject(Fault::Stopped(source, exit));
+            scenario.clear_runtime_directory(source);
+            scenario.wait(millis(100));
+            // The next leader lacks the final report.
+            let follower = (scenario.get_leader().unwrap() + 1) % 3;
+            scenario.elect_leader(follower);
+            scenario.repair(Fault::Stopped(source, exit));
+            scenario.wait(LEASE * 5);
+            assert_eq!(find_host(scenario, "vm"), Some(if is_released { target } else { source }));
+        });
+    }
+}
+
+#[test]
 fn repeated_release_has_an_unknown_outcome_if_the_source_restarted_before_the_decision() {
     // The source's next view lacks the VM after both decisions.
     for decision in [Cutover, Abort] {
