@@ -40,6 +40,14 @@ pub struct IndexWork {
 }
 
 impl IndexWork {
+    /// Returns whether `command` is a patch that is charged nothing, whatever it applies to.
+    pub fn is_exempt_patch(command: &Command) -> bool {
+        match command {
+            Command::PatchPolicy { patch, .. } => patch.add.len() + patch.remove.len() <= EXEMPT_EDIT_COUNT,
+            command => matches!(command, Command::PatchAddressSet { .. }),
+        }
+    }
+
     /// `edit_count` rules are removed from or added to `policy`, which then has `rule_count` rules.
     pub fn of_edit(state: &State, policy: &Id, rule_count: usize, edit_count: usize) -> Self {
         let rule_count = rule_count * edit_count.min(EDITS_PER_REBUILD) / EDITS_PER_REBUILD;

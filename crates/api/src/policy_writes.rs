@@ -23,7 +23,7 @@ impl Call {
         let mut attempt = self.begin_attempt().await?;
         attempt.is_rollback = matches!(write, Write::Rollback(_));
         let is_whole = matches!(write, Write::Put(_)) || self.parameters.is_replacement;
-        // `submit_write` finds a repeat too, in its one read of the state.
+        // `submit_write` finds a repeat too, in at most one read of the state.
         let repeated_result = if is_whole { attempt.find_repeated_result()? } else { None };
         // A repeat may stem from before the restore.
         let is_replacement = is_whole && repeated_result.is_none();
@@ -61,6 +61,13 @@ impl Call {
                 None => lock.read().await,
             },
         };
+        // The size of the current content matters neither for the command of a patch nor for the charge of a short one.
+        if let Write::Patch(_) = write
+            && let Some(command) = write.to_small_command(id, None).filter(IndexWork::is_exempt_patch)
+            && attempt.is_authorized_first_attempt()
+        {
+            return Ok(attempt.submit(command).await);
+        }
         let plan = self.read_local_state(|state| {
             if let Some(result) = attempt.find_result_in_state(state) {
                 return Ok(ControlFlow::Break(result));

@@ -11,13 +11,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-/// How long a write is held for a predecessor that has not arrived. A refusal is remembered for as long.
+/// How long a write is held for a predecessor that has not arrived. A refusal or acceptance is remembered for as long.
 pub const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct SlotState {
     /// False if the write was refused for overload.
     is_queued: Arc<SetOnce<bool>>,
+    is_accepted: bool,
     reference_count: usize,
     /// The number of attempts at this write that are running.
     attempt_count: usize,
@@ -27,20 +28,26 @@ struct SlotState {
 
 #[derive(Default)]
 struct Slots {
-    /// Has an entry for each idempotency key that a [`Slot`] or a refusal refers to.
+    /// Has an entry for each idempotency key that a [`Slot`] or a result refers to.
     states: HashMap<u128, SlotState>,
     /// Oldest first, each with its expiry time.
-    refusals: VecDeque<(Instant, u128)>,
+    results: VecDeque<(Instant, u128)>,
 }
 
 impl Slots {
     fn add_reference(&mut self, key: u128, now: Instant) -> &mut SlotState {
-        while let Some((_, refused_key)) = self.refusals.pop_front_if(|(expires_at, _)| *expires_at <= now) {
-            self.release_reference(refused_key);
+        while let Some((_, expired_key)) = self.results.pop_front_if(|(expires_at, _)| *expires_at <= now) {
+            self.release_reference(expired_key);
         }
         let state = self.states.entry(key).or_default();
         state.reference_count += 1;
         state
+    }
+
+    /// Keeps the state of `key`, which a slot refers to, for [`PREDECESSOR_TIMEOUT`].
+    fn retain_result(&mut self, key: u128, now: Instant) -> &mut SlotState {
+        self.results.push_back((now + PREDECESSOR_TIMEOUT, key));
+        self.add_reference(key, now)
     }
 
     fn release_reference(&mut self, key: u128) {
@@ -112,10 +119,17 @@ impl Slot<'_> {
     /// Records that the write was refused for overload, so that its successors need not wait for it.
     pub fn mark_refused(&self, now: Instant) {
         if self.is_queued.set(false).is_ok() {
-            let mut slots = self.sequencer.0.lock();
-            slots.states.entry(self.key).and_modify(|state| state.reference_count += 1);
-            slots.refusals.push_back((now + PREDECESSOR_TIMEOUT, self.key));
+            self.sequencer.0.lock().retain_result(self.key, now);
         }
+    }
+
+    /// Records that the log has accepted the write, so that its successors need not read that from the state.
+    pub fn mark_accepted(&self, now: Instant) {
+        self.sequencer.0.lock().retain_result(self.key, now).is_accepted = true;
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.sequencer.0.lock().states[&self.key].is_accepted
     }
 
     /// Returns whether the write has arrived, and has not been answered.
@@ -185,6 +199,15 @@ mod tests {
         assert!(poll_slot(&await_key(&sequencer, 1, now)).is_pending());
         drop((early, repeat));
         assert!(poll_slot(&await_key(&sequencer, 2, now + PREDECESSOR_TIMEOUT)).is_pending());
+        assert!(sequencer.0.lock().states.is_empty());
+    }
+
+    #[test]
+    fn an_acceptance_is_remembered_for_the_timeout() {
+        let (sequencer, now) = (Sequencer::default(), Instant::now());
+        sequencer.acquire_own_slot(1, now).mark_accepted(now);
+        assert!(await_key(&sequencer, 1, now).is_accepted() && !await_key(&sequencer, 2, now).is_accepted());
+        assert!(!await_key(&sequencer, 1, now + PREDECESSOR_TIMEOUT).is_accepted());
         assert!(sequencer.0.lock().states.is_empty());
     }
 

@@ -56,8 +56,18 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     /// Returns the result of an earlier attempt that took effect, or whose refusal the log has recorded.
     pub fn find_repeated_result(&self) -> Result<Option<LogResult>> {
-        // The token may have been revoked while the body arrived, or while the write waited.
+        if self.is_authorized_first_attempt() {
+            return Ok(None);
+        }
         self.call.read_local_state(|state| Ok(self.find_result_in_state(state)))
+    }
+
+    /// Returns true for nearly every write that is no repeat, without reading the state.
+    pub fn is_authorized_first_attempt(&self) -> bool {
+        let store = &self.call.api.store;
+        // The token may have been revoked while the body arrived, or while the write waited.
+        store.is_token_valid(&self.call.caller.digest, read_unix_time_ms())
+            && !self.idempotency.is_some_and(|idempotency| store.may_be_repeat(idempotency))
     }
 
     pub fn find_result_in_state(&self, state: &State) -> Option<LogResult> {
@@ -88,8 +98,10 @@ impl Attempt<'_> {
         let own_key = self.idempotency.map(|idempotency| idempotency.key);
         let slot = call.api.sequencer.acquire_predecessor_slot(key, own_key, Instant::now().into());
         // One that is on its way through the log is recent enough for the log to check.
-        if !slot.as_ref().is_some_and(Slot::is_queued)
-            && call.read_local_state(|state| Ok(state.is_request_accepted(key)))?
+        if slot.as_ref().is_some_and(Slot::is_accepted)
+            || !slot.as_ref().is_some_and(Slot::is_queued)
+                && call.api.store.may_be_accepted(key)
+                && call.read_local_state(|state| Ok(state.is_request_accepted(key)))?
         {
             return Ok(());
         }
@@ -148,6 +160,7 @@ impl Attempt<'_> {
 
     pub fn finish(&self, result: LogResult) -> Result<Outcome> {
         let outcome = result?;
+        self.slot.iter().for_each(|slot| slot.mark_accepted(Instant::now().into()));
         // A no-op can depend on a revision before a restore, which `/v1/changes` no longer reports as enforced.
         let first_revision = self.call.api.store.get_history_start();
         Ok(Outcome { revision: outcome.revision.max(first_revision), ..outcome })

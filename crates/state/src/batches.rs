@@ -104,6 +104,10 @@ impl BatchItem {
         }
     }
 
+    pub(super) fn get_idempotency(&self) -> Option<Idempotency> {
+        self.idempotency
+    }
+
     pub fn get_vm(&self) -> &Id {
         &self.vm
     }

@@ -16,7 +16,7 @@ pub(super) const EVICTED_KEY_LIMIT: usize = 20_000_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct EvictedKey {
-    digest: u64,
+    pub digest: u64,
     /// The time of the eviction, on the [request clock](super::request_clock).
     time_ms: u64,
 }
@@ -40,7 +40,7 @@ impl Tables {
 #[derive(Clone, Debug, Default)]
 pub(super) struct EvictedKeyIndex(KeyMap<(), u64>);
 
-fn fold_key(key: u128) -> u64 {
+pub(super) fn fold_key(key: u128) -> u64 {
     (key ^ (key >> 64)).wrapping_as::<u64>()
 }
 

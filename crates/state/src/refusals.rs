@@ -21,7 +21,7 @@ const MESSAGE_LIMIT: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefusedRequest {
-    idempotency: Idempotency,
+    pub(super) idempotency: Idempotency,
     code: RefusalCode,
     owner: Owner,
     /// On the [request clock](super::request_clock).

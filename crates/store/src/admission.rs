@@ -1,6 +1,7 @@
 //! Runs the [admission of writes](epochwall_store_core::admission) for the API's tasks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_store_core::admission::{self, Decision, Flow, SAMPLE_INTERVAL};
@@ -109,7 +110,7 @@ impl Store {
 
     pub(crate) async fn sample_backlog(self) {
         let admission = &self.0.write_limits.admission;
-        let read_room = || self.read_leader(|leader, _, _| leader.get_backlog_room()).unwrap_or(usize::MAX);
+        let read_room = || self.0.machine.backlog_room.load(Ordering::Relaxed);
         loop {
             admission.first_write.notified().await;
             tokio::time::sleep(SAMPLE_INTERVAL).await;

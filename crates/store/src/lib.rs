@@ -9,6 +9,7 @@ mod coordinator;
 mod feature_level;
 mod handovers;
 mod history;
+mod known_keys;
 mod links;
 mod logged_access;
 mod lost_revocations;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Read, Write};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ use crate::bodies::BodyServer;
 use crate::coordinator::Input;
 use crate::handovers::Handovers;
 use crate::history::read_unix_time_us;
+use crate::known_keys::KnownKeys;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 use crate::summary::Summary;
 use crate::threads::start_thread;
@@ -44,6 +45,10 @@ pub struct Machine {
     pub(crate) core: RwLock<StoreCore>,
     /// Written under `core`, so it is never older than what a reader of `core` has seen.
     pub(crate) summary: RwLock<Summary>,
+    /// Has every idempotency key of the state in `core`.
+    pub(crate) known_keys: KnownKeys,
+    /// As of the last update. `usize::MAX` unless this node leads.
+    pub(crate) backlog_room: AtomicUsize,
     /// Locked before `core` is released, so that the workers get the outputs in the order of the updates.
     output_order: Mutex<()>,
     pub(crate) change_watches: ChangeWatches,
@@ -99,6 +104,8 @@ impl Machine {
         let machine = Arc::new(Self {
             core: RwLock::new(core),
             summary: RwLock::default(),
+            known_keys: KnownKeys::default(),
+            backlog_room: AtomicUsize::new(usize::MAX),
             output_order: Mutex::default(),
             change_watches: ChangeWatches::default(),
             workers: Workers::start(config.shard_count, &inputs)?,
@@ -128,6 +135,11 @@ impl Machine {
 
     pub(crate) fn get_feature_level(&self) -> u32 {
         self.summary.read().feature_level
+    }
+
+    /// Takes constant time.
+    pub(crate) fn copy_tables(&self) -> Option<Tables> {
+        self.core.read().node.get_state().map(|state| Tables::clone(state))
     }
 
     pub(crate) fn encode_request(&self, request: &Request) -> Bytes {
@@ -181,6 +193,8 @@ impl Machine {
             self.summary.write().clone_from(&summary);
             core.summary = summary;
         }
+        let backlog_room = core.node.get_leader().map_or(usize::MAX, |(leader, _)| leader.get_backlog_room());
+        self.backlog_room.store(backlog_room, Ordering::Relaxed);
         // No effect with a field that a relay would remove has reached the workers yet.
         while let Some(link) = core.summary.requires_extensions.then(|| core.outdated_relays.pop_first()).flatten() {
             core.relay_senders.remove(&link).inspect(|sender| sender.close());
@@ -285,6 +299,7 @@ impl StateMachine for Machine {
                 return Vec::new();
             }
         };
+        self.known_keys.insert_digests(requests.iter().flat_map(|(_, it)| it).flat_map(Request::iter_key_digests));
         let (mut outputs, mut garbage) = (Vec::new(), Vec::new());
         let is_large_load = |(_, request): &(u64, Option<Request>)| matches!(request, Some(Request { command: Command::EditBulk(bulk), .. }) if bulk.vms.len() >= MIN_LARGE_LOAD_VM_COUNT);
         let create_catalog = || self.core.read().node.get_state().map(|state| BodyCatalog::new(state));
@@ -301,16 +316,22 @@ impl StateMachine for Machine {
         if garbage.iter().any(|values| !values.is_empty()) {
             self.runtime.spawn_blocking(move || drop(garbage));
         }
+        if self.known_keys.needs_rebuild()
+            && let Some(tables) = self.copy_tables()
+        {
+            self.runtime.spawn_blocking(self.known_keys.start_rebuild(tables));
+        }
         outputs
     }
 
     fn capture_snapshot(&self) -> Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send> {
-        let tables = self.core.read().node.get_state().map(|state| Tables::clone(state));
+        let tables = self.copy_tables();
         Box::new(move |writer| tables.ok_or_else(|| io::Error::other("no state is loaded"))?.write_snapshot(writer))
     }
 
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
         let state = State::from(Tables::read_snapshot(reader).map_err(io::Error::other)?);
+        self.known_keys.reset_keys(&state);
         self.endpoint.set_revoked_serials(state.revoked_serials.iter().cloned().collect());
         drop(self.update(|core, _| {
             // A snapshot from the leader covers every previewed entry that has committed.

@@ -2,8 +2,8 @@
 
 use epochwall_clock::read_authority_clock;
 use epochwall_protocol::{HostIndex, Revision, SessionId, Time};
-use epochwall_state::command::Refusal;
-use epochwall_state::{State, Tables};
+use epochwall_state::command::{Idempotency, Refusal};
+use epochwall_state::{State, Tables, compute_key_digest};
 use epochwall_store_core::Replica;
 use epochwall_store_core::leader::{ChangeStatus, LeaderView, Suspension};
 
@@ -45,9 +45,27 @@ impl Store {
         self.0.machine.summary.read().is_key_table_full
     }
 
+    /// Returns false only if [`State::find_repeated_result`] would return `None`. It does not take the state's lock.
+    pub fn may_be_repeat(&self, idempotency: Idempotency) -> bool {
+        idempotency.list_digests().into_iter().any(|digest| self.0.machine.known_keys.may_contain(digest))
+    }
+
+    /// The same for [`State::is_request_accepted`].
+    pub fn may_be_accepted(&self, key: u128) -> bool {
+        self.0.machine.known_keys.may_contain(compute_key_digest(key))
+    }
+
+    /// Returns whether the token with `digest` is valid at `unix_time_ms` by the published tables, which have every write that
+    /// has been answered.
+    pub fn is_token_valid(&self, digest: &[u8; 32], unix_time_ms: u64) -> bool {
+        let summary = self.0.machine.summary.read();
+        let token = summary.access.tokens.get(digest);
+        token.is_some_and(|token| token.expires_unix_time_ms.is_none_or(|expiry_ms| unix_time_ms < expiry_ms))
+    }
+
     /// Returns a copy of the local tables in constant time.
     pub fn get_tables(&self) -> Option<Tables> {
-        self.read_state(|state| Tables::clone(state))
+        self.0.machine.copy_tables()
     }
 
     pub fn read_leader<T>(&self, read: impl FnOnce(&LeaderView, &Replica, Time) -> T) -> Result<T, StoreError> {
