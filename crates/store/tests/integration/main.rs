@@ -4,5 +4,6 @@ mod addresses;
 mod admission;
 mod fixture;
 mod floods;
+mod known_keys;
 mod uploads;
 mod write_holds;
