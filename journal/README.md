@@ -60,6 +60,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A relay's threads](relay-threads.md)
 - [A relay paces itself by its hosts' answers](relay-pacing.md)
 - [Distribution under load: what collapsed, and what each fix gained](distribution-under-load.md)
+- [The leader's capacity](leader-capacity.md)
 - [The leader's pipeline and its shards](leader-pipeline.md)
 - [Real agents and kernel ports after the redesign](real-agents-and-ports-0.4.md)
 - [Keeping leases under overload](overload.md)
