@@ -79,6 +79,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Lease clocks](lease-clocks.md)
 - [Model-checking the lease scheme](lease-model.md)
 - [Witness slots](witness-slots.md)
+- [Zone witnesses](zone-witnesses.md)
 - [Other lineages: initial images, lost revocations and void commands](other-lineages.md)
 - [What 100,000 seeds found in release 0.4](simulation-seeds-0.4.md)
 - [A host that hears its relays and cannot send to them](provisional-leases.md)

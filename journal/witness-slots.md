@@ -81,13 +81,7 @@ The random simulation changes slots, moves witnesses to other machines, and star
 
 ## Zone witnesses
 
-The format is ready for them, and none of their behaviour is built.
-
-- A slot has an optional `zone`, which no command sets. The slots of one zone will form one set, and slots without a zone the set of all hosts. `SlotList` holds all of them, so
-  one change, one attestation and one recovery cover every zone.
-- Registrations, releases and machines are by witness id, and do not depend on the set.
-- A session's binding to one set will be an extension of the session and of its terms: the zone, which also enters the derivation of its key. Its absence means today's behaviour,
-  so no stored or sent byte changes.
+A slot has an optional `zone`, on which [zone witnesses](zone-witnesses.md) build.
 
 ## What remains
 

@@ -97,6 +97,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An old witness set cannot be dropped, so a silent host may block changes; see `epochwall cluster status`."
+      - alert: EpochwallZoneBlocksChanges
+        expr: max by (zone) (epochwall_store_zone_blocks_changes)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Zone {{ $labels.zone }} is cut off, and may forward under old rules; see `epochwall zone list`."
       - alert: EpochwallHostOnProbation
         expr: max by (host) (epochwall_store_host_on_probation)
         labels: {severity: warning}

@@ -73,8 +73,16 @@ impl ApiError {
 
     /// Says that the write is committed as `change`.
     pub fn with_change(self, change: Change) -> Self {
-        let Change { revision, state, epoch, host_count, awaited_host_count, awaited_hosts, blocking_witnesses } =
-            change;
+        let Change {
+            revision,
+            state,
+            epoch,
+            host_count,
+            awaited_host_count,
+            awaited_hosts,
+            blocking_witnesses,
+            blocked_zones,
+        } = change;
         let (state, revision) = (Some(state), Some(revision));
         Self(Box::new(Problem {
             state,
@@ -84,6 +92,7 @@ impl ApiError {
             awaited_host_count,
             awaited_hosts,
             blocking_witnesses,
+            blocked_zones,
             ..*self.0
         }))
     }

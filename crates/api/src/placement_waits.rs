@@ -4,6 +4,7 @@ use axum::http::StatusCode;
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::GrantState;
 use epochwall_state::{PlacementOutcome, PlacementWrite, State};
+use epochwall_store_core::leader::Condition;
 
 use crate::call::Call;
 use crate::error::{ApiError, Result};
@@ -28,15 +29,30 @@ impl Call {
         Ok(is_ready && !self.read_local_state(is_still_staged)?)
     }
 
-    /// Returns true once the host of `write` is or was ready, and false at the deadline.
+    /// Returns true once the host of `write` is or was ready, and false at the deadline or if an isolated zone prevents that.
     pub async fn wait_for_placement(&self, revision: Revision, write: &PlacementWrite) -> Result<bool> {
         if self.is_placement_confirmed(revision, write)? {
             return Ok(true);
         }
-        match self.wait_for(write.clone().into()).await? {
+        let result = tokio::select! {
+            biased;
+            result = self.wait_for(write.clone().into()) => result?,
+            Some(()) = self.wait_for_isolated_grant(revision, write) => None,
+        };
+        match result {
             Some(false) => self.check_revoked_placement(revision, write).map(|()| true),
             result => Ok(result.is_some()),
         }
+    }
+
+    /// Returns `Some` once the change at `revision` awaits only isolated zones, if a host there has a grant on the VM.
+    async fn wait_for_isolated_grant(&self, revision: Revision, write: &PlacementWrite) -> Option<()> {
+        let store = &self.api.store;
+        store.read_state(|state| state.leases.has_zones().then_some(()))??;
+        self.wait_for(Condition::Acknowledged(revision)).await.ok()?.filter(|is_met| !is_met)?;
+        store.read_state(|state| {
+            state.vms.get(&write.vm)?.grants.iter().find_map(|grant| state.find_isolated_zone(grant.host)).map(drop)
+        })?
     }
 
     /// Fails unless the host of `write`, whose epoch is revoked, was ready before that.

@@ -175,7 +175,7 @@ impl Call {
     /// even with `wait=false`: a refusal has no revision for which the caller could wait afterwards.
     async fn await_last_edit(&self, id: &DependencyId, refusal: &Refusal) -> Result<()> {
         let version = self.read_local_state(|state| Ok(state.get_version(id)))?;
-        if self.wait_for(Condition::Acknowledged(version)).await?.is_some() {
+        if self.wait_for(Condition::Acknowledged(version)).await? == Some(true) {
             return Ok(());
         }
         let detail = format!("version {version} of {id} is committed but not yet enforced, and in it: {refusal}");

@@ -415,6 +415,7 @@ pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>
             awaited_host_count: Some(status.awaited_host_count),
             awaited_hosts: status.awaited_hosts.iter().map(|host| host.id.clone()).collect(),
             blocking_witnesses: witnesses.into_iter().cloned().collect(),
+            blocked_zones: status.blocked_zones,
             ..Change::new(revision.0, ChangeState::Committed)
         }
     }))
@@ -427,8 +428,11 @@ pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>
 pub fn find_progress_within_budget(api: &Api, revision: Revision) -> Result<Option<Change>> {
     let progress = api.progress_budget.run_if_available(read_authority_clock(), || find_progress(&api.store, revision));
     progress.unwrap_or_else(|| {
-        let is_acknowledged = api.store.read_leader(|leader, state, _| leader.is_acknowledged(state, revision))?;
-        Ok((!is_acknowledged).then(|| Change::new(revision.0, ChangeState::Committed)))
+        Ok(api.store.read_leader(|leader, state, _| {
+            let blocked_zones = state.list_blocking_zones(revision).map(|(zone, _)| zone.clone()).collect();
+            let change = Change { blocked_zones, ..Change::new(revision.0, ChangeState::Committed) };
+            (!leader.is_acknowledged(state, revision)).then_some(change)
+        })?)
     })
 }
 
@@ -456,6 +460,10 @@ pub fn describe_timeout(change: Change) -> ApiError {
     let mut detail = format!("revision {} is committed but not yet enforced", change.revision);
     if !change.awaited_hosts.is_empty() {
         detail += &format!("; awaited hosts: {}", join_names(&change.awaited_hosts));
+    }
+    if !change.blocked_zones.is_empty() {
+        detail +=
+            &format!("; it is blocked until these zones return or are fenced: {}", change.blocked_zones.join(", "));
     }
     if !change.blocking_witnesses.is_empty() {
         detail += &format!(

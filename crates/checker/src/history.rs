@@ -249,6 +249,8 @@ pub enum Effect {
     Duplicate,
     /// Two hosts could not reach each other. A migration between them may lose what it had not copied when it was staged.
     HandoffPartition,
+    /// A zone with its own witnesses was cut off. That excuses no drop, and counts as a handoff partition from every other host.
+    ZoneIsolation,
     /// Excuses nothing.
     Transparent,
 }

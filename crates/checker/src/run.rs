@@ -13,7 +13,8 @@ use rand::seq::IteratorRandom;
 use tokio::task::block_in_place;
 
 use crate::faults::{
-    FakeClocks, FaultKind, FaultLog, block_file_size_signal, check_stall_support, inject_faults, select_kinds,
+    FakeClocks, FaultKind, FaultLog, block_file_size_signal, check_stall_support, check_zone_support, inject_faults,
+    select_kinds,
 };
 use crate::flow_logs::{add_flow_log, record_flow_logs};
 use crate::history::{FORMAT_VERSION, History, Promise, Record, Recorder, Settings};
@@ -31,7 +32,7 @@ const MAX_THREAD_COUNT: usize = 6;
 #[derive(Debug, clap::Args)]
 pub struct CheckOptions {
     /// Drive the running cluster whose cluster.json is in this directory, and inject no faults
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["faults", "fault_kinds", "faketime_library", "stores", "relays", "NodeOptions"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["faults", "fault_kinds", "faketime_library", "stores", "relays", "zones", "NodeOptions"])]
     cluster: Option<PathBuf>,
     /// With --cluster: judge P6 too, because no host will fail or be cut off
     #[arg(long, requires = "cluster")]
@@ -57,6 +58,9 @@ pub struct CheckOptions {
     /// Number of relays
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
     relays: u8,
+    /// Number of zones, which then also fail as a whole
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u8).range(3..=9))]
+    zones: Option<u8>,
     /// Duration of the load; it is extended until the last fault has ended
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
     duration: u64,
@@ -104,6 +108,8 @@ pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
         None => {
             let config = ClusterConfig::new(options.stores.into(), options.relays.into(), options.hosts.into());
             let config = ClusterConfig { options: options.node_options.clone(), ..config.with_proxies() };
+            let config = config.with_zones(options.zones)?;
+            check_zone_support(&mut fault_kinds, &config, !options.fault_kinds.is_empty())?;
             block_file_size_signal()?;
             let log_directory = std::path::absolute(&directory)?;
             let edit_node = |node: &mut _| {

@@ -3,7 +3,9 @@
 use epochwall_policy::Id;
 use http::Method;
 
-use crate::types::{Change, LeaseDuration, WitnessAddress, WitnessFence, WitnessReplacement, WitnessSlotChange};
+use crate::types::{
+    Change, LeaseDuration, WitnessAddress, WitnessFence, WitnessReplacement, WitnessSlotChange, ZoneFence,
+};
 use crate::{Client, ClientError, WriteOptions};
 
 impl Client {
@@ -17,6 +19,12 @@ impl Client {
     pub async fn fence_witness_set(&self, set: u64, fence: &WitnessFence) -> Result<Change, ClientError> {
         let path = format!("/v1/cluster/witness-sets/{set}/fence");
         self.write(Method::POST, &path, Some(fence), &WriteOptions::default()).await
+    }
+
+    /// Asserts that a majority of the zone's witnesses is stopped, and waits the maximum lease for the zone's sessions to end.
+    pub async fn fence_zone(&self, zone: &Id, fence: &ZoneFence) -> Result<Change, ClientError> {
+        self.write(Method::POST, &format!("/v1/cluster/zones/{zone}/fence"), Some(fence), &WriteOptions::default())
+            .await
     }
 
     /// Asserts that no earlier image of a voter's disk will ever run, and replaces the witness slots.

@@ -54,6 +54,11 @@ define_tags! {
 
     // Zones, from 170.
     HOST_DESCRIPTION = 170,
+    WITNESS_ZONES = 171,
+    SESSION_ZONE = 172,
+    ZONE_TERMS = 173,
+    ZONE_BACKLOGS = 174,
+    CHANGE_IS_CUMULATIVE = 175,
 
     // Bodies and delivery, from 120.
     CONFIRMATION_PREPARING = 120,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::lineage::Era;
-use epochwall_protocol::messages::{SessionTerms, SetId, WitnessView};
+use epochwall_protocol::messages::{SessionTerms, SetId, SetKind, WitnessSet, WitnessView};
 use epochwall_protocol::{Revision, Term, Time, compute_digest};
 use serde::{Deserialize, Serialize};
 
@@ -141,7 +141,7 @@ impl Renewer {
             return;
         }
         let old_sets = std::mem::take(&mut self.sets);
-        for set in view.sets.iter() {
+        for set in view.sets.iter().filter(|set| is_bound_to_set(&self.terms, set)) {
             let mut targets: Vec<_> = (set.members.iter())
                 .map(|member| Target {
                     tag: member.compute_tag(),
@@ -225,7 +225,7 @@ impl Renewer {
         self.round_trip.record_activity(self.get_next_deadline(), now);
         let Some((request, Some(verdict))) = Datagram::parse(datagram) else { return };
         // The key is this session's own, so an authentic reply is to one of its requests.
-        if self.is_barred() || !Signer::new(&self.terms.key).verify_datagram(datagram) {
+        if self.is_barred() || !create_signer(&self.terms, &self.view, request.set).verify_datagram(datagram) {
             return;
         }
         let Some(set) = self.sets.iter_mut().find(|set| set.id == request.set) else { return };
@@ -335,12 +335,12 @@ impl Renewer {
         let is_refused = self.get_required_revision().is_some() && self.sets.iter().any(TargetSet::is_responsive);
         let retry_count = if is_refused { 0 } else { self.attempts.len() };
         let is_probe = (self.grant_count + u64::from(self.terms.host)).is_multiple_of(PROBE_PERIOD);
-        let signer = Signer::new(&self.terms.key);
         let (claim, era, term, contact_revision) = (self.get_claim(), self.era, self.term, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
         let round_trip = self.round_trip.get_stated_round_trip().max(self.relay_round_trip);
         let serial = self.choose_stated_serial();
         for set in &mut self.sets {
+            let signer = create_signer(&self.terms, &self.view, set.id);
             let is_responsive = set.is_responsive();
             let mut quota = if is_responsive { set.majority } else { 0 };
             for target in &mut set.targets {
@@ -417,6 +417,17 @@ impl Renewer {
         let interval = self.lease / RENEWALS_PER_LEASE;
         interval - interval * random / if self.grant_count == 1 { 256 } else { 2560 }
     }
+}
+
+/// The view also lists the sets of other zones, as the host's record for a restored store.
+fn is_bound_to_set(terms: &SessionTerms, set: &WitnessSet) -> bool {
+    let zone = terms.zone.as_ref().filter(|_| set.kind == SetKind::Dedicated);
+    zone.is_none_or(|zone| set.members.iter().all(|member| zone.witnesses.contains(&member.id)))
+}
+
+fn create_signer(terms: &SessionTerms, view: &WitnessView, id: SetId) -> Signer {
+    let is_dedicated = || view.sets.iter().any(|set| set.id == id && set.kind == SetKind::Dedicated);
+    Signer::new(terms.zone.as_ref().filter(|_| is_dedicated()).map_or(&terms.key, |zone| &zone.key))
 }
 
 #[cfg(test)]

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// The sizes of a dedicated set, greatest first.
 pub(crate) const SET_SIZES: [usize; 2] = [5, 3];
+/// Every host gets the addresses of all zones' witnesses.
+const ZONE_LIMIT: usize = 9;
 
 /// Only one process has it at a time. So a process with its predecessor's proves that the predecessor has stopped.
 pub type MachineId = u64;
@@ -22,7 +24,7 @@ pub type MachineId = u64;
 pub struct WitnessSlot {
     pub id: Id,
     pub address: String,
-    /// The slots of one zone form one set. `None` is the set of all hosts, and the only value that this release accepts.
+    /// The slots of one zone form one set. `None` is the set of all hosts. Either every slot has a zone, or none has.
     pub zone: Option<String>,
 }
 
@@ -36,7 +38,7 @@ impl WitnessSlot {
     }
 }
 
-/// A list of slots that can form a set, sorted by id.
+/// A list of slots that can form a set, or one for each zone, sorted by id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotList(Vec<WitnessSlot>);
 
@@ -52,6 +54,10 @@ pub enum SlotListError {
     IdOfStoreNode(Id),
     #[error("witness {id} has the address {address:?}; expected the HOST:PORT at which hosts reach it")]
     InvalidAddress { id: Id, address: String },
+    #[error("zone {zone} has {count} witnesses; a zone has 3 or 5")]
+    WrongZoneCount { zone: String, count: usize },
+    #[error("witnesses are named for {0} zones; a cluster has 2 to {ZONE_LIMIT} zones with witnesses")]
+    WrongNumberOfZones(usize),
 }
 
 impl SlotList {
@@ -59,8 +65,33 @@ impl SlotList {
         if !witnesses.is_empty() && !SET_SIZES.contains(&witnesses.len()) {
             return Err(SlotListError::WrongCount(witnesses.len()));
         }
+        Self::from_witnesses(witnesses).check_slots(store_ids)
+    }
+
+    /// Each of `slots` must have a zone.
+    pub fn from_zone_slots(slots: Vec<WitnessSlot>, store_ids: &[Id]) -> Result<Self, SlotListError> {
+        let slots = Self::from_unchecked_slots(slots);
+        let zones = BTreeSet::from_iter(slots.iter().map(|slot| slot.zone.as_deref().expect("each slot has a zone")));
+        if !(2..=ZONE_LIMIT).contains(&zones.len()) {
+            return Err(SlotListError::WrongNumberOfZones(zones.len()));
+        }
+        for zone in zones {
+            let count = slots.select_zone(Some(zone)).len();
+            if !SET_SIZES.contains(&count) {
+                return Err(SlotListError::WrongZoneCount { zone: zone.to_owned(), count });
+            }
+        }
+        slots.check_slots(store_ids)
+    }
+
+    /// Returns the slots that form the set of `zone`.
+    pub fn select_zone(&self, zone: Option<&str>) -> Self {
+        Self(self.iter().filter(|slot| slot.zone.as_deref() == zone).cloned().collect())
+    }
+
+    fn check_slots(self, store_ids: &[Id]) -> Result<Self, SlotListError> {
         let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-        for (id, address) in &witnesses {
+        for WitnessSlot { id, address, .. } in self.iter() {
             if !is_reachable_address(address) {
                 return Err(SlotListError::InvalidAddress { id: id.clone(), address: address.clone() });
             }
@@ -74,12 +105,15 @@ impl SlotList {
                 return Err(SlotListError::RepeatedAddress(address.clone()));
             }
         }
-        Ok(Self::from_witnesses(witnesses))
+        Ok(self)
     }
 
     /// Makes none of the checks of [`Self::new`].
     pub fn from_witnesses(witnesses: impl IntoIterator<Item = (Id, String)>) -> Self {
-        let mut slots = Vec::from_iter(witnesses.into_iter().map(|(id, address)| WitnessSlot::new(id, address)));
+        Self::from_unchecked_slots(witnesses.into_iter().map(|(id, address)| WitnessSlot::new(id, address)).collect())
+    }
+
+    pub fn from_unchecked_slots(mut slots: Vec<WitnessSlot>) -> Self {
         slots.sort_by(|left, right| left.id.cmp(&right.id));
         Self(slots)
     }
@@ -172,6 +206,8 @@ pub enum SlotCommandError {
         "{0} has registered, or the store has recovered, since the request; check again which witnesses are stopped"
     )]
     RegistrationMismatch(Id),
+    #[error("the witness slots of zones are fixed at `store init`; only a restore changes them")]
+    FixedZones,
 }
 
 /// How a process relates to the earlier ones with its id.

@@ -1,6 +1,7 @@
 //! The replicated state of leases.
 
 mod slots;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,7 +76,7 @@ pub enum LeaseCommand {
         nonce: u64,
         replaces: Option<Revision>,
     },
-    /// Replaces the current set of `kind`, by none if `members` is empty. Void unless `id` is the table's revision.
+    /// Replaces the current set of `kind` in the zone of `members`, by none if `members` is empty. Void unless `id` is the table's revision.
     InstallSet {
         id: SetId,
         kind: SetKind,
@@ -115,6 +116,8 @@ pub(super) struct Settings {
     pub view: WitnessView,
     pub registrations: OrdMap<Id, Registration>,
     pub lineage: Lineage,
+    /// The zone of each witness, if the slots have zones. No entry changes it.
+    witness_zones: Extension<OrdMap<Id, String>, { tags::WITNESS_ZONES }>,
 }
 
 impl Settings {
@@ -168,6 +171,7 @@ impl LeaseTable {
             view: WitnessView::default(),
             registrations: OrdMap::new(),
             lineage: Lineage::default(),
+            witness_zones: Extension::NONE,
         };
         Self {
             history,
@@ -223,6 +227,7 @@ impl LeaseTable {
         });
         let settings = table.edit_settings(Revision(history));
         settings.max_lease = self.settings.max_lease;
+        settings.witness_zones = self.settings.witness_zones.clone();
         settings.first_set_id = Revision(history);
         settings.sets = sets;
         if let Some(secret) = self.secret {
@@ -266,10 +271,12 @@ impl LeaseTable {
             // A witness at revision `id` approves for the set, and fences before this entry did not cover the set.
             // So no floor may lie between the two.
             LeaseCommand::InstallSet { id, kind, ref members } if id == self.revision => {
+                let earlier = self.settings.clone();
+                let has_same_zone = |set: &WitnessSet| earlier.find_zone(&set.members) == earlier.find_zone(members);
                 let sets = &mut self.edit_settings(revision).sets;
                 sets.retain(|set| !(set.is_announced() && set.members == *members));
                 for set in sets.iter_mut().filter(|set| set.status == SetStatus::Current) {
-                    if set.kind == kind || set.kind == SetKind::Inherited {
+                    if set.kind == kind && has_same_zone(set) || set.kind == SetKind::Inherited {
                         set.status = SetStatus::Replaced { revision };
                     }
                 }
@@ -362,7 +369,14 @@ impl LeaseTable {
     /// Returns what the agent of a committed session needs to renew, or `None` until a secret is installed.
     pub fn get_session_terms(&self, host: HostIndex, session: SessionId) -> Option<SessionTerms> {
         let key = Signer::new(&self.settings.lease_secret?).derive_session_key(host, session);
-        Some(SessionTerms { history: self.history, host, session, lease: self.settings.lease, key })
+        Some(SessionTerms {
+            history: self.history,
+            host,
+            session,
+            lease: self.settings.lease,
+            key,
+            zone: Extension::NONE,
+        })
     }
 
     pub fn get_witness_view(&self) -> WitnessView {
@@ -411,7 +425,10 @@ impl LeaseTable {
     /// Lists a set that fences must cover, and that no agent is told of.
     fn announce_set(&mut self, revision: Revision, members: Vec<Member>) {
         // No installed set gets this id, so the announcement's retirement cannot remove one.
-        let id = revision - 1;
+        let is_unused = |id: &SetId| self.settings.sets.iter().all(|set| set.id != *id);
+        // A log with fewer entries than zones takes the highest ids.
+        let mut ids = (0..revision.0).rev().chain((0..i64::MAX.unsigned_abs()).rev()).map(Revision);
+        let id = ids.find(is_unused).expect("there are fewer sets than ids");
         let (kind, status) = (SetKind::Dedicated, SetStatus::Replaced { revision: id });
         self.edit_settings(revision).sets.push(WitnessSet { id, kind, members, status });
     }

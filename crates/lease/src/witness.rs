@@ -361,7 +361,7 @@ impl Witness {
         self.update_phase(&settings);
         self.has_every_floor |=
             self.phase == WitnessPhase::Active && settings.lineage.continuity == Continuity::Verified;
-        let signer = settings.lease_secret.as_ref().map(Signer::new);
+        let signer = settings.create_signer(settings.find_witness_zone(&self.member.id));
         self.table = Some(Table { history, revision, settings, signer });
     }
 

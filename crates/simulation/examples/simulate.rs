@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use epochwall_simulation::random_run::{Summary, run_seed};
+use epochwall_simulation::random_run::{Summary, run_seed, run_zone_seed};
 
 #[derive(Parser)]
 struct Arguments {
@@ -23,6 +23,9 @@ struct Arguments {
     /// Run only this seed, and print every event.
     #[arg(long, conflicts_with_all = ["first_seed", "seeds"])]
     replay: Option<u64>,
+    /// Lay out three zones, which also fail as a whole.
+    #[arg(long = "zones")]
+    has_zones: bool,
 }
 
 fn main() -> ExitCode {
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
     let seed_count = if arguments.replay.is_some() { 1 } else { arguments.seeds };
     let (start, next_index) = (Instant::now(), AtomicU64::new(0));
     let (total, failures) = (Mutex::new((0, Summary::default())), Mutex::new(Vec::new()));
+    let run_seed = if arguments.has_zones { run_zone_seed } else { run_seed };
     let run_seeds = || {
         while failures.lock().unwrap().len() < arguments.max_failures
             && let index = next_index.fetch_add(1, Ordering::Relaxed)

@@ -16,3 +16,4 @@ pub mod review_model;
 pub mod slot_model;
 pub mod stride_model;
 pub mod workload;
+pub mod zone_model;

@@ -144,7 +144,9 @@ impl Tables {
     /// Returns the revision through which the log records every change as acknowledged.
     pub fn get_acknowledged_revision(&self) -> Revision {
         let oldest = self.unacknowledged.get_min();
-        oldest.map_or(self.revision, |(last, change)| change.first_revision.unwrap_or(*last).saturating_sub(1))
+        let oldest = oldest.map(|(last, change)| change.first_revision.unwrap_or(*last));
+        let blocked = self.list_zone_backlogs().map(|(_, backlog)| backlog.get_first_revision());
+        blocked.chain(oldest).min().map_or(self.revision, |revision| revision.saturating_sub(1))
     }
 }
 

@@ -30,7 +30,7 @@ impl State {
         let mut prerequisites = std::mem::take(&mut self.effects.prerequisites);
         let mut host_prerequisites = std::mem::take(&mut self.effects.host_prerequisites);
         prerequisites.iter_mut().for_each(|revision| *revision = self.get_change_revision(*revision));
-        prerequisites.retain(|revision| self.unacknowledged.contains_key(revision));
+        prerequisites.retain(|revision| self.unacknowledged.contains_key(revision) || self.is_blocked(*revision));
         for id in &self.effects.changed {
             *holders |= self.get_host_set(id).0;
             let detachments = self.list_detachments(id);
@@ -44,6 +44,7 @@ impl State {
             holders = self.get_live_hosts().clone();
         }
         *holders &= &**self.get_live_hosts();
+        self.defer_to_zones(&mut holders, &mut prerequisites, &mut host_prerequisites);
         if holders.is_empty() && prerequisites.is_empty() && host_prerequisites.is_empty() {
             return;
         }
@@ -58,10 +59,11 @@ impl State {
             detachments,
             host_prerequisites: Extension((!host_prerequisites.is_empty()).then_some(host_prerequisites)),
             first_revision: Extension(self.effects.batch_start.filter(|first| *first < self.revision)),
+            is_cumulative: Extension::NONE,
         });
     }
 
-    fn insert_change(&mut self, change: Change) {
+    pub(super) fn insert_change(&mut self, change: Change) {
         let change = Arc::new(change);
         self.tables.unacknowledged.insert(self.tables.revision, change.clone());
         self.effects.change = Some(change);
@@ -153,6 +155,7 @@ impl State {
             let change = self.tables.unacknowledged.remove(&revision).expect("the revision was listed");
             self.indexes.remove_detachments(revision, &change.detachments);
         }
+        self.remove_finished_backlogs();
         self.accept()
     }
 }
@@ -193,7 +196,13 @@ impl Indexes {
         detachments.iter().for_each(|item| self.detachments.entry(item.clone()).or_default().push(revision));
     }
 
-    fn remove_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
+    /// Like [`Self::add_detachments`], for a `revision` that need not be the newest.
+    pub fn insert_detachment(&mut self, revision: Revision, detachment: &Detachment) {
+        self.add_detachments(revision, std::slice::from_ref(detachment));
+        self.detachments.get_mut(detachment).expect("it was just added").sort();
+    }
+
+    pub fn remove_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
         self.removed_subnet_count -= count_subnets(detachments);
         for detachment in detachments {
             let revisions = self.detachments.get_mut(detachment).expect("add_detachments indexed every detachment");

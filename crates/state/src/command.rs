@@ -450,6 +450,10 @@ pub enum Command {
     },
     /// Replaces the description of each of these sessions that is still live.
     RecordHostDescriptions(Vec<(HostIndex, SessionId, DescriptionField)>),
+    Zone {
+        zone: String,
+        command: crate::ZoneCommand,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub(super) struct Indexes {
     /// The live session of each host.
     sessions: Vec<Option<SessionId>>,
     live_hosts: HostSet,
+    /// The hosts whose live session is bound to each zone.
+    pub zone_hosts: BTreeMap<String, HostSet>,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
     /// The hosts whose `host_vms` are not empty.
@@ -88,6 +90,7 @@ impl Indexes {
         for (&revision, change) in &tables.unacknowledged {
             indexes.add_detachments(revision, &change.detachments);
         }
+        indexes.add_zones(tables);
         indexes
     }
 

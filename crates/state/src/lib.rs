@@ -55,6 +55,8 @@ mod versions;
 mod vm_edits;
 mod vm_writes;
 mod vms;
+mod zone_backlog;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -91,6 +93,8 @@ pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, Uploa
 pub use self::validation::may_reference;
 pub use self::versions::{HISTORY_LIMIT, Policy, PolicyEdit, PolicyVersion, Version, Versioned};
 pub use self::vm_edits::{BulkEdit, VmEdit};
+pub use self::zone_backlog::ZoneBacklog;
+pub use self::zones::ZoneCommand;
 use epochwall_lease::LeaseTable;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_3};
@@ -132,6 +136,8 @@ pub struct Tables {
     pub hosts: Vector<Arc<Host>>,
     pub cordoned_hosts: OrdSet<HostIndex>,
     pub unacknowledged: OrdMap<Revision, Arc<Change>>,
+    /// By zone. `None` unless one is isolated or rejoining.
+    zone_backlogs: Extension<OrdMap<String, ZoneBacklog>, { tags::ZONE_BACKLOGS }>,
     /// The witness sets of log format 1, each with the revision that installed it. [`Self::leases`] inherits them.
     released_witness_sets: Vec<(Revision, Vec<Member>)>,
     /// Keyed by the SHA-256 digest of the token's secret.
@@ -224,6 +230,7 @@ impl Tables {
             hosts: Vector::new(),
             cordoned_hosts: OrdSet::new(),
             unacknowledged: OrdMap::new(),
+            zone_backlogs: Extension::NONE,
             released_witness_sets: Vec::new(),
             tokens: OrdMap::new(),
             suspended_tokens: OrdMap::new(),
@@ -307,6 +314,10 @@ pub struct Effects {
     pub notified_hosts: Vec<HostIndex>,
     pub has_new_secret: bool,
     pub has_new_era: bool,
+    /// A zone is now isolated, or its backlog has ended.
+    pub has_zone_transition: bool,
+    /// The hosts of the zone that is now isolated. Its backlog stands for them in every earlier change.
+    pub isolated_hosts: Vec<HostIndex>,
     pub preparation: Option<Preparation>,
     /// The revision that prepared the content which this entry put in force.
     pub prepared_at: Option<Revision>,
@@ -392,6 +403,9 @@ impl State {
 
     /// Each command validates before it mutates, so that a refusal changes nothing.
     fn execute_command(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        if self.repeat_blocked_deletion(&request.command) {
+            return self.accept();
+        }
         // "Not found" would say that no host forwards under the subject any more.
         if self.feature_level >= LEVEL_3
             && let Some(revision) = self.find_pending_deletion(&request.command)
@@ -457,6 +471,7 @@ impl State {
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
             Command::RecordHostLevels(levels) => return self.record_host_levels(&levels),
             Command::RecordHostDescriptions(descriptions) => return self.record_host_descriptions(descriptions),
+            Command::Zone { zone, command } => return self.apply_zone_command(zone, command),
             Command::RaiseFeatureLevel => return self.accept(),
             Command::Refuse(code) => return Err(Refusal::Recorded(code)),
             Command::BeginMembershipChange => {

@@ -208,6 +208,7 @@ impl State {
             return Err(Refusal::AlreadyPlaced { vm: id, host: target.clone() });
         }
         self.check_cordon(None, host)?;
+        self.check_zone_reachable(source)?;
         self.check_host_sizes([(self.vms.get(&id).map(AsRef::as_ref), &vm.spec, Some(host))])?;
         let epoch = self.revision;
         vm.latest_epoch = Epoch::from_revision(epoch);
@@ -367,8 +368,10 @@ impl State {
         self.accept()
     }
 
-    /// Refuses a cordoned `host`, unless `vm` may already run there: a cordon must not block its recovery.
+    /// Refuses a cordoned `host`, unless `vm` may already run there: a cordon must not block its recovery. Also refuses a host
+    /// in an isolated zone.
     pub(super) fn check_cordon(&self, vm: Option<&Vm>, host: HostIndex) -> Result<(), Refusal> {
+        self.check_zone_reachable(host)?;
         let may_run_on_host = |vm: &Vm| {
             let undecided = vm.migration.as_deref().filter(|migration| migration.result.is_none());
             vm.get_placement().is_some_and(|grant| grant.host == host)

@@ -1,6 +1,7 @@
 //! The records of the replicated state. Their encoding is the snapshot format.
 
 use std::fmt;
+use std::sync::Arc;
 
 use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
@@ -121,6 +122,8 @@ impl Host {
 pub struct Session {
     pub id: SessionId,
     pub nonce: [u8; 32],
+    /// In a cluster with zone witnesses, the zone whose witnesses renew it. A takeover does not change it.
+    pub zone: Extension<Arc<str>, { tags::SESSION_ZONE }>,
 }
 
 /// A committed change that the log does not yet record as acknowledged.
@@ -135,6 +138,8 @@ pub struct Change {
     pub host_prerequisites: Extension<Vec<(Revision, HostIndex)>, { tags::CHANGE_HOST_PREREQUISITES }>,
     /// For a batch of several items: the revision of the first. The change has that of the last, and its versions lie between.
     pub first_revision: Extension<Revision, { tags::CHANGE_FIRST_REVISION }>,
+    /// A holder confirms it only once it enforces every earlier change too.
+    pub is_cumulative: Extension<(), { tags::CHANGE_IS_CUMULATIVE }>,
 }
 
 impl Change {

@@ -65,6 +65,11 @@ impl Refusal {
             WitnessSlots(SlotCommandError::UnverifiedHistory) => (409, "history-unverified"),
             WitnessSlots(SlotCommandError::NoSlot(_)) => (404, "not-found"),
             WitnessSlots(SlotCommandError::RegistrationMismatch(_)) => (409, "registration-mismatch"),
+            WitnessSlots(SlotCommandError::FixedZones) => (409, "zones-fixed"),
+            ZoneNotFound(_) => (404, "not-found"),
+            ZoneIsolated { .. } => (409, "zone-isolated"),
+            ZoneRegistrationMismatch(_) => (409, "registration-mismatch"),
+            UnknownZone { .. } => (422, "unknown-zone"),
             NotRestored => (409, "not-restored"),
             WrittenSinceRestore { .. } | SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (409, "conflict"),
         };

@@ -161,4 +161,15 @@ pub enum Refusal {
     PinnedByRevert(Id),
     #[error("the fleet policies have version {current}, not {version}: they were reverted or written since")]
     FleetListSuperseded { version: Revision, current: Revision },
+    #[error("zone {0} has no witnesses of its own")]
+    ZoneNotFound(String),
+    #[error("host {host} is in zone {zone}, which is isolated")]
+    ZoneIsolated { host: Id, zone: String },
+    #[error(
+        "a witness of zone {0} has registered, or the store has recovered, since the request; check again which \
+         witnesses are stopped"
+    )]
+    ZoneRegistrationMismatch(String),
+    #[error("host {host} has --zone {actual:?}, and only these zones have witnesses: {expected}")]
+    UnknownZone { host: Id, actual: String, expected: String },
 }

@@ -8,7 +8,7 @@ use epochwall_lease::{Floor, LeaseCommand, LeaseTable};
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::lineage::{Continuity, Lineage};
-use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind};
+use epochwall_protocol::messages::{Member, SessionKey, SessionRequest, SetKind, SetStatus};
 use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 use super::{Host, Session, State, Tables, Vm};
@@ -22,9 +22,11 @@ impl Session {
 }
 
 impl Tables {
-    /// Returns the members of the current set of dedicated witnesses.
+    /// Returns the members of the current sets of dedicated witnesses.
     pub fn list_dedicated_witnesses(&self) -> impl Iterator<Item = &Member> {
-        self.leases.get_current_members(SetKind::Dedicated).iter()
+        let sets = self.leases.list_sets().iter();
+        sets.filter(|set| set.kind == SetKind::Dedicated && set.status == SetStatus::Current)
+            .flat_map(|set| &set.members)
     }
 
     /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
@@ -38,6 +40,7 @@ impl Tables {
 impl State {
     pub(super) fn open_session(&mut self, id: Id, request: SessionRequest) -> Result<Outcome, Refusal> {
         self.check_agent_level(&id, *request.feature_level)?;
+        let zone = Extension(self.choose_session_zone(&id, &request)?);
         if self.are_sessions_held() {
             return Err(Refusal::Void);
         }
@@ -50,7 +53,7 @@ impl State {
             }
             self.end_sessions(&[(host, live.id)])?;
         }
-        let session = Session { id: SessionId::from_revision(self.revision), nonce: request.nonce };
+        let session = Session { id: SessionId::from_revision(self.revision), nonce: request.nonce, zone };
         let SessionRequest { failure_domain, handoff_address, feature_level, description, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         let (session, session_end) =
@@ -131,6 +134,7 @@ impl State {
 
     fn store_host(&mut self, index: HostIndex, host: Host) {
         self.indexes.set_session(index, host.session.as_ref().map(|session| session.id));
+        self.indexes.set_session_zone(index, host.get_session_zone());
         match self.tables.hosts.get_mut(index as usize) {
             Some(slot) => *slot = Arc::new(host),
             None => self.tables.hosts.push_back(Arc::new(host)),
@@ -189,6 +193,7 @@ impl State {
         let sessions: Vec<_> = (0..self.hosts.len().az::<HostIndex>()).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
+        self.tables.zone_backlogs = Extension::NONE;
         self.tables.recent_joins.clear();
         self.tables.lineage = Lineage::new(Continuity::Restored);
         self.tables.uploads.clear();

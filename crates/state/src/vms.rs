@@ -146,7 +146,8 @@ impl State {
     fn follow_previous_spec(&mut self, id: &Id) {
         if self.feature_level >= LEVEL_3 {
             let detachment = Detachment::Vm(id.clone());
-            self.effects.prerequisites.extend(self.indexes.get_detachments(&detachment).last());
+            let revisions = self.list_last_detachments(&detachment);
+            self.effects.prerequisites.extend(revisions);
             self.effects.detachments.push(detachment);
         }
     }

@@ -34,7 +34,7 @@ impl HostStateBuilder {
         let session = match &state.get_host(host).session {
             Some(session) => Some(SessionOffer {
                 nonce: session.nonce,
-                terms: state.leases.get_session_terms(host, session.id)?,
+                terms: state.leases.get_bound_terms(host, session.id, session.zone.as_deref())?,
                 witnesses: state.leases.get_witness_view(),
                 // An earlier era may have lost the entries of a later session.
                 previous_end: Extension(state.get_host(host).session_end.filter(|&(_, end)| {

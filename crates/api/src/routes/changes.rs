@@ -80,7 +80,7 @@ pub async fn get_change(
     if let Some(tenant) = call.caller.get_tenant()
         && !is_change_of_tenant(&call, &change, tenant).await?
     {
-        change = Change::new(revision.0, ChangeState::Committed);
+        change = Change { blocked_zones: change.blocked_zones, ..Change::new(revision.0, ChangeState::Committed) };
     }
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
 }

@@ -109,6 +109,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         members: members.collect(),
         relays: Vec::new(),
         lease: describe_leases(state, &[], &[]),
+        zones: super::zones::describe_zones(state),
         certificates: Default::default(),
         host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,

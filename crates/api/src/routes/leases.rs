@@ -162,10 +162,11 @@ pub fn describe_leases(
         state.leases.list_probation_hosts().map(|host| state.get_host(host).id.clone()).collect();
     probation_hosts.sort();
     let view = state.leases.get_witness_view();
+    let first_sets = view.sets.iter().take_while(|set| set.kind == view.sets[0].kind);
     LeaseSettings {
         duration_ms: state.leases.get_lease().as_millis().saturating_as::<u64>(),
         max_duration_ms: state.leases.get_max_lease().as_millis().saturating_as::<u64>(),
-        witnesses: view.sets.iter().take(1).flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
+        witnesses: first_sets.flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
         witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
         witness_slots: describe_slots(state, refusals),
         probation_hosts,

@@ -21,6 +21,7 @@ mod suspension;
 mod traffic;
 mod vms;
 mod witness_slots;
+mod zones;
 
 use std::sync::Arc;
 
@@ -81,6 +82,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(leases::fence_witness_set))
         .routes(routes!(witness_slots::set_witness_slots))
         .routes(routes!(witness_slots::replace_witness))
+        .routes(routes!(zones::fence_zone))
         .routes(routes!(access::get_identity))
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))

@@ -69,7 +69,7 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
         Err(error) if error.0.get_code() == "unknown-nic" => {
             let version =
                 call.read_local_state(|state| Ok(state.vms.get(&id).map_or(Revision::ZERO, |vm| vm.spec_version)))?;
-            if version == Revision::ZERO || call.wait_for(Condition::Acknowledged(version)).await?.is_some() {
+            if version == Revision::ZERO || call.wait_for(Condition::Acknowledged(version)).await? == Some(true) {
                 return Err(error);
             }
             let detail =

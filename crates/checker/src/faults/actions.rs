@@ -31,6 +31,8 @@ pub struct FaultPlan {
     /// The fault does not end until the policy changes that it delayed are acknowledged.
     pub requires_progress: bool,
     pub old_disk: Option<DiskSnapshot>,
+    /// Set if `nodes` are a whole zone with witnesses of its own.
+    pub zone: Option<String>,
     /// The migration that waits for the fault to start.
     pub reached_step: Option<ReachedStep>,
 }
@@ -56,6 +58,7 @@ impl Injector<'_> {
             Action::Duplicate | Action::PauseAndDuplicate => self.run_duplicate_agent(plan).await,
             Action::EmptyMajority | Action::OldMajority => self.lose_majority(plan).await.map(|()| Effect::Outage),
             Action::Restore | Action::RestoreShorterLease => self.restore_backup(plan).await.map(|()| Effect::Outage),
+            Action::Fence => self.fence_zone(plan).await,
         }
     }
 
@@ -82,6 +85,9 @@ impl Injector<'_> {
     }
 
     async fn partition_nodes(&self, plan: &mut FaultPlan, direction: PartitionDirection) -> Result<Effect> {
+        if plan.zone.is_some() {
+            return self.isolate_zone(plan, direction).await;
+        }
         let _partition = match &plan.peers {
             Some(peers) => self.cluster.partition_links(&plan.nodes, peers, direction)?,
             None => self.cluster.partition_nodes(&plan.nodes, direction)?,

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
+use epochwall_harness::cluster::ClusterConfig;
 
 use crate::load::MigrationStep;
 
@@ -46,6 +47,8 @@ pub enum Action {
     Restore,
     /// The same after the lease was raised above the backup's.
     RestoreShorterLease,
+    /// A zone with its own witnesses is cut off. An operator then stops those, and fences the zone.
+    Fence,
 }
 
 impl Action {
@@ -81,6 +84,9 @@ pub enum Scope {
     Rack,
     Source,
     Target,
+    /// Every node in the zone of the leader, or of a follower.
+    LeaderZone,
+    FollowerZone,
     // In these scopes a partition cuts only the links between the two parts of the name.
     LeaderToFollower,
     LeaderToRelay,
@@ -112,6 +118,10 @@ pub struct FaultKind {
 }
 
 impl Scope {
+    pub fn is_zone(self) -> bool {
+        matches!(self, Self::LeaderZone | Self::FollowerZone)
+    }
+
     pub fn has_only_hosts(self) -> bool {
         matches!(self, Self::Host | Self::Rack | Self::Source | Self::Target | Self::SourceToTarget)
     }
@@ -146,6 +156,20 @@ pub fn select_kinds(names: &[String]) -> Result<Vec<FaultKind>> {
     Ok(kinds)
 }
 
+/// Removes the kinds that need zones, or zone witnesses, from a cluster without them. Fails if the user named one.
+pub fn check_zone_support(kinds: &mut Vec<FaultKind>, config: &ClusterConfig, are_kinds_named: bool) -> Result<()> {
+    let has_zones = config.hosts.iter().all(|host| host.zone.is_some());
+    let find_missing_option = |kind: &FaultKind| match kind.action {
+        Action::Fence => (!config.options.has_zone_witnesses).then_some("--zone-witnesses"),
+        _ => (kind.scope.is_zone() && !has_zones).then_some("--zones"),
+    };
+    for kind in kinds.iter().filter(|_| are_kinds_named) {
+        find_missing_option(kind).map_or(Ok(()), |option| Err(anyhow!("the fault kind {kind} needs {option}")))?;
+    }
+    kinds.retain(|kind| find_missing_option(kind).is_none());
+    Ok(())
+}
+
 fn list_kinds() -> Vec<FaultKind> {
     use Action::*;
     use MigrationStep::*;
@@ -154,6 +178,7 @@ fn list_kinds() -> Vec<FaultKind> {
     let with_disks = &[without_disks, &[EmptyDisk, OldDisk]].concat()[..];
     let store_actions = &[with_disks, &[PowerLoss, DamagedDisk, StalledDisk, FullDisk]].concat()[..];
     let partitions = &[Partition, PartitionInbound, PartitionOutbound][..];
+    let zone_actions = &[partitions, &[Kill, Pause, PowerLoss, Fence]].concat()[..];
     let untimed = [
         (Scope::Leader, store_actions),
         (Scope::Follower, store_actions),
@@ -179,6 +204,8 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::Host, &[FullDisk, TakeOver, Duplicate, PauseAndDuplicate]),
         (Scope::Rack, without_disks),
         (Scope::Rack, &[TakeOver]),
+        (Scope::LeaderZone, zone_actions),
+        (Scope::FollowerZone, zone_actions),
     ];
     let links = [
         Scope::LeaderToFollower,

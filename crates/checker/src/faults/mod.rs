@@ -8,6 +8,7 @@ mod external;
 mod nodes;
 mod rollbacks;
 mod stall;
+mod zones;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::actions::FaultPlan;
 use self::catalog::{Action, Scope};
-pub use self::catalog::{FaultKind, select_kinds};
+pub use self::catalog::{FaultKind, check_zone_support, select_kinds};
 pub use self::clocks::FakeClocks;
 pub use self::disk::block_file_size_signal;
 pub use self::external::FaultLog;
@@ -55,7 +56,7 @@ struct Injector<'a> {
 
 #[derive(Default)]
 struct SequenceLocks {
-    /// Held during each fault, and exclusively during a fault of all nodes or a rollback of the stores.
+    /// Held during each fault, and exclusively during a fault of all nodes or of a zone, or a rollback of the stores.
     fault: RwLock<()>,
     /// Shared by the faults that wait for progress. A new fault, which could delay it again, first waits for them.
     progress: RwLock<()>,
@@ -107,7 +108,7 @@ pub async fn inject_faults(cluster: &LocalCluster, load: &Load, kinds: &[FaultKi
 impl Injector<'_> {
     async fn run_fault(&mut self, kind: FaultKind) -> Result<()> {
         let (load, manifest) = (self.load, self.cluster.get_manifest());
-        let _guards = match kind.scope == Scope::AllNodes || kind.action.rolls_stores_back() {
+        let _guards = match kind.scope == Scope::AllNodes || kind.scope.is_zone() || kind.action.rolls_stores_back() {
             true => (Some(self.locks.fault.write().await), None),
             false => (None, Some(self.locks.fault.read().await)),
         };
@@ -148,6 +149,8 @@ impl Injector<'_> {
 
         let majorities = Targets { nodes: nodes.clone(), peers: peers.clone() }.find_majorities(manifest);
         let lease_count = *FAULT_LEASE_COUNTS.choose(&mut self.random).expect("the list is not empty");
+        let zone = nodes.first().filter(|_| kind.scope.is_zone()).and_then(|id| nodes::find_witness_zone(id, manifest));
+        let zone = zone.map(str::to_owned);
         let mut plan = FaultPlan {
             name: kind.to_string(),
             action: kind.action,
@@ -156,6 +159,7 @@ impl Injector<'_> {
             majorities,
             duration: load.settings.lease.mul_f64(lease_count),
             requires_progress: lease_count >= MIN_PROGRESS_LEASE_COUNT && majorities.can_acknowledge_changes(),
+            zone,
             old_disk,
             reached_step,
         };

@@ -1,6 +1,6 @@
 //! Chooses the nodes of a fault, and tells when they have rejoined.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use epochwall_client::types::{Cluster, HostState, WitnessSetState};
@@ -16,6 +16,16 @@ use crate::load::Load;
 
 pub fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
     manifest.iter_nodes(role).map(|node| node.id.clone()).collect()
+}
+
+/// Returns the zone of the node `id`, in a cluster with zone witnesses.
+pub fn find_witness_zone<'a>(id: &Id, manifest: &'a Manifest) -> Option<&'a str> {
+    manifest.options.has_zone_witnesses.then(|| manifest.find_node(id.as_str()).ok()?.zone.as_deref())?
+}
+
+fn list_zone_nodes(member: Option<&Id>, manifest: &Manifest) -> Vec<Id> {
+    let zone = member.and_then(|id| manifest.find_node(id.as_str()).ok()).map(|node| &node.zone);
+    manifest.nodes.iter().filter(|node| Some(&node.zone) == zone).map(|node| node.id.clone()).collect()
 }
 
 #[derive(Clone)]
@@ -39,6 +49,8 @@ pub fn choose_targets(scope: Scope, manifest: &Manifest, status: &Cluster, rando
     let take = |ids: &[Id], count| ids.iter().take(count).cloned().collect::<Vec<_>>();
     let take_majority = |ids: &[Id]| take(ids, ids.len() / 2 + 1);
     let cut_links = |nodes, peers| Targets { nodes, peers: Some(peers) };
+    let mut own_witnesses = witnesses.clone();
+    own_witnesses.retain(|id| find_witness_zone(id, manifest) == find_witness_zone(host, manifest));
     let host = vec![host.clone()];
     let nodes = match scope {
         Scope::Leader => leader,
@@ -50,16 +62,18 @@ pub fn choose_targets(scope: Scope, manifest: &Manifest, status: &Cluster, rando
         Scope::StoresAndRelays => [stores, relays].concat(),
         Scope::StoresAndHost => [stores, host].concat(),
         Scope::Witness => take(&witnesses, 1),
-        Scope::WitnessMajority => take_majority(&witnesses),
+        Scope::WitnessMajority => take_majority(&own_witnesses),
         Scope::AllWitnesses => witnesses,
         Scope::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
-        Scope::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
+        Scope::StoresAndWitnessMajority => [stores, take_majority(&own_witnesses)].concat(),
         Scope::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
-        Scope::WitnessMajorityAndRack => [take_majority(&witnesses), rack].concat(),
-        Scope::WitnessMinorityAndRack => [take(&witnesses, witnesses.len() / 2), rack].concat(),
+        Scope::WitnessMajorityAndRack => [take_majority(&own_witnesses), rack].concat(),
+        Scope::WitnessMinorityAndRack => [take(&own_witnesses, own_witnesses.len() / 2), rack].concat(),
         Scope::AllNodes => [stores, relays, witnesses, hosts].concat(),
         Scope::Host | Scope::Source | Scope::Target => host,
         Scope::Rack => rack,
+        Scope::LeaderZone => list_zone_nodes(leader.first(), manifest),
+        Scope::FollowerZone => list_zone_nodes(followers.first(), manifest),
         Scope::LeaderToFollower => return cut_links(leader, take(&followers, 1)),
         Scope::LeaderToRelay => return cut_links(leader, take(&relays, 1)),
         Scope::LeaderToRelays => return cut_links(leader, relays),
@@ -90,12 +104,17 @@ pub struct Majorities {
 }
 
 impl Majorities {
-    fn find_remaining(failed_nodes: &[Id], manifest: &Manifest) -> Self {
+    /// With zone witnesses, those of `zone` count, or without one those of the zone that has the fewest left.
+    fn find_remaining(failed_nodes: &[Id], zone: Option<&str>, manifest: &Manifest) -> Self {
         let has_majority = |ids: &[Id]| 2 * ids.iter().filter(|id| !failed_nodes.contains(id)).count() > ids.len();
-        let witnesses = &list_ids(manifest, Role::Witness);
+        let mut sets = BTreeMap::<_, Vec<_>>::new();
+        for id in list_ids(manifest, Role::Witness) {
+            sets.entry(find_witness_zone(&id, manifest)).or_default().push(id);
+        }
+        sets.retain(|other, _| zone.is_none() || *other == zone);
         Self {
             has_stores: has_majority(&list_ids(manifest, Role::Store)),
-            has_witnesses: (!witnesses.is_empty()).then(|| has_majority(witnesses)),
+            has_witnesses: sets.values().map(|witnesses| has_majority(witnesses)).min(),
         }
     }
 
@@ -119,7 +138,7 @@ impl Targets {
             }
             Some(_) => Vec::new(),
         };
-        Majorities::find_remaining(&failed_nodes, manifest)
+        Majorities::find_remaining(&failed_nodes, None, manifest)
     }
 
     /// Returns the effect of a partition that was certainly in force from `from` until `until`.
@@ -127,7 +146,9 @@ impl Targets {
         let is_unreachable = |id: &Id| self.peers.as_ref().map_or(!self.nodes.contains(id), |peers| peers.contains(id));
         let servers = [Role::Store, Role::Witness].map(|role| list_ids(manifest, role)).concat();
         let unreachable_servers: Vec<_> = servers.into_iter().filter(is_unreachable).collect();
-        if !Majorities::find_remaining(&unreachable_servers, manifest).can_renew_leases() {
+        let host = manifest.iter_nodes(Role::Agent).find(|node| self.nodes.contains(&node.id));
+        let zone = host.and_then(|host| find_witness_zone(&host.id, manifest));
+        if !Majorities::find_remaining(&unreachable_servers, zone, manifest).can_renew_leases() {
             return Effect::Isolation { from, until };
         }
         let relays = list_ids(manifest, Role::Relay);

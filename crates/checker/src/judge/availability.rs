@@ -30,6 +30,7 @@ pub struct Outages {
     by_node: HashMap<Id, Vec<Outage>>,
     fleet_wide: Vec<Outage>,
     handoff_partitions: Vec<(Vec<Id>, Outage)>,
+    zone_isolations: Vec<(Vec<Id>, Outage)>,
     probations: Vec<(Id, Time, Time)>,
     lease_duration: Time,
     pub is_complete: bool,
@@ -52,6 +53,10 @@ impl Outages {
                 outages.handoff_partitions.push(([&fault.nodes[..], &fault.peers].concat(), outage));
                 continue;
             }
+            if fault.effect == Effect::ZoneIsolation {
+                outages.zone_isolations.push((fault.nodes.clone(), outage));
+                continue;
+            }
             outages.fleet_wide.extend(fault.suspends_leases.then_some(Outage { is_graceful_restart: false, ..outage }));
             for node in &fault.nodes {
                 if fault.effect != Effect::Duplicate || !outages.is_healthy(node, fault.start, fault.end) {
@@ -67,9 +72,11 @@ impl Outages {
     }
 
     pub fn can_hand_off(&self, source: &Id, target: &Id, from: Time, until: Time) -> bool {
-        !self.handoff_partitions.iter().any(|(hosts, outage)| {
-            hosts.contains(source) && hosts.contains(target) && outage.start <= until && from <= outage.end
-        })
+        let partitions =
+            self.handoff_partitions.iter().filter(|(hosts, _)| hosts.contains(source) && hosts.contains(target));
+        let isolations =
+            self.zone_isolations.iter().filter(|(hosts, _)| hosts.contains(source) != hosts.contains(target));
+        !partitions.chain(isolations).any(|(_, outage)| outage.start <= until && from <= outage.end)
     }
 
     fn is_on_probation(&self, host: &Id, time: Time) -> bool {
@@ -97,7 +104,9 @@ pub fn check_sanctions(history: &History, model: &Model, report: &mut Report) {
     }
     let aftereffect = AFTEREFFECT_LEASE_COUNT * history.settings.get_lease_duration();
     let list_faults = |from: Time, until: Time| {
-        let is_outage = |fault: &&Fault| !matches!(fault.effect, Effect::Transparent | Effect::HandoffPartition);
+        let is_outage = |fault: &&Fault| {
+            !matches!(fault.effect, Effect::Transparent | Effect::HandoffPartition | Effect::ZoneIsolation)
+        };
         let faults = history.faults.iter().filter(is_outage);
         faults.filter(move |fault| fault.start <= until && from <= fault.recovered + aftereffect)
     };

@@ -79,6 +79,8 @@ pub struct Load {
     pub rollback_count: RwLock<u32>,
     /// The VMs on the hosts among these are probed and changed more often.
     pub faulty_nodes: parking_lot::RwLock<HashSet<Id>>,
+    /// The zones that answers have named as blocking a write.
+    pub blocked_zones: Mutex<HashSet<String>>,
     /// One socket for each host, so that the backlog of a resumed host cannot displace another host's replies.
     probers: HashMap<Id, Prober>,
     /// The probers of second agents, which get a copy of their hosts' probes.
@@ -164,6 +166,7 @@ impl Load {
             steps: StepWatchers::default(),
             rollback_count: RwLock::default(),
             faulty_nodes: Default::default(),
+            blocked_zones: Mutex::default(),
             probers,
             duplicate_probers: Mutex::default(),
             agents: agents.collect(),

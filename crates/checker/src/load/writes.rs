@@ -156,6 +156,11 @@ impl Load {
             }
             Err(Some(problem)) if problem.state == Some(ChangeState::Committed) && problem.revision.is_some() => {
                 pending.is_superseded = problem.status == 409;
+                // The store answers at once, and so would each repeat.
+                if !problem.blocked_zones.is_empty() {
+                    self.blocked_zones.lock().extend(problem.blocked_zones.iter().cloned());
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
                 (problem.revision.unwrap_or_default(), problem.epoch)
             }
             // The injector approves the token of a restored store.

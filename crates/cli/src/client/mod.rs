@@ -28,6 +28,7 @@ mod traffic;
 mod vm;
 mod vm_ports;
 mod witnesses;
+mod zone;
 
 pub use hook::run_hook_process_if_requested;
 
@@ -51,6 +52,8 @@ pub enum ClientCommand {
     Vm(Group<vm::VmCommand>),
     /// List, evacuate and fence hosts
     Host(Group<host::HostCommand>),
+    /// List and fence the zones that have witnesses of their own
+    Zone(Group<zone::ZoneCommand>),
     /// Show the cluster's state, back it up and change its voters
     Cluster(Group<cluster::ClusterCommand>),
     /// Create, list and revoke API tokens
@@ -82,6 +85,7 @@ impl ClientCommand {
             Self::FleetPolicies(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Vm(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Zone(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Cluster(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Token(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Audit(Group { command, context }) => context.run(async |context| command.run(context).await),

@@ -151,6 +151,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
             let state = if relay.is_healthy { "healthy" } else { "unhealthy" };
             [relay.id.to_string(), format_count(relay.host_count), state.to_owned(), relay.address.clone()]
         }),
+        super::zone::format_zones(&cluster.zones),
         Some(format_witness_sets(cluster)),
         super::witnesses::format_witness_slots(&cluster.lease.witness_slots),
         format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], format_host),

@@ -75,7 +75,8 @@ struct CommonArgs {
     /// The rack that fails together with this node
     #[arg(long, env = "EPOCHWALL_FAILURE_DOMAIN", default_value = "default", value_parser = parse_name)]
     failure_domain: String,
-    /// A part of the network. An agent uses the relays of its own zone while any of them is healthy
+    /// A part of the network. An agent uses the relays of its own zone while any of them is healthy, and its zone's witnesses
+    /// if `store init --zone-witness` has named them
     #[arg(long, env = "EPOCHWALL_ZONE", value_parser = parse_name)]
     zone: Option<String>,
     /// Serve /metrics, /healthz and /readyz here, over plain HTTP and without a token

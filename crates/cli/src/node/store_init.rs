@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE, SlotList, SlotState};
+use epochwall_lease::{DEFAULT_LEASE, MAX_LEASE, SlotList, SlotState, WitnessSlot};
 use epochwall_policy::Id;
 use epochwall_protocol::Term;
 use epochwall_state::{State, Tables, TokenRole};
@@ -43,6 +43,10 @@ pub struct InitArgs {
     /// source, or else the witnesses that run when the first policy or VM is created]
     #[arg(long = "witness", value_name = "ID=HOST:PORT", value_parser = parse_node_address)]
     witnesses: Vec<(Id, String)>,
+    /// A witness that renews only the hosts whose --zone is ZONE. Repeat it for three or five in each zone. A zone that is cut
+    /// off then keeps forwarding, and blocks the changes that touch it. Only a restore changes this choice
+    #[arg(long = "zone-witness", value_name = "ZONE:ID=HOST:PORT", value_parser = parse_zone_witness, conflicts_with = "witnesses")]
+    zone_witnesses: Vec<WitnessSlot>,
     /// New file that receives an operator token. A restore suspends every other token [default in a restore:
     /// operator.token in the data directory]
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
@@ -143,15 +147,26 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
     Ok(())
 }
 
-/// Without `--witness`, checks the slots of the source against the new voters.
+fn parse_zone_witness(text: &str) -> Result<WitnessSlot> {
+    let parts = text.split_once(':').filter(|(zone, _)| !zone.contains('='));
+    let (zone, witness) = parts.context("expected ZONE:ID=HOST:PORT")?;
+    let (zone, (id, address)) = (zone.parse::<Id>().context("invalid zone")?, parse_node_address(witness)?);
+    Ok(WitnessSlot { id, address, zone: Some(zone.to_string()) })
+}
+
+/// Without `--witness` or `--zone-witness`, checks the slots of the source against the new voters.
 fn set_witness_slots(tables: &mut Tables, arguments: &InitArgs) -> Result<()> {
-    let witnesses = match tables.leases.get_slot_state().get_slots() {
-        _ if !arguments.witnesses.is_empty() => arguments.witnesses.clone(),
-        Some(slots) => slots.iter().map(|slot| (slot.id.clone(), slot.address.clone())).collect(),
+    let voter_ids = Vec::from_iter(arguments.voters.iter().map(|(id, _)| id.clone()));
+    let check_slots = |witnesses| SlotList::new(witnesses, &voter_ids).context("invalid --witness");
+    let check_zone_slots = |slots| SlotList::from_zone_slots(slots, &voter_ids).context("invalid --zone-witness");
+    let slots = match tables.leases.get_slot_state().get_slots() {
+        _ if !arguments.witnesses.is_empty() => check_slots(arguments.witnesses.clone()),
+        _ if !arguments.zone_witnesses.is_empty() => check_zone_slots(arguments.zone_witnesses.clone()),
+        Some(slots) if tables.leases.has_zones() => check_zone_slots(slots.to_vec()),
+        Some(slots) => check_slots(slots.iter().map(|slot| (slot.id.clone(), slot.address.clone())).collect()),
         None => return Ok(()),
     };
-    let voter_ids = Vec::from_iter(arguments.voters.iter().map(|(id, _)| id.clone()));
-    tables.leases.fix_slots(SlotList::new(witnesses, &voter_ids).context("invalid --witness")?);
+    tables.fix_witness_slots(slots?);
     Ok(())
 }
 

@@ -64,6 +64,12 @@ pub fn write_lease_metrics(tables: &Tables, writer: &mut MetricWriter) -> fmt::R
         "Sets that hosts no longer use, and fences still need",
         old_set_count as f64,
     )?;
+    let zones = tables.list_zone_backlogs().map(|(zone, _)| zone.clone());
+    writer.write_flags(
+        ("store_zone_blocks_changes", "1 for each zone that is isolated or rejoining"),
+        "zone",
+        zones,
+    )?;
     writer.write_gauge("store_probation_hosts", "Hosts on probation", leases.list_probation_hosts().count() as f64)?;
     let ids = leases.list_probation_hosts().map(|host| tables.hosts[host as usize].id.to_string());
     writer.write_flags(("store_host_on_probation", "1 for each host on probation"), "host", ids)

@@ -34,11 +34,14 @@ pub struct Change {
     /// The unreachable witnesses without which an awaited host's lease cannot be expired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocking_witnesses: Vec<Id>,
+    /// The zones with their own witnesses that were cut off, and whose hosts may forward without the change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocked_zones: Vec<String>,
 }
 
 impl Change {
     pub fn new(revision: u64, state: ChangeState) -> Self {
-        let (awaited_hosts, blocking_witnesses) = Default::default();
+        let (awaited_hosts, blocking_witnesses, blocked_zones) = Default::default();
         Self {
             revision,
             state,
@@ -47,6 +50,7 @@ impl Change {
             awaited_host_count: None,
             awaited_hosts,
             blocking_witnesses,
+            blocked_zones,
         }
     }
 }
@@ -81,6 +85,9 @@ pub struct Problem {
     /// The unreachable witnesses without which an awaited host's lease cannot be expired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocking_witnesses: Vec<Id>,
+    /// The zones with their own witnesses that were cut off, and whose hosts may forward without the change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocked_zones: Vec<String>,
     /// How long to wait before repeating a request that was refused with 429.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,

@@ -16,8 +16,8 @@ pub enum HostState {
     Silent,
     /// The host has no session, so it forwards nothing.
     Down,
-    /// The host has a session, and is known to be neither live nor silent, as just after an election or while it reaches
-    /// no relay. It may be forwarding. A request without `Epochwall-Unknown-State: true` gets `live` instead.
+    /// The host has a session, and is known to be neither live nor silent, as just after an election, while it reaches
+    /// no relay, or in an isolated zone. It may be forwarding. A request without `Epochwall-Unknown-State: true` gets `live` instead.
     Unknown,
 }
 
@@ -106,6 +106,9 @@ pub struct Cluster {
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,
     pub lease: LeaseSettings,
+    /// The zones that have witnesses of their own.
+    #[serde(default)]
+    pub zones: Vec<super::Zone>,
     #[serde(default)]
     pub certificates: super::CertificateSummary,
     pub host_count: usize,

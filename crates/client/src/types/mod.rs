@@ -15,6 +15,7 @@ mod reconciliation;
 mod traffic;
 mod vms;
 mod witness_slots;
+mod zones;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -33,6 +34,7 @@ pub use self::reconciliation::*;
 pub use self::traffic::*;
 pub use self::vms::*;
 pub use self::witness_slots::*;
+pub use self::zones::*;
 
 /// One page of a list.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -46,6 +46,10 @@ pub struct NodeOptions {
     /// Number of dedicated witnesses, which renew leases during a store outage: 0, 3 or 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub witnesses: Option<usize>,
+    /// Give each zone that many witnesses of its own, so that it keeps forwarding while it is cut off
+    #[arg(long = "zone-witnesses", conflicts_with = "has_machine_zones")]
+    #[serde(default)]
+    pub has_zone_witnesses: bool,
     /// Validity of each node certificate and of its renewals [default: 365 days]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(5..))]
     pub certificate_seconds: Option<u32>,
@@ -100,10 +104,19 @@ impl ClusterConfig {
         Self { has_proxies: true, ..self }
     }
 
+    pub(super) fn count_witnesses(&self) -> usize {
+        let set_count = if self.options.has_zone_witnesses { list_zones(&self.hosts).len() } else { 1 };
+        set_count * self.options.get_witness_count()
+    }
+
     pub(super) fn validate(&self) -> Result<()> {
         ensure!((1..=7).contains(&self.store_count), "a cluster has 1 to 7 stores, not {}", self.store_count);
         let witness_count = self.options.get_witness_count();
         ensure!([0, 3, 5].contains(&witness_count), "a cluster has 0, 3 or 5 witnesses, not {witness_count}");
+        ensure!(
+            !self.options.has_zone_witnesses || witness_count > 0 && self.hosts.iter().all(|host| host.zone.is_some()),
+            "--zone-witnesses needs witnesses, and a zone for each host"
+        );
         for host in &self.hosts {
             let is_indexed =
                 |prefix| host.id.as_str().strip_prefix(prefix).is_some_and(|rest| rest.parse::<u8>().is_ok());

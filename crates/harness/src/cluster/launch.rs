@@ -71,7 +71,7 @@ pub fn stop_cluster(directory: &Path, mode: StopMode) -> Result<usize> {
 /// Fills the absolute path `directory` with everything that a cluster on this machine needs. Starts no node.
 pub(super) fn create_cluster(binary: &Path, directory: &Path, config: &ClusterConfig) -> Result<Manifest> {
     config.validate()?;
-    let node_count = config.store_count + config.relay_count + config.options.get_witness_count() + config.hosts.len();
+    let node_count = config.store_count + config.relay_count + config.count_witnesses() + config.hosts.len();
     ensure!(node_count <= MAX_LOCAL_NODE_COUNT, "{node_count} nodes exceed one machine's {MAX_LOCAL_NODE_COUNT}");
     ensure_empty(directory)?;
     let (network, port, runtime_directory) = reserve_addresses(directory)?;
@@ -267,7 +267,11 @@ pub(super) fn create_init_command(manifest: &Manifest, binary: &Path, node: &Nod
         command.arg(format!("--voter={}={}", store.id, store.get_advertised_address(has_proxies)));
     }
     for witness in manifest.iter_nodes(Role::Witness) {
-        command.arg(format!("--witness={}={}", witness.id, witness.get_advertised_address(has_proxies)));
+        let slot = format!("{}={}", witness.id, witness.get_advertised_address(has_proxies));
+        command.arg(match witness.zone.as_ref().filter(|_| manifest.options.has_zone_witnesses) {
+            Some(zone) => format!("--zone-witness={zone}:{slot}"),
+            None => format!("--witness={slot}"),
+        });
     }
     command
 }

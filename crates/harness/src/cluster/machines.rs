@@ -73,7 +73,10 @@ pub fn plan_cluster(binary: &Path, directory: &Path, plan: &MachinePlan) -> Resu
         witness_machines
             .extend(plan.relay_machines.iter().chain(&plan.store_machines).filter(|machine| seen.insert(*machine)));
     } else {
-        config.options.witnesses = Some(witness_machines.len());
+        let (count, set_count) = (witness_machines.len(), plan.zones.filter(|_| plan.options.has_zone_witnesses));
+        let set_count = usize::from(set_count.unwrap_or(1));
+        ensure!(count % set_count == 0, "{count} witness machines cannot be divided among {set_count} zones");
+        config.options.witnesses = Some(count / set_count);
     }
     let mut next_ports = HashMap::new();
     let mut manifest = Manifest::lay_out(&config, |role, index| {

@@ -83,7 +83,7 @@ impl Manifest {
         let agents = (config.hosts.iter().enumerate())
             .map(|(index, host)| (Role::Agent, index, host.id.clone(), host.rack.clone()));
         let names = name_nodes(Role::Store, config.store_count).chain(name_nodes(Role::Relay, config.relay_count));
-        let names = names.chain(name_nodes(Role::Witness, config.options.get_witness_count()));
+        let names = names.chain(name_nodes(Role::Witness, config.count_witnesses()));
         let (mut nodes, zones) = (Vec::new(), list_zones(&config.hosts));
         for (role, index, id, failure_domain) in names.chain(agents) {
             let (machine, port) = locate_node(role, index)?;

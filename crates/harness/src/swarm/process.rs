@@ -57,6 +57,7 @@ fn plan_threads(hosts: &[Host], thread_count: usize, locate_relay: impl Fn(u32) 
 impl SwarmProcess {
     /// Starts the relays. `manifest` is that of a cluster on this machine.
     pub fn spawn(binary: &Path, manifest: &Manifest, hosts: &[Host], thread_count: Option<u16>) -> Result<Self> {
+        ensure!(!manifest.options.has_zone_witnesses, "--swarm does not support --zone-witnesses");
         let default_count = std::thread::available_parallelism()?.get() * 3 / 4;
         let thread_count = thread_count.map_or(default_count.min(hosts.len() / MIN_HOSTS_PER_THREAD), usize::from);
         // The highest addresses of the cluster's own network, which no node has.

@@ -8,6 +8,7 @@ use az::Az;
 use epochwall_protocol::{HostIndex, Revision, SessionId, Time, add_drift_margin};
 
 use super::congestion::Congestion;
+use super::set_tags::{SetTags, can_renew_in_zone};
 use super::{
     BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, RecentLeases, claim_proposal,
 };
@@ -58,6 +59,8 @@ struct UnmetFloor {
 #[derive(Clone, Debug, Default)]
 struct HostTracker {
     session: SessionId,
+    /// The zone that the session is bound to. Without one, its fence needs every set.
+    zone: Option<Arc<str>>,
     /// The highest revision that the host has reported or claimed.
     progress: Revision,
     /// The highest revision that it has reported received, and since when that is known.
@@ -134,6 +137,7 @@ impl HostTracker {
     fn evaluate_fence(&mut self, context: &mut Context, host: HostIndex) -> bool {
         let Context { table, sets, now, .. } = *context;
         let session = self.session;
+        let sets = sets.select_zone(self.zone.as_deref());
         let floor = table.get_floor(host);
         if floor <= (Floor { session, revision: self.progress }) {
             if self.unmet.take().is_some() {
@@ -198,10 +202,14 @@ impl HostTracker {
     ) -> Option<(Floor, bool)> {
         let Context { table, sets, now, .. } = *context;
         let lease = table.get_lease();
+        let sets = sets.select_zone(self.zone.as_deref());
         let silence = self.get_silence(sets, lease, now).unwrap_or_default().min(session_age);
         let bar = (Floor::from_barred_session(late.session), false);
         if silence >= silence_limit {
             return Some(bar);
+        }
+        if late.is_rejoining && !late.is_revoked {
+            return None;
         }
         // No relay admits a revoked certificate, so the state of the relays does not explain that host's lateness.
         let blame = blame.or(late.is_revoked.then_some(Blame { since: Time::ZERO, steady_since: now }))?;
@@ -220,7 +228,8 @@ impl HostTracker {
         // A leader that hears neither the host's relays nor the witnesses may be the one that is cut off.
         // So lateness counts only from when it began to hear the witnesses, until their last answers.
         let heard_at = self.find_quorum_value(sets, now, |answer| Some(answer.received_at));
-        let heard_at = if late.is_path_healthy { Some(now) } else { heard_at };
+        // A zone's witnesses that do not answer would get the floor only once the zone returns, and has the most to fetch.
+        let heard_at = if late.is_path_healthy && late.zone.is_none() { Some(now) } else { heard_at };
         let Some(heard_at) = heard_at.filter(|&time| now < time + FLOOR_DELAY.max(lease / 4)) else {
             self.cut_off_at = now;
             return None;
@@ -279,6 +288,7 @@ impl Floors {
         for late in input.late_hosts {
             let tracker = self.track_session(late.host, late.session);
             tracker.is_late = true;
+            tracker.zone.clone_from(&late.zone);
             tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
             tracker.is_floor_unreported =
                 context.table.get_floor(late.host) > Floor { session: late.session, revision: late.reported_revision };
@@ -322,6 +332,7 @@ impl Floors {
     ) {
         let is_at_risk = |late: &&LateHost| {
             late.awaited.is_some_and(|awaited| !awaited.has_received())
+                && !late.is_rejoining
                 && !context.table.is_on_probation(late.host)
                 && self.hosts.get(&late.host).is_none_or(|tracker| !tracker.is_fenced())
         };
@@ -440,25 +451,20 @@ impl Floors {
             .map(|(&host, _)| host)
     }
 
-    pub fn get_status(
-        &self,
-        table: &LeaseTable,
-        sets: &[Vec<MemberTag>],
-        host: HostIndex,
-        now: Time,
-    ) -> Option<FenceStatus> {
+    pub fn get_status(&self, table: &LeaseTable, sets: &SetTags, host: HostIndex, now: Time) -> Option<FenceStatus> {
         let tracker = self.hosts.get(&host)?;
         let has_answered = |tag: &MemberTag| {
             let is_usable = |answer: &Answer| tracker.unmet.is_none() || answer.approvals_end_at.is_some();
             tracker.answers.iter().any(|answer| answer.member == *tag && is_usable(answer))
         };
-        let blocking_witnesses = (table.list_sets().iter().zip(sets))
+        let blocking_witnesses = (table.list_sets().iter().zip(sets.iter()))
+            .filter(|(set, _)| can_renew_in_zone(table, set, tracker.zone.as_deref()))
             .filter(|(set, tags)| tags.iter().filter(|tag| has_answered(tag)).count() < set.get_majority())
             .flat_map(|(set, tags)| set.members.iter().zip(tags))
             .filter(|(_, tag)| !has_answered(tag) && !tracker.is_fenced())
             .map(|(member, _)| member.id.clone());
         Some(FenceStatus {
-            silence: tracker.get_silence(sets, table.get_lease(), now),
+            silence: tracker.get_silence(sets.select_zone(tracker.zone.as_deref()), table.get_lease(), now),
             is_barred: table.get_floor(host).bars_session(tracker.session),
             is_fenced: tracker.is_fenced(),
             blocking_witnesses: blocking_witnesses.collect(),

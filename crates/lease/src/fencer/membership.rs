@@ -27,8 +27,8 @@ struct Plan {
 pub(super) struct Membership {
     /// Since when the current dedicated set has lacked a healthy majority.
     unusable_since: Option<Time>,
-    /// The members that each kind of set is to get, and since when.
-    plans: BTreeMap<SetKind, (Vec<Member>, Time)>,
+    /// The members that the set of each kind and zone is to get, and since when.
+    plans: BTreeMap<(SetKind, Option<String>), (Vec<Member>, Time)>,
     /// Since when an installation has been waiting for the table to stand still.
     installing_since: Option<Time>,
     /// The id and time of the last proposed installation.
@@ -63,7 +63,7 @@ impl Membership {
         let is_withdrawal_due = self.is_set_unusable(table, &healthy_members, now)
             // Witnesses that only the store nodes cannot hear may be all that the hosts reach.
             && is_store_set_used();
-        let mut dedicated_plan = plan_dedicated_set(table, &slots, &healthy_members, is_withdrawal_due);
+        let mut dedicated_plan = plan_dedicated_set(table, None, &slots, &healthy_members, is_withdrawal_due);
         if let Some(plan) = dedicated_plan.as_mut().filter(|_| is_open) {
             plan.is_complete &= slots.len() == get_set_size(witness_limit);
         }
@@ -82,16 +82,23 @@ impl Membership {
             self.propose_slot_command(context, command);
         }
         let mut ready_plan = None;
-        for (kind, plan) in
-            [(SetKind::Dedicated, dedicated_plan), (SetKind::Store, plan_store_set(table, links, input.voters, now))]
+        // A zone's set is never withdrawn, because its hosts may be cut off with it.
+        let zone_plans = table.list_zones().into_iter().map(|zone| {
+            let slots = table.list_slots().select_zone(Some(zone));
+            (SetKind::Dedicated, Some(zone), plan_dedicated_set(table, Some(zone), &slots, &healthy_members, false))
+        });
+        let store_plan = plan_store_set(table, links, input.voters, now);
+        for (kind, zone, plan) in
+            zone_plans.chain([(SetKind::Dedicated, None, dedicated_plan), (SetKind::Store, None, store_plan)])
         {
-            let old_plan = self.plans.remove(&kind);
+            let key = (kind, zone.map(str::to_owned));
+            let old_plan = self.plans.remove(&key);
             let Some(Plan { members, is_complete }) = plan else { continue };
             let since = old_plan.filter(|(old_members, _)| *old_members == members).map_or(now, |(_, since)| since);
             if is_complete || now >= since + SETTLING_DELAY {
                 ready_plan = Some((kind, members.clone()));
             }
-            self.plans.insert(kind, (members, since));
+            self.plans.insert(key, (members, since));
         }
         self.installing_since = ready_plan.is_some().then(|| self.installing_since.unwrap_or(now));
         if let Some((kind, members)) = ready_plan {
@@ -140,13 +147,15 @@ impl Membership {
     fn retire_sets(&mut self, context: &mut Context, links: &WitnessLinks, input: &FencerInput) {
         let Context { table, sets, now, .. } = *context;
         self.retirements.retain(|id, _| table.list_sets().iter().any(|set| set.id == *id));
-        for (set, tags) in table.list_sets().iter().zip(sets) {
+        for (set, tags) in table.list_sets().iter().zip(sets.iter()) {
             let is_covered = is_covered_by_current_set(table, set);
             let lease = if is_covered { Duration::ZERO } else { add_drift_margin(table.get_longest_lease()) };
             let wait = match set.status {
                 SetStatus::Replaced { revision } if input.acknowledged_view_revision >= revision => lease,
+                SetStatus::Replaced { .. } if set.is_announced() && set.id > table.get_revision() => lease,
                 // The leader's verification retires it.
                 SetStatus::Stopped if set.kind == SetKind::Unlisted => continue,
+                SetStatus::Stopped if table.find_set_zone(set).is_some() => add_drift_margin(table.get_max_lease()),
                 SetStatus::Stopped => lease,
                 SetStatus::OtherHistory if has_left_other_history(table, links, set, tags) => Duration::ZERO,
                 _ => continue,
@@ -180,18 +189,19 @@ fn choose_slots(table: &LeaseTable, healthy_members: &BTreeMap<Id, Member>, witn
         SlotState::Open if size > current_size || witness_limit == 0 => {
             spread_members(healthy_members.values().collect(), size)
         }
-        _ => table.list_slots(),
+        _ => table.list_slots().select_zone(None),
     }
 }
 
 /// Returns a plan unless the current set is the right one, or no majority of `slots` runs.
 fn plan_dedicated_set(
     table: &LeaseTable,
+    zone: Option<&str>,
     slots: &SlotList,
     healthy_members: &BTreeMap<Id, Member>,
     is_withdrawal_due: bool,
 ) -> Option<Plan> {
-    let current = table.get_current_members(SetKind::Dedicated);
+    let current = table.get_current_zone_members(SetKind::Dedicated, zone);
     let find_healthy =
         |slot: &WitnessSlot| healthy_members.get(&slot.id).filter(|member| member.address == slot.address);
     let healthy_count = slots.iter().filter_map(find_healthy).count();
@@ -233,7 +243,8 @@ fn has_left_other_history(table: &LeaseTable, links: &WitnessLinks, set: &Witnes
 /// Returns whether the replaced `set` differs from the current one only in failure domains. A witness's answer to a fence
 /// covers its approvals for every set, so the fences of the current set outlast the leases of `set`.
 fn is_covered_by_current_set(table: &LeaseTable, set: &WitnessSet) -> bool {
-    let current_tags = table.get_current_members(set.kind).iter().map(Member::compute_tag);
+    let current_tags =
+        table.get_current_zone_members(set.kind, table.find_set_zone(set)).iter().map(Member::compute_tag);
     matches!(set.status, SetStatus::Replaced { .. }) && set.members.iter().map(Member::compute_tag).eq(current_tags)
 }
 

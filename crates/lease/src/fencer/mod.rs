@@ -9,6 +9,7 @@ mod membership;
 mod probation;
 mod recent_leases;
 mod round_trips;
+mod set_tags;
 mod stated_serials;
 mod witness_links;
 
@@ -19,7 +20,7 @@ use std::time::Duration;
 use az::Az;
 use congestion::Congestion;
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{Member, SetKind};
+use epochwall_protocol::messages::{Member, SetKind, SetStatus};
 use epochwall_protocol::{HistoryId, HostIndex, LinkId, Revision, SessionId, Time};
 use floors::Floors;
 pub use floors::count_mass_lateness_hosts;
@@ -37,6 +38,7 @@ use epochwall_protocol::messages::MemberTag;
 use probation::{Probation, list_overdue_hosts};
 use recent_leases::RecentLeases;
 use round_trips::RoundTrips;
+use set_tags::SetTags;
 use stated_serials::StatedSerials;
 pub use witness_links::WitnessHealth;
 use witness_links::WitnessLinks;
@@ -71,6 +73,10 @@ pub struct LateHost {
     pub is_path_healthy: bool,
     /// The certificate that the host last stated or reported is revoked, and no working route shows that it has another.
     pub is_revoked: bool,
+    /// The zone that the session is bound to.
+    pub zone: Option<Arc<str>>,
+    /// That zone has been isolated, and its hosts are making progress with what they have missed.
+    pub is_rejoining: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -146,7 +152,7 @@ pub struct FenceStatus {
 struct Context<'a> {
     table: &'a LeaseTable,
     /// The tags of the members of each of the table's sets.
-    sets: &'a [Vec<MemberTag>],
+    sets: &'a SetTags,
     actions: &'a mut VecDeque<FencerAction>,
     now: Time,
 }
@@ -185,7 +191,7 @@ pub struct Fencer {
     approval_ages: ApprovalAges,
     age_query_at: Time,
     /// The history and revision of the table's settings, and the tags of the processes that answer for each set's members.
-    sets: (Option<(HistoryId, Revision)>, Vec<Vec<MemberTag>>),
+    sets: (Option<(HistoryId, Revision)>, SetTags),
     actions: VecDeque<FencerAction>,
 }
 
@@ -362,10 +368,10 @@ impl Fencer {
     }
 
     /// Returns when the oldest current report of approval ages arrived, or `None` while some set has a majority without
-    /// one. That majority may be renewing a host whatever [`Self::get_silence`] says.
-    pub fn get_complete_ages_time(&self, now: Time) -> Option<Time> {
+    /// one. That majority may be renewing a host whatever [`Self::get_silence`] says. With `zone`, other zones do not count.
+    pub fn get_complete_ages_time(&self, zone: Option<&str>, now: Time) -> Option<Time> {
         let mut times = Vec::new();
-        for tags in &self.sets.1 {
+        for tags in self.sets.1.select_zone(zone) {
             let reports = tags.iter().filter_map(|tag| self.approval_ages.get(tag));
             let earlier_count = times.len();
             times.extend(reports.map(|(received_at, _)| *received_at).filter(|&time| now < time + AGE_LIFETIME));
@@ -376,9 +382,16 @@ impl Fencer {
         times.into_iter().min()
     }
 
+    /// Returns whether a majority is healthy in each set of `zone`, apart from those that are attested to be stopped.
+    pub fn has_zone_witnesses(&self, table: &LeaseTable, zone: &str, now: Time) -> bool {
+        let healthy_members = self.links.list_healthy_members(table, SetKind::Dedicated, now);
+        let mut sets = table.list_zone_sets(zone).filter(|set| set.status != SetStatus::Stopped);
+        sets.all(|set| set.list_missing_members(|member| healthy_members.contains_key(&member.id)).is_empty())
+    }
+
     /// Returns `None` unless the host is late or fenced.
     pub fn get_host_status(&self, table: &LeaseTable, host: HostIndex, now: Time) -> Option<FenceStatus> {
-        self.floors.get_status(table, &compute_tags(table), host, now)
+        self.floors.get_status(table, &SetTags::new(table), host, now)
     }
 
     /// Returns the members of every set, and the other witnesses that have a link.
@@ -399,7 +412,7 @@ impl Fencer {
     fn update_tags(&mut self, table: &LeaseTable) {
         let revision = Some((table.get_history(), table.get_settings_revision()));
         if self.sets.0 != revision {
-            self.sets = (revision, compute_tags(table));
+            self.sets = (revision, SetTags::new(table));
         }
     }
 }
@@ -411,11 +424,6 @@ fn count_store_set_users(tags: &[Vec<MemberTag>], table: &LeaseTable, approval_a
     let is_recent = |(_, age): &(usize, &u32)| age.checked_sub(1).is_some_and(|age| AGE_UNIT * age < table.get_lease());
     let hosts = reports.flat_map(|(_, ages)| ages.iter().enumerate().filter(is_recent)).map(|(host, _)| host);
     hosts.collect::<BTreeSet<_>>().len()
-}
-
-fn compute_tags(table: &LeaseTable) -> Vec<Vec<MemberTag>> {
-    let compute_tag = |member| table.resolve_member(member).compute_tag();
-    table.list_sets().iter().map(|set| set.members.iter().map(compute_tag).collect()).collect()
 }
 
 /// Returns whether a proposal is due, and if so records it.

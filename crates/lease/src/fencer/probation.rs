@@ -33,7 +33,7 @@ pub(super) fn list_overdue_hosts<'a>(
     input.late_hosts.iter().filter(|late| !context.table.is_on_probation(late.host)).filter_map(|late| {
         // A host that has received the change is building a tenant's rules, which is not its fault.
         let start = late.awaited.filter(|awaited| !awaited.has_received())?.since;
-        (context.now >= start + MIN_COUNTED_DELAY).then_some((late, start))
+        (context.now >= start + MIN_COUNTED_DELAY && !late.is_rejoining).then_some((late, start))
     })
 }
 

@@ -1,11 +1,13 @@
 //! The table's part in the [witness slots](crate::slots).
 
-use std::sync::LazyLock;
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, Era};
 use epochwall_protocol::messages::{Member, SetKind, SetStatus, WitnessSet};
 use epochwall_protocol::{Revision, compute_digest};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{LeaseTable, Registration};
@@ -40,6 +42,7 @@ impl LeaseTable {
     pub fn check_slot_command(&self, command: &SlotCommand) -> Result<(), SlotCommandError> {
         let lineage = &self.settings.lineage;
         match command {
+            SlotCommand::Change(_) if self.has_zones() => Err(SlotCommandError::FixedZones),
             SlotCommand::Change(_) if lineage.continuity != Continuity::Verified => {
                 Err(SlotCommandError::UnverifiedHistory)
             }
@@ -106,6 +109,8 @@ impl LeaseTable {
 
     /// Call this only before the history's first entry.
     pub fn fix_slots(&mut self, slots: SlotList) {
+        let zones = OrdMap::from_iter(slots.iter().filter_map(|slot| Some((slot.id.clone(), slot.zone.clone()?))));
+        *Arc::make_mut(&mut self.settings).witness_zones = Some(zones).filter(|zones| !zones.is_empty());
         self.slots.get_or_insert_default().state = SlotState::Fixed(slots);
     }
 
@@ -118,12 +123,15 @@ impl LeaseTable {
             self.edit_settings(revision).registrations.remove(&id);
             self.slots.get_or_insert_default().remove_occupant(&id);
         }
-        let is_fenced_with_slots = |set: &WitnessSet| can_renew(set) && self.has_slot_members(set, slots);
         let vacant_ids = slots.iter().map(|slot| slot.id.clone());
         let vacant_ids = vacant_ids.filter(|id| !self.settings.registrations.contains_key(id)).collect();
-        if !slots.is_empty() && !self.settings.sets.iter().any(is_fenced_with_slots) {
-            let members = slots.iter().map(WitnessSlot::create_member).collect();
-            self.announce_set(revision, members);
+        // Lost entries may have opened sessions in any zone.
+        for zone in BTreeSet::from_iter(slots.iter().map(|slot| slot.zone.as_deref())) {
+            let slots = &slots.select_zone(zone);
+            let is_fenced_with_slots = |set: &WitnessSet| can_renew(set) && self.has_slot_members(set, slots);
+            if !self.settings.sets.iter().any(is_fenced_with_slots) {
+                self.announce_set(revision, slots.iter().map(WitnessSlot::create_member).collect());
+            }
         }
         self.slots.get_or_insert_default().uncertain_ids = vacant_ids;
     }
@@ -157,9 +165,9 @@ impl LeaseTable {
         SlotList::from_witnesses(members.map(|member| (member.id, member.address)))
     }
 
+    /// Disregards the sets of zones.
     pub fn get_current_members(&self, kind: SetKind) -> &[Member] {
-        let set = self.list_sets().iter().find(|set| set.kind == kind && set.status == SetStatus::Current);
-        set.map_or(&[], |set| &set.members)
+        self.get_current_zone_members(kind, None)
     }
 
     /// Returns `member` with the address of the process that answers fences for it.
@@ -207,6 +215,7 @@ impl LeaseTable {
     }
 
     fn has_slot_members(&self, set: &WitnessSet, slots: &SlotList) -> bool {
+        let slots = slots.select_zone(self.find_set_zone(set));
         slots.matches_members(&Vec::from_iter(set.members.iter().map(|member| self.resolve_member(member))))
     }
 

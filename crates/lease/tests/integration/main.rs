@@ -5,3 +5,4 @@ mod scenarios;
 mod slots;
 mod units;
 mod world;
+mod zones;

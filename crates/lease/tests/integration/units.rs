@@ -209,7 +209,8 @@ fn the_table_and_the_renewer_survive_serialization_and_print_no_key() {
         epochwall_encoding::decode::<LeaseTable>(&epochwall_encoding::encode(&fixture.table)).unwrap(),
         fixture.table
     );
-    let mut renewer: Renewer = postcard::from_bytes(&postcard::to_stdvec(&fixture.create_renewer()).unwrap()).unwrap();
+    let mut renewer: Renewer =
+        epochwall_encoding::decode(&epochwall_encoding::encode(&fixture.create_renewer())).unwrap();
     assert_eq!(fixture.renew_lease(&mut renewer, 0, LEASE), Some(RenewerAction::ExtendLease(LEASE + LEASE / 10)));
     assert!(!format!("{:?}", fixture.table).contains("1, 1, 1, 1"));
 }

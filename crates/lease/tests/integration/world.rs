@@ -457,6 +457,8 @@ impl World {
                 needs_expiry: host.needs_expiry,
                 is_path_healthy: host.is_path_healthy,
                 is_revoked: false,
+                zone: None,
+                is_rejoining: false,
             })
         };
         (0..).zip(&self.hosts).filter_map(describe_host).collect()

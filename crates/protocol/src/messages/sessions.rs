@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_encoding::{Extension, tags};
+use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::feature_level::AgentLevel;
@@ -59,6 +60,16 @@ pub struct SessionTerms {
     pub session: SessionId,
     /// Paces the first requests. Each approval states its own lease.
     pub lease: Duration,
+    pub key: Secret,
+    /// Set in a cluster with zone witnesses. `key` is then valid only at the store nodes.
+    pub zone: Extension<Box<ZoneTerms>, { tags::ZONE_TERMS }>,
+}
+
+/// Binds a session to the witnesses of one zone. No fence of the session covers those of another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneTerms {
+    pub witnesses: Vec<Id>,
+    /// Valid only at `witnesses`.
     pub key: Secret,
 }
 

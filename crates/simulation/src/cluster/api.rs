@@ -8,7 +8,7 @@ use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::SetStatus;
 use epochwall_protocol::{Revision, Term};
 use epochwall_state::command::{Command, Idempotency, Outcome, Refusal, Request};
-use epochwall_state::{ItemResults, PlacementOutcome};
+use epochwall_state::{ItemResults, PlacementOutcome, ZoneCommand};
 use epochwall_store_core::leader::{ChangeStatus, Condition, WatchId};
 
 use super::staging::StagedWrites;
@@ -23,6 +23,8 @@ struct Watch {
     condition: Condition,
     /// The terms whose leader has been asked.
     terms: Vec<Term>,
+    /// A leader has answered that an isolated zone blocks the change. The caller asks again once none does.
+    is_blocked: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,7 +49,7 @@ impl Api {
 
     pub fn add_watch(&mut self, revision: Revision, condition: Condition) {
         self.next_watch += 1;
-        self.watches.insert(self.next_watch, Watch { revision, condition, terms: Vec::new() });
+        self.watches.insert(self.next_watch, Watch { revision, condition, terms: Vec::new(), is_blocked: false });
     }
 
     /// Ends the calls that wait for entries which the log no longer has.
@@ -85,6 +87,11 @@ impl Cluster {
         self.api.watches.values().all(|watch| watch.condition != *condition)
     }
 
+    /// Returns whether a caller has been told that an isolated zone blocks the change at `revision`, and still waits for it.
+    pub fn is_reported_blocked(&self, revision: Revision) -> bool {
+        self.api.watches.values().any(|watch| watch.condition == Condition::Acknowledged(revision) && watch.is_blocked)
+    }
+
     /// Returns what the current leader tells a caller whose change is not yet acknowledged.
     pub fn get_change_status(&self, revision: Revision) -> Option<ChangeStatus> {
         let node = self.get_leader()?;
@@ -110,6 +117,9 @@ impl Cluster {
         let sets = state.leases.list_sets();
         if !state.unacknowledged.is_empty() || sets.iter().any(|set| set.status != SetStatus::Current) {
             return Err(format!("the log still holds {:?} and {sets:?}", state.unacknowledged));
+        }
+        if let Some(backlog) = state.list_zone_backlogs().next() {
+            return Err(format!("the log still holds {backlog:?}"));
         }
         self.oracle.check_convergence(self.now)
     }
@@ -226,6 +236,9 @@ impl Cluster {
                 vec![Condition::Prepared(outcome.revision)]
             }
             (Command::RecordPlacements(outcomes), _) => return self.check_placement_outcomes(&outcomes),
+            (Command::Zone { command: ZoneCommand::Isolate, .. }, _) => return self.count("zone isolations"),
+            (Command::Zone { command: ZoneCommand::Rejoin, .. }, _) => return self.count("zone rejoins"),
+            (Command::Zone { command: ZoneCommand::Fence { .. }, .. }, _) => return self.count("zone fences"),
             (Command::ExpireSessions { .. }, _) => return self.count("expiries"),
             (Command::OpenSession { .. }, _) => return self.count("sessions"),
             (Command::StopHistory { .. }, _) => return self.count("stopped histories"),
@@ -262,6 +275,10 @@ impl Cluster {
         let machine = self.stores[node].machine.as_mut();
         let Some((leader, replica)) = machine.and_then(|machine| machine.get_leader_mut()) else { return };
         for (&id, watch) in &mut self.api.watches {
+            watch.is_blocked &= matches!(watch.condition, Condition::Acknowledged(it) if replica.is_blocked(it));
+            if watch.is_blocked {
+                continue;
+            }
             if watch.revision <= replica.state.revision && !watch.terms.contains(&leader.get_term()) {
                 watch.terms.push(leader.get_term());
                 leader.watch(&replica.state, id, watch.condition.clone());
@@ -280,6 +297,10 @@ impl Cluster {
             (Condition::Acknowledged(_), true) => {
                 self.count("acknowledgements");
                 self.oracle.record_acknowledgement(revision, self.now);
+            }
+            (condition @ Condition::Acknowledged(_), false) if self.config.has_zone_witnesses => {
+                self.count("blocked changes");
+                self.api.watches.insert(id, Watch { revision, condition, terms: Vec::new(), is_blocked: true });
             }
             (Condition::Acknowledged(_), false) => {
                 self.oracle.record_result(Err(format!("liveness: the acknowledgement of {revision} failed")));

@@ -19,7 +19,12 @@ pub struct Config {
     pub fencer: FencerConfig,
     /// Of each leader. A power of two.
     pub shard_count: usize,
+    /// Two zones, which the nodes take in turn whatever their role.
     pub has_zones: bool,
+    /// If not 0, the nodes of each role take this many zones in turn instead.
+    pub zone_count: usize,
+    /// Every dedicated witness has a slot of its zone. This needs three for each zone.
+    pub has_zone_witnesses: bool,
     /// The initial one. Only a submitted `RaiseFeatureLevel` raises it.
     pub feature_level: FeatureLevel,
     /// The initial lease.
@@ -63,6 +68,8 @@ impl Default for Config {
             fencer: FencerConfig::default(),
             shard_count: 2,
             has_zones: false,
+            zone_count: 0,
+            has_zone_witnesses: false,
             feature_level: FEATURE_LEVEL,
             lease: Duration::from_secs(5),
             max_lease: Duration::from_secs(5),

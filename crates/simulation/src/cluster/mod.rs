@@ -17,6 +17,7 @@ mod store_links;
 mod stores;
 mod witness_slots;
 mod witnesses;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -125,7 +126,9 @@ impl Cluster {
         // The first entry then has revision 1 at every level. Session ids seed the hosts' renewal times.
         tables.lineage.record_last_term(Term(1));
         tables.leases.set_max_lease(config.max_lease.max(config.lease));
-        if config.has_initial_slots {
+        if config.has_zone_witnesses {
+            tables.fix_witness_slots(zones::create_zone_slots(&config));
+        } else if config.has_initial_slots {
             let count =
                 [5, 3, 0].into_iter().find(|&count| count <= config.witness_count.min(config.fencer.witness_limit));
             let witnesses = nodes[config.store_count + config.relay_count..].iter().take(count.unwrap_or(0));
@@ -248,6 +251,7 @@ impl Cluster {
 
     fn get_location(&self, node: NodeId) -> Location {
         let zone = self.config.has_zones.then(|| format!("zone-{}", node % 2));
+        let zone = self.find_zone(node).map(zones::format_zone).or(zone);
         Location { address: self.nodes[node].name.to_string(), failure_domain: format!("rack-{}", node % 5), zone }
     }
 

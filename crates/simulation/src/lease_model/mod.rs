@@ -98,6 +98,7 @@ impl LeaseModel {
         (request.claim >= log.get_floor(table) || !self.has_rule(WitnessChecksFloor))
             && (table >= set_id || !self.has_rule(WitnessNeedsTableOfSet))
             && (!is_stopped || !self.has_rule(WitnessRefusesStoppedSet))
+            && (self.bounds.other_zone_set != Some(set) || !self.has_rule(WitnessNeedsKeyOfItsZone))
     }
 
     fn is_fence_complete(&self, state: &LeaseState) -> bool {
@@ -105,6 +106,7 @@ impl LeaseModel {
         let confirmations =
             (0..).zip(answer_ticks).fold(0, |all, (index, ticks)| all | u8::from(ticks == Some(0)) << index);
         let mut sets = self.get_view(&state.log, applied);
+        sets &= !self.bounds.other_zone_set.map_or(0, |set| 1 << set);
         if !self.has_rule(FenceCoversEveryCurrentSet) {
             sets &= sets.wrapping_neg();
         }

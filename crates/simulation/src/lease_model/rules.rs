@@ -14,6 +14,7 @@ pub enum LeaseRule {
     WitnessNeedsCommittedIncarnation,
     WitnessNeedsTableOfSet,
     WitnessRefusesStoppedSet,
+    WitnessNeedsKeyOfItsZone,
     WitnessIgnoresOlderTable,
     WitnessWaitsAfterStart,
     WitnessAssumesLongestLease,
@@ -53,6 +54,8 @@ pub struct Bounds {
     pub has_attestation: bool,
     /// Whether each witness can shorten any approval by itself.
     pub has_provisional_leases: bool,
+    /// The index of an initial set that belongs to another zone than the session. It is in the view, and no fence covers it.
+    pub other_zone_set: Option<u8>,
 }
 
 impl Bounds {
@@ -64,10 +67,11 @@ impl Bounds {
         witness_restart_count: 0,
         has_attestation: false,
         has_provisional_leases: false,
+        other_zone_set: None,
     };
 
     /// Small enough for `cargo test`, and sufficient for a counterexample to every removed rule.
-    pub const QUICK: [Self; 9] = [
+    pub const QUICK: [Self; 10] = [
         Self { has_provisional_leases: true, floor_count: 2, ..Self::BASE },
         Self { lease_change_count: 1, witness_restart_count: 1, ..Self::BASE },
         Self { floor_count: 2, ..Self::BASE },
@@ -77,6 +81,7 @@ impl Bounds {
         Self { has_attestation: true, lease_change_count: 1, ..Self::BASE },
         Self { initial_sets: &[0b111], ..Self::BASE },
         Self { initial_sets: &[0b111], lease_change_count: 1, ..Self::BASE },
+        Self { initial_sets: &[0b001, 0b010, 0b100], other_zone_set: Some(2), ..Self::BASE },
     ];
 
     pub const FULL: [Self; 8] = [

@@ -57,12 +57,16 @@ const RAISED_LEASE: Duration = Duration::from_secs(10);
 /// More than the entries that are usually lost, so that only their term shows the loss.
 const UNCOMMITTED_TAIL_LENGTH: usize = 200;
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
-const QUIET_PERIOD: Duration = Duration::from_secs(7);
+pub(super) const QUIET_PERIOD: Duration = Duration::from_secs(7);
 /// The time that it leaves for a leadership transfer to complete.
 const TRANSFER_PERIOD: Duration = Duration::from_millis(100);
 
 impl Run {
     pub(super) fn inject_fault(&mut self) -> Result<(), String> {
+        if self.cluster.config.zone_count > 0 && self.cluster.random.random_bool(0.3) {
+            self.inject_zone_fault();
+            return Ok(());
+        }
         let kind = self.fault_weights.choose_weighted(&mut self.cluster.random, |(_, weight)| *weight);
         match (self.profile, kind) {
             (Profile::Unrestricted, Ok(&(kind, _))) => return self.inject_unrestricted_fault(kind),
@@ -266,7 +270,7 @@ impl Run {
     }
 
     /// Returns the time of the repair.
-    fn inject_for_random_duration(&mut self, faults: Vec<Fault>) -> Duration {
+    pub(super) fn inject_for_random_duration(&mut self, faults: Vec<Fault>) -> Duration {
         let lease = self.cluster.config.lease;
         let limits = [Duration::from_millis(20), lease / 2, lease * 2, lease * 4, Duration::from_secs(20)];
         let limit = choose(&mut self.cluster.random, &limits);

@@ -3,6 +3,7 @@
 mod dependencies;
 mod faults;
 mod operations;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,6 +86,19 @@ struct Run {
 
 /// Fails with the first violation of a promise, or if the cluster does not recover.
 pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
+    run_with_layout(seed, is_traced, |config, _| config)
+}
+
+/// Like [`run_seed`], in a cluster whose zones also fail as a whole. Most have witnesses of their own.
+pub fn run_zone_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
+    run_with_layout(seed, is_traced, zones::add_zones)
+}
+
+fn run_with_layout(
+    seed: u64,
+    is_traced: bool,
+    edit_layout: fn(Config, &mut SmallRng) -> Config,
+) -> Result<Summary, String> {
     let mut random = SmallRng::seed_from_u64(!seed);
     let profile = if random.random_bool(0.2) { Profile::Tolerable } else { Profile::Unrestricted };
     let is_dense = seed % DENSE_SEED_PERIOD == DENSE_SEED_PERIOD - 1;
@@ -92,6 +106,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
     if is_dense {
         config = generate_dense_config(&mut random, config);
     }
+    let config = edit_layout(config, &mut random);
     if is_traced {
         println!("{profile:?} {config:?}");
     }

@@ -40,3 +40,5 @@ mod takeovers;
 mod tentative_floors;
 mod term_strides;
 mod undecided_migrations;
+mod zone_model;
+mod zones;

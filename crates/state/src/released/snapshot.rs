@@ -105,7 +105,7 @@ struct Session {
 
 impl From<Session> for crate::Session {
     fn from(Session { id, nonce, .. }: Session) -> Self {
-        Self { id, nonce }
+        Self { id, nonce, zone: Default::default() }
     }
 }
 
@@ -122,6 +122,7 @@ impl From<Change> for crate::Change {
             holders: holders.into_iter().collect(),
             host_prerequisites: Default::default(),
             first_revision: Default::default(),
+            is_cumulative: Default::default(),
             prerequisites,
             detachments: detached_policies.into_iter().map(crate::Detachment::Policy).collect(),
         }

@@ -21,6 +21,8 @@ pub struct ChangeStatus {
     pub awaited_host_count: usize,
     /// The first of them.
     pub awaited_hosts: Vec<AwaitedHost>,
+    /// The zones that may lack the change. No count includes their hosts.
+    pub blocked_zones: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,6 +35,7 @@ pub struct AwaitedHost {
 /// What to ask the shards about one change.
 #[derive(Debug)]
 pub struct StatusQuery {
+    revision: Revision,
     generation: Generation,
     shard_count: ShardCount,
     holder_count: usize,
@@ -59,6 +62,7 @@ impl Leader {
     pub fn begin_status_query(&self, state: &State, revision: Revision) -> Option<StatusQuery> {
         let change_revision = state.get_change_revision(revision);
         (!self.is_acknowledged(state, revision)).then(|| StatusQuery {
+            revision,
             generation: self.shards.generation,
             shard_count: self.shards.count,
             holder_count: self.find_pending_change(change_revision).map_or(0, |change| change.holders.len()),
@@ -78,6 +82,7 @@ impl Leader {
             holder_count: query.holder_count.max(query.hosts.len()),
             awaited_host_count: query.hosts.len(),
             awaited_hosts: query.hosts.iter().take(DESCRIBED_HOST_LIMIT).map(describe_host).collect(),
+            blocked_zones: state.list_blocking_zones(query.revision).map(|(zone, _)| zone.clone()).collect(),
         })
     }
 }

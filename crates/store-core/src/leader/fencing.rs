@@ -16,6 +16,7 @@ use super::acknowledgements::Acknowledgements;
 use super::probes::Probes;
 use super::reports::Reports;
 use super::routes::Routes;
+use super::zones::Zones;
 use crate::shard::messages::HostProgress;
 
 /// A request for a session counts until this many of its repeats are missing.
@@ -34,6 +35,7 @@ pub(super) struct Progress<'a> {
 #[derive(Clone, Debug)]
 pub(super) struct Fencing {
     pub fencer: Fencer,
+    pub zones: Zones,
     /// No host counts as late. The witnesses are still managed.
     pub is_paused: bool,
     /// Every voter has stored the log through this revision.
@@ -52,6 +54,7 @@ impl Fencing {
     pub fn new(config: FencerConfig, now: Time) -> Self {
         Self {
             fencer: Fencer::new(config, now),
+            zones: Zones::default(),
             is_paused: false,
             stored_revision: Revision::ZERO,
             open_requests: BTreeMap::new(),
@@ -84,10 +87,12 @@ impl Fencing {
         self.update_revoked_digests(state, now);
         let late_hosts: Vec<_> = (progress.probes.list_hosts())
             .filter(|_| !self.is_paused)
-            .filter_map(|probed| self.describe_host(state, progress, probed))
+            .filter(|probed| state.find_isolated_zone(probed.host).is_none())
+            .filter_map(|probed| self.describe_host(state, progress, probed, now))
             .collect();
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
             SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
+            SetStatus::Replaced { revision } if state.is_blocked(revision) && !set.is_announced() => Some(revision - 1),
             _ => None,
         });
         let input = FencerInput {
@@ -165,7 +170,7 @@ impl Fencing {
     }
 
     /// Returns `None` if nothing waits on the host.
-    fn describe_host(&self, state: &State, progress: &Progress, probed: &HostProgress) -> Option<LateHost> {
+    fn describe_host(&self, state: &State, progress: &Progress, probed: &HostProgress, now: Time) -> Option<LateHost> {
         let &HostProgress { host, received, awaited: changes, .. } = probed;
         let session = state.get_session_id(host).filter(|&session| session == probed.session)?;
         let revocation = self.revocations.get(&host).copied();
@@ -182,6 +187,7 @@ impl Fencing {
         let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;
         let is_path_healthy = awaited.is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since));
         let has_working_route = is_path_healthy && progress.routes.list_routes(host).next().is_some();
+        let zone = state.get_host(host).get_session_zone();
         (awaited.is_some() || needs_expiry).then(|| LateHost {
             host,
             session,
@@ -191,6 +197,8 @@ impl Fencing {
             is_revoked: !has_working_route && self.is_host_revoked(state, host, session),
             awaited,
             needs_expiry,
+            zone: zone.cloned(),
+            is_rejoining: zone.is_some_and(|zone| self.zones.is_rejoining(state, zone, now)),
         })
     }
 }

@@ -134,8 +134,8 @@ impl Leader {
 
     fn propose_session(&mut self, state: &State, id: Id, request: SessionRequest, now: Time) {
         if self.can_open_sessions(state) && self.open_timers.claim_proposal(request.nonce, now) {
-            match state.check_agent_level(&id, *request.feature_level) {
-                Ok(()) => self.propose(Command::OpenSession { host: id, request }),
+            match state.check_agent_level(&id, *request.feature_level).and(state.choose_session_zone(&id, &request)) {
+                Ok(_) => self.propose(Command::OpenSession { host: id, request }),
                 Err(refusal) => self.actions.push_back(StoreAction::LogRefusedSession(refusal)),
             }
         }

@@ -61,18 +61,22 @@ impl Leader {
     /// Returns whether this leader is so new that even a host that died long ago is unknown.
     pub fn awaits_first_ages(&self, now: Time) -> bool {
         now < self.observations.started_at + FIRST_AGES_TIMEOUT
-            && self.fencing.fencer.get_complete_ages_time(now).is_none()
+            && self.fencing.fencer.get_complete_ages_time(None, now).is_none()
     }
 
     pub fn get_liveness(&self, state: &State, host: HostIndex, now: Time) -> Liveness {
         if state.get_session_id(host).is_none() {
             return Liveness::Down;
         }
-        let fencer = &self.fencing.fencer;
+        // Its own witnesses may be renewing it.
+        if state.find_isolated_zone(host).is_some() {
+            return Liveness::Unknown;
+        }
+        let (fencer, zone) = (&self.fencing.fencer, state.get_host(host).get_session_zone().map(AsRef::as_ref));
         let lease = fencer.get_silence_limit(&state.leases, now);
         let silence = fencer.get_silence(host, now);
         if silence.is_none_or(|silence| silence >= lease) {
-            let Some(reported_at) = fencer.get_complete_ages_time(now) else {
+            let Some(reported_at) = fencer.get_complete_ages_time(zone, now) else {
                 return if self.is_unresponsive(state, host, now) { Liveness::Silent } else { Liveness::Unknown };
             };
             // An approval may be that of an earlier session. Without any, only this leader's own wait is evidence.

@@ -26,6 +26,7 @@ mod status;
 mod unlisted_sets;
 mod verification;
 mod watches;
+mod zones;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -191,6 +192,7 @@ impl Leader {
         let is_met = match &condition {
             Condition::Acknowledged(revision) if *revision > state.revision => false,
             Condition::Acknowledged(revision) if self.is_acknowledged(state, *revision) => true,
+            Condition::Acknowledged(revision) if self.awaits_only_isolated_zones(state, *revision) => false,
             Condition::Prepared(revision) if !self.preparations.contains_key(revision) => true,
             _ => return self.watches.add_watch(state, &self.reports, watch, condition),
         };
@@ -214,6 +216,7 @@ impl Leader {
     pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
         revision <= state.revision
             && !self.acknowledgements.is_pending(state.get_change_revision(revision))
+            && !state.is_blocked(revision)
             && self.get_suspension().is_none()
     }
 
@@ -297,6 +300,7 @@ impl Leader {
             } else {
                 self.evaluate_relays(replica, relays, now);
                 self.plan_handover(relays, reach, now);
+                self.check_zones(&replica.state, now);
             }
             self.verify_history(&replica.state, now);
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
@@ -376,6 +380,7 @@ impl Leader {
         if let Some(change) = &changed.change {
             self.track_change(state, state.revision, change, now);
         }
+        self.follow_zones(state, changed);
         self.placements.watch_write(state, &self.reports, state.revision);
         for (host, vm) in &changed.vms {
             self.watches.check_vm(state, &self.reports, vm);

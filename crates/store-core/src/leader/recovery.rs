@@ -66,7 +66,8 @@ impl Recoveries {
             });
             // A target that has not renewed for a lease forwards nothing, so its report is not waited for.
             let silence = fencer.get_silence(migration.target, now);
-            let is_silent = fencer.get_complete_ages_time(now).is_some_and(|reported_at| match silence {
+            let zone = state.get_host(migration.target).get_session_zone().map(AsRef::as_ref);
+            let is_silent = fencer.get_complete_ages_time(zone, now).is_some_and(|reported_at| match silence {
                 Some(silence) => silence >= state.leases.get_longest_lease(),
                 // Witnesses that have restarted know of no renewal at all.
                 None => reported_at >= recovery.deadline,

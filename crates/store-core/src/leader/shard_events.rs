@@ -70,6 +70,8 @@ impl Leader {
                         let timing = if completed == revision { timing } else { Default::default() };
                         let trace = last_hop.map(|last_hop| ChangeTrace { duration, last_hop, timing });
                         self.watches.resolve_revision(completed, trace);
+                    } else if self.awaits_only_isolated_zones(replica, completed) {
+                        self.watches.fail_revision(completed);
                     }
                 }
             }

@@ -15,7 +15,8 @@ pub type WatchId = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
-    /// Every holder of the change has applied it or is fenced. Fails for a revision that is not yet applied.
+    /// Every holder of the change has applied it or is fenced. Fails for a revision that is not yet applied, and for
+    /// one that awaits only an isolated zone.
     Acknowledged(Revision),
     /// Every host that is not silent has indexed the bodies of the preparation at this revision.
     Prepared(Revision),
@@ -110,6 +111,11 @@ impl Watches {
     pub fn resolve_revision(&mut self, revision: Revision, trace: Option<ChangeTrace>) {
         let watches = self.by_revision.remove(&revision).into_iter().flatten();
         self.resolutions.extend(watches.map(|watch| (watch, Resolution { is_met: true, trace })));
+    }
+
+    pub fn fail_revision(&mut self, revision: Revision) {
+        let watches = self.by_revision.remove(&revision).into_iter().flatten();
+        self.resolutions.extend(watches.map(|watch| (watch, false.into())));
     }
 
     pub fn check_host(&mut self, state: &State, reports: &Reports, host: HostIndex) {

@@ -276,9 +276,7 @@ mod tests {
         let hosts = vec![(Some(SessionId(1)), Revision(2)); host_count];
         let (revision, entries) = (Revision(2), Default::default());
         let mut shard = ActiveShard::new(ShardStart { generation: 1, partition, revision, host_count, hosts, entries });
-        let (prerequisites, detachments, host_prerequisites, first_revision) = Default::default();
-        let holders = partition.list_hosts(host_count).collect();
-        let change = Change { holders, prerequisites, detachments, host_prerequisites, first_revision };
+        let change = Change { holders: partition.list_hosts(host_count).collect(), ..Change::default() };
         shard.handle_command(ShardCommand::Track(revision, Arc::new(change)), Time::ZERO);
         // These hosts are building their indexes.
         (0..100).for_each(|host| shard.deliveries.record_received(host, revision, Time::ZERO));

@@ -36,6 +36,8 @@ struct Count {
     outstanding_count: usize,
     /// The change has rows in [`Waits::dependents`].
     has_dependents: bool,
+    /// See [`Change::is_cumulative`].
+    is_cumulative: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -104,7 +106,15 @@ impl Waits {
             return self.completed.push(revision);
         }
         let first_revision = change.first_revision.unwrap_or(revision);
-        let count = Count { revision, first_revision, tracked_at: now, outstanding_count, has_dependents: false };
+        let is_cumulative = change.is_cumulative.is_some();
+        let count = Count {
+            revision,
+            first_revision,
+            tracked_at: now,
+            outstanding_count,
+            has_dependents: false,
+            is_cumulative,
+        };
         match self.free_counts.pop() {
             Some(_) => self.counts[index as usize] = count,
             None => self.counts.push(count),
@@ -116,9 +126,11 @@ impl Waits {
     pub fn confirm_changes(&mut self, host: HostIndex, through: Revision, lagging: &[RangeInclusive<Revision>]) {
         let indexes = &mut self.hosts[host].counts;
         indexes.retain(|&mut index| {
-            let Count { revision, first_revision, has_dependents, .. } = self.counts[index as usize];
+            let Count { revision, first_revision, has_dependents, is_cumulative, .. } = self.counts[index as usize];
             // A range ends at a gate's version, which can precede the last item of its batch.
             let is_confirmed = revision <= through && !lagging.iter().any(|range| range.contains(&first_revision));
+            let is_confirmed =
+                is_confirmed && !(is_cumulative && lagging.iter().any(|range| *range.start() <= revision));
             let mut count_down = |index: CountIndex| {
                 let count = &mut self.counts[index as usize];
                 count.outstanding_count -= 1;

@@ -149,12 +149,13 @@ fn each_documented_write_leaves_a_record() {
     ] {
         check_write(operation, resource, "", body);
     }
-    // These need a restore or a stopped witness, so reconciliation.rs, released_data.rs and witness_slots.rs check their records.
+    // These need a restore or a stopped witness, so reconciliation.rs, released_data.rs, witness_slots.rs and zones.rs check their records.
     assert_eq!(
         Vec::from_iter(untested_operations),
         [
             "POST /v1/cluster/witness-sets/{id}/fence",
             "POST /v1/cluster/witness-slots/{id}/replace",
+            "POST /v1/cluster/zones/{id}/fence",
             "POST /v1/reconciliation",
             "POST /v1/reconciliation/accept"
         ]

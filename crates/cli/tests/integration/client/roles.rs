@@ -33,6 +33,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/cluster/witness-sets/{id}/fence", "post", NOBODY),
     ("/cluster/witness-slots", "put", NOBODY),
     ("/cluster/witness-slots/{id}/replace", "post", NOBODY),
+    ("/cluster/zones/{id}/fence", "post", NOBODY),
     ("/fleet-policies", "get put", NOBODY),
     ("/hosts", "get", ORCHESTRATOR),
     ("/hosts/{id}", "get", ORCHESTRATOR),
