@@ -280,7 +280,7 @@ fn list_candidates(
 ) -> Vec<Id> {
     let roles: &[Role] = match selector.target {
         FaultTarget::Host | FaultTarget::Rack => &[Role::Agent],
-        FaultTarget::Zone => &[Role::Relay, Role::Agent],
+        FaultTarget::Zone => &[Role::Relay, Role::Agent, Role::Witness],
         FaultTarget::Relay => &[Role::Relay],
         FaultTarget::StoreLeader | FaultTarget::StoreFollower => &[Role::Store],
     };

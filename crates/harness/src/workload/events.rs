@@ -188,7 +188,7 @@ impl FaultSelector {
 pub enum FaultTarget {
     Host,
     Rack,
-    /// Its hosts and relays.
+    /// Its hosts, relays and witnesses.
     Zone,
     Relay,
     StoreLeader,
