@@ -237,11 +237,6 @@ impl State {
         }
     }
 
-    /// Returns [`Self::get_tenant_policy_hosts`] in order.
-    pub fn list_tenant_policy_hosts(&self, policy: &Id, tenant: &Id) -> Vec<HostIndex> {
-        self.get_tenant_policy_hosts(policy, tenant).to_vec()
-    }
-
     pub(super) fn list_group_sizes(&self, policy: &Id) -> &[(Id, GroupSize)] {
         self.indexes.attachments.get(policy).map_or(&[], |attachments| &attachments.group_sizes)
     }

@@ -8,14 +8,20 @@ use epochwall_policy::{Id, Reference};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{EffectKind, RuleChanges};
 use epochwall_protocol::{HostIndex, SessionId};
-use epochwall_state::{Effects, State, process_in_chunks};
+use epochwall_state::{Effects, HostSet, State, process_in_chunks};
 
 use super::views::{announce_dependency, announce_prepared_body, build_body_key, build_rule_changes, list_references};
 
-/// One part of what the entry changes, with the sorted hosts that need it.
+/// One part of what the entry changes, with the sorted hosts that need it and have a session.
 struct Audience {
     changes: RuleChanges,
     hosts: Vec<HostIndex>,
+}
+
+impl Audience {
+    fn new(state: &State, changes: RuleChanges, hosts: &HostSet) -> Self {
+        Self { changes, hosts: HostSet(&**hosts & &**state.get_live_hosts()).to_vec() }
+    }
 }
 
 /// The bytes that further effects may take, which the last one may exceed. `None` once one has.
@@ -54,7 +60,9 @@ pub fn derive_effects(
         return vec![(Some(EffectKind::Prepare(keys.collect())), hosts)];
     }
     let mut audiences = list_audiences(state, changed);
-    audiences.iter_mut().for_each(|audience| audience.hosts.retain(is_addressed));
+    if !changed.sessions.is_empty() {
+        audiences.iter_mut().for_each(|audience| audience.hosts.retain(is_addressed));
+    }
     if audiences.len() == 1 && changed.vms.is_empty() {
         return audiences
             .into_iter()
@@ -103,7 +111,7 @@ pub fn derive_effects(
 fn list_audiences(state: &State, changed: &Effects) -> Vec<Audience> {
     let mut audiences = Vec::new();
     for id in &changed.changed {
-        let hosts = state.list_hosts(id);
+        let hosts = state.get_host_set(id);
         if hosts.is_empty() {
             continue;
         }
@@ -117,7 +125,7 @@ fn list_audiences(state: &State, changed: &Effects) -> Vec<Audience> {
         {
             audiences.extend(announce_references(state, policy, added, &mut changes));
         }
-        audiences.push(Audience { changes, hosts });
+        audiences.push(Audience::new(state, changes, &hosts));
     }
     if let Some(policies) = &changed.added_fleet_policies {
         let mut changes = RuleChanges { fleet: Some(state.fleet.clone()), ..RuleChanges::default() };
@@ -125,7 +133,7 @@ fn list_audiences(state: &State, changed: &Effects) -> Vec<Audience> {
             changes.dependencies.push(announce_dependency(state, DependencyId::Policy(policy.clone())));
             audiences.extend(announce_references(state, policy, &list_references(state, policy), &mut changes));
         }
-        audiences.push(Audience { changes, hosts: state.list_occupied_hosts().collect() });
+        audiences.push(Audience::new(state, changes, state.get_occupied_hosts()));
     }
     audiences
 }
@@ -143,7 +151,7 @@ fn announce_references(state: &State, policy: &Id, added: &[Reference], changes:
     let build_audience = |tenant| {
         let announce_group = |group: &&Reference| announce_dependency(state, DependencyId::resolve(group, tenant));
         let changes = RuleChanges { dependencies: groups.iter().map(announce_group).collect(), ..Default::default() };
-        Audience { changes, hosts: state.list_tenant_policy_hosts(policy, tenant) }
+        Audience::new(state, changes, &state.get_tenant_policy_hosts(policy, tenant))
     };
     state.list_policy_tenants(policy).into_iter().map(build_audience).collect()
 }
