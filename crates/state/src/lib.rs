@@ -46,6 +46,7 @@ mod revocations;
 mod rollbacks;
 mod rule_writes;
 mod sessions;
+mod sharded_map;
 mod skipped_revisions;
 mod snapshot;
 mod term_strides;
