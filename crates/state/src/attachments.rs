@@ -11,7 +11,6 @@ use epochwall_protocol::messages::VmSpec;
 
 use super::groups::GroupSize;
 use super::indexes::Indexes;
-use super::sharded_map::{ShardedMap, Shards};
 use super::{HostSet, State, Tables, Vm};
 
 static NO_HOSTS: LazyLock<HostSet> = LazyLock::new(HostSet::default);
@@ -64,8 +63,6 @@ pub(super) struct Attachments {
     group_sizes: Vec<(Id, GroupSize)>,
 }
 
-pub(super) type AttachmentShards<'a> = Shards<'a, Attachments>;
-
 impl Attachments {
     fn find_tenant(&self, tenant: &Id) -> Result<usize, usize> {
         self.group_sizes.binary_search_by(|(other, _)| other.cmp(tenant))
@@ -94,41 +91,7 @@ impl Attachments {
     }
 }
 
-impl AttachmentShards<'_> {
-    pub fn add_attachments(&mut self, vm: &Vm) {
-        for policy in vm.spec.list_policies() {
-            let Some(shard) = self.find_shard(policy) else { continue };
-            let attachments = shard.entry(policy.clone()).or_default();
-            attachments.add_spec(policy, &vm.spec);
-            attachments.grant_counts.add_grants(vm);
-        }
-    }
-
-    /// `old` and `new` have the same specification.
-    pub fn replace_attached_grants(&mut self, old: &Vm, new: &Vm) {
-        debug_assert_eq!(old.spec, new.spec);
-        for policy in new.spec.list_policies() {
-            let Some(shard) = self.find_shard(policy) else { continue };
-            let attachments = shard.get_mut(policy).expect("add_attachments indexed every policy");
-            attachments.grant_counts.add_grants(new);
-            attachments.grant_counts.remove_grants(old);
-        }
-    }
-
-    pub fn remove_attachments(&mut self, vm: &Vm) {
-        for policy in vm.spec.list_policies() {
-            let Some(shard) = self.find_shard(policy) else { continue };
-            let attachments = shard.get_mut(policy).expect("add_attachments indexed every policy");
-            attachments.remove_spec(policy, &vm.spec);
-            attachments.grant_counts.remove_grants(vm);
-            if attachments.vm_count == 0 {
-                shard.remove(policy);
-            }
-        }
-    }
-}
-
-pub(super) fn build_attachments(tables: &Tables) -> ShardedMap<Attachments> {
+pub(super) fn build_attachments(tables: &Tables) -> HashMap<Id, Attachments> {
     let mut policies: HashMap<&Id, (Attachments, Vec<HostIndex>)> = HashMap::new();
     for vm in tables.vms.values() {
         for policy in vm.spec.list_policies() {
@@ -152,6 +115,35 @@ pub(super) fn build_tenant_hosts(tables: &Tables) -> HashMap<Id, GrantCounts> {
 }
 
 impl Indexes {
+    pub fn add_attachments(&mut self, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.entry(policy.clone()).or_default();
+            attachments.add_spec(policy, &vm.spec);
+            attachments.grant_counts.add_grants(vm);
+        }
+    }
+
+    /// `old` and `new` have the same specification.
+    pub fn replace_attached_grants(&mut self, old: &Vm, new: &Vm) {
+        debug_assert_eq!(old.spec, new.spec);
+        for policy in new.spec.list_policies() {
+            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
+            attachments.grant_counts.add_grants(new);
+            attachments.grant_counts.remove_grants(old);
+        }
+    }
+
+    pub fn remove_attachments(&mut self, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
+            attachments.remove_spec(policy, &vm.spec);
+            attachments.grant_counts.remove_grants(vm);
+            if attachments.vm_count == 0 {
+                self.attachments.remove(policy);
+            }
+        }
+    }
+
     pub fn update_tenant_hosts(&mut self, old: Option<&Vm>, new: &Vm) {
         if !new.grants.is_empty() {
             self.tenant_hosts.entry(new.spec.tenant.clone()).or_default().add_grants(new);

@@ -13,7 +13,6 @@ use super::attachments::{Attachments, GrantCounts, build_attachments, build_tena
 use super::host_sizes::{compute_vm_bytes, list_distinct_hosts};
 use super::parallel::run_both;
 use super::requests::RequestIndex;
-use super::sharded_map::ShardedMap;
 use super::{Collection, Detachment, HostSet, State, Tables, Usage, Vm};
 
 /// From this many VMs and requests on, the indexes are built on several threads.
@@ -46,7 +45,7 @@ pub(super) struct Indexes {
     pub migrating_vms: OrdSet<Id>,
     /// Each of [`Vm::list_placement_revisions`] with its VM. `None` is only the lower bound of a search.
     pub placed_vms_by_revision: BTreeSet<(Revision, Option<Id>)>,
-    pub attachments: ShardedMap<Attachments>,
+    pub attachments: HashMap<Id, Attachments>,
     pub tenant_hosts: HashMap<Id, GrantCounts>,
     /// Each tenant's VMs that have an address and no grant.
     pub unplaced_vms: HashMap<Id, BTreeSet<Id>>,

@@ -46,7 +46,6 @@ mod revocations;
 mod rollbacks;
 mod rule_writes;
 mod sessions;
-mod sharded_map;
 mod skipped_revisions;
 mod snapshot;
 mod term_strides;

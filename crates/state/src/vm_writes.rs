@@ -6,9 +6,8 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 use imbl::OrdMap;
 
-use super::attachments::AttachmentShards;
 use super::indexes::Indexes;
-use super::parallel::{MIN_PARALLEL_VM_COUNT, process_in_chunks, run_both};
+use super::parallel::{MIN_PARALLEL_VM_COUNT, run_both};
 use super::{State, Vm};
 
 /// A result of [`State::prepare_vm_write`].
@@ -32,16 +31,17 @@ impl VmWrite {
         };
     }
 
-    fn update_attachments(&self, shards: &mut AttachmentShards<'_>) {
+    /// Changes only [`Indexes::attachments`].
+    fn update_attachments(&self, indexes: &mut Indexes) {
         match self.old.as_deref() {
             // A version below the current revision names one specification.
             Some(old) if old.spec_version == self.new.spec_version && old.spec_version < self.new.modified => {
-                shards.replace_attached_grants(old, &self.new)
+                indexes.replace_attached_grants(old, &self.new)
             }
             // Adding before removing keeps an unchanged host in its policies' sets, which can hold the whole fleet.
             old => {
-                shards.add_attachments(&self.new);
-                old.inspect(|old| shards.remove_attachments(old));
+                indexes.add_attachments(&self.new);
+                old.inspect(|old| indexes.remove_attachments(old));
             }
         }
     }
@@ -68,25 +68,22 @@ fn swap_lists(left: &mut Indexes, right: &mut Indexes) {
 }
 
 impl State {
-    /// Each of the four parts spends its time on cache misses, so many writes get a thread for each. The attachments take
-    /// longest, and get one for each shard.
+    /// Each of the four parts spends its time on cache misses, so many writes get a thread for each.
     pub(super) fn commit_vm_writes(&mut self, writes: &[VmWrite]) {
         let (vms, indexes) = (&mut self.tables.vms, &mut self.indexes);
         if writes.len() < MIN_PARALLEL_VM_COUNT {
             for write in writes {
-                write.update_attachments(&mut indexes.attachments.get_all_shards());
+                write.update_attachments(indexes);
                 write.update_lists(indexes);
                 write.update_hosts(indexes);
                 write.update_table(vms);
             }
             return;
         }
-        let (mut attachments, mut lists) = (std::mem::take(&mut indexes.attachments), Indexes::default());
+        let (mut attachments, mut lists): (Indexes, Indexes) = Default::default();
+        swap(&mut indexes.attachments, &mut attachments.attachments);
         swap_lists(indexes, &mut lists);
-        let update_shards = |parts: Vec<AttachmentShards<'_>>| {
-            parts.into_iter().for_each(|mut part| writes.iter().for_each(|write| write.update_attachments(&mut part)));
-        };
-        let update_attachments = || drop(process_in_chunks(attachments.split_shards(), writes.len(), update_shards));
+        let update_attachments = || writes.iter().for_each(|write| write.update_attachments(&mut attachments));
         let update_lists = || writes.iter().for_each(|write| write.update_lists(&mut lists));
         let update_hosts = || writes.iter().for_each(|write| write.update_hosts(indexes));
         let update_table = || writes.iter().for_each(|write| write.update_table(vms));
@@ -95,7 +92,7 @@ impl State {
             || run_both(true, update_lists, update_hosts),
             || run_both(true, update_table, update_attachments),
         );
-        indexes.attachments = attachments;
+        swap(&mut indexes.attachments, &mut attachments.attachments);
         swap_lists(indexes, &mut lists);
     }
 }
