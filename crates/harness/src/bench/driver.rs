@@ -28,6 +28,9 @@ use crate::probe::Prober;
 use crate::workload::{EventKind, Workload, get_tenant, is_wide_change};
 
 const WIDE_PROBE_FACTOR: usize = 16;
+/// Further wide changes get as many probes as a narrow one. Otherwise 2,000 VM writes per second into a large group would
+/// cause 128,000 probes per second, on the cores of the nodes that are being measured.
+const FULLY_PROBED_CHANGES_PER_SECOND: u32 = 50;
 /// Lets the replay task start before the first event is due.
 const START_DELAY: Duration = Duration::from_millis(20);
 /// Encoding this many rules takes about 0.1 ms.
@@ -53,10 +56,28 @@ pub struct Driver {
     run_id: u64,
     pub timeout: Duration,
     probes_per_change: usize,
+    wide_probe_budget: Mutex<WideProbeBudget>,
     pub start_time: Instant,
     pub start_unix_time_ms: u64,
     /// For how long the schedule's clock has stopped before isolated phases.
     stopped_ms: AtomicU64,
+}
+
+/// Counts the wide changes that have ended in the current second of the run.
+#[derive(Default)]
+struct WideProbeBudget {
+    second: u64,
+    change_count: u32,
+}
+
+impl WideProbeBudget {
+    fn take_probe_factor(&mut self, run_duration: Duration) -> usize {
+        if run_duration.as_secs() != self.second {
+            *self = Self { second: run_duration.as_secs(), change_count: 0 };
+        }
+        self.change_count += 1;
+        if self.change_count <= FULLY_PROBED_CHANGES_PER_SECOND { WIDE_PROBE_FACTOR } else { 1 }
+    }
 }
 
 /// One timed call of an event.
@@ -89,6 +110,7 @@ impl Driver {
             run_id: rand::random(),
             timeout: Duration::from_millis(config.timeout_ms),
             probes_per_change: config.probes_per_change.into(),
+            wide_probe_budget: Mutex::default(),
             steps: schedule.steps,
             workload,
             operator_client,
@@ -264,7 +286,7 @@ impl Driver {
         let fleet = self.fleet.lock();
         sample.vm_count = fleet.count_attached_vms(policies).max(vm.is_some().into());
         if is_wide_change(sample.vm_count, fleet.vm_count) {
-            probe_count *= WIDE_PROBE_FACTOR;
+            probe_count *= self.wide_probe_budget.lock().take_probe_factor(self.start_time.elapsed());
             if sample.operation == Operation::NarrowAck {
                 sample.operation = Operation::WideAck;
             }
