@@ -151,7 +151,7 @@ impl<I: RuleIndex> Agent<I> {
         Some(statuses)
     }
 
-    /// Returns whether every link must get the report: its sequence has grown, or a preparation has ended.
+    /// Returns whether anything but the received revision has changed.
     fn update_report(&mut self, now: Time) -> bool {
         let new_statuses = self.list_new_statuses(now);
         let Some(session) = &mut self.session else { return false };
@@ -164,7 +164,7 @@ impl<I: RuleIndex> Agent<I> {
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
-            && old.lagging == lagging
+            && (&old.lagging, &old.preparing) == (&lagging, &preparing)
             && old.description == self.reported_description
             && new_statuses.as_ref().is_none_or(|statuses| *statuses == old.statuses)
             && (dropped_vm_ms == old.dropped_vm_ms
@@ -172,8 +172,7 @@ impl<I: RuleIndex> Agent<I> {
                     && dropped_vm_ms.get_total() < old.dropped_vm_ms.get_total() + outage_step_ms)
         {
             (old.received, old.era) = (session.received, encode_era_field(session.era, session.term));
-            let previous = std::mem::replace(&mut old.preparing, preparing);
-            return previous.iter().any(|revision| !old.preparing.contains(revision));
+            return false;
         }
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
         let received = session.received;

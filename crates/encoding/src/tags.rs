@@ -61,7 +61,6 @@ define_tags! {
     CHANGE_IS_CUMULATIVE = 175,
 
     // Bodies and delivery, from 120.
-    CONFIRMATION_PREPARING = 120,
 
     // Whole states and leadership, from 150.
     STORE_HAS_CAPACITY = 150,

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use az::Az;
-use epochwall_encoding::Extension;
 use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::{AbandonedSession, Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
 use epochwall_protocol::timing::{RELAY_BATCH_BURST, RELAY_BATCH_COST, SESSION_REPEAT_BURST, SESSION_REPEAT_COST};
@@ -78,20 +77,11 @@ impl ReportBatcher {
         self.schedule_batch(hold_limit, now);
     }
 
-    pub fn add_confirmation(
-        &mut self,
-        slot: Slot,
-        (revision, preparing): (Revision, Vec<Revision>),
-        hold_limit: Duration,
-        now: Time,
-    ) {
+    pub fn add_confirmation(&mut self, slot: Slot, revision: Revision, hold_limit: Duration, now: Time) {
         let mut groups = self.batch.confirmations.iter_mut().rev().take(GROUP_SEARCH_LIMIT);
-        match groups.find(|group| group.revision == revision && group.get_preparing() == preparing) {
+        match groups.find(|group| group.revision == revision) {
             Some(group) => group.slots.push(slot),
-            None => {
-                let preparing = Extension(Some(preparing).filter(|revisions| !revisions.is_empty()));
-                self.batch.confirmations.push(Confirmation { revision, slots: vec![slot], preparing });
-            }
+            None => self.batch.confirmations.push(Confirmation { revision, slots: vec![slot] }),
         }
         self.schedule_batch(hold_limit, now);
     }
@@ -189,7 +179,7 @@ mod tests {
     fn each_delivery_allows_one_batch_beyond_the_budget() {
         let (mut batcher, now) = (ReportBatcher::default(), Time::from_secs(1));
         let send_batch = |batcher: &mut ReportBatcher, expects_reports| {
-            batcher.add_confirmation(0, (Revision(1), Vec::new()), Duration::ZERO, now);
+            batcher.add_confirmation(0, Revision(1), Duration::ZERO, now);
             batcher.take_due_batch(150, expects_reports, now).is_some()
         };
         assert_eq!((0..100).filter(|_| send_batch(&mut batcher, false)).count(), 2, "the burst of the budget");

@@ -324,9 +324,10 @@ impl Relay {
         let previous = self.fanout.replace_report(slot, link, report.clone());
         let is_confirmation_only = (report.session.history, report.get_position().era) == self.stores.get_era()
             && report.lagging.is_empty()
+            && report.preparing.is_empty()
             && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));
         match is_confirmation_only {
-            true => self.batcher.add_confirmation(slot, (report.received, report.preparing), answer.hold_limit, now),
+            true => self.batcher.add_confirmation(slot, report.received, answer.hold_limit, now),
             false => self.batcher.add_event(slot, HostEvent::Report(report), answer.hold_limit, now),
         }
     }

@@ -168,11 +168,9 @@ impl Benchmark {
             let now = self.now;
             self.pass_messages();
             while let Some((link, batch)) = self.stopwatch.measure("links: queues", || self.queues.take_batch(now)) {
-                let confirm_delivery = |delivery: &Delivery| {
-                    Confirmation::new(
-                        delivery.effect.revision,
-                        delivery.targets.iter().map(|&(slot, _)| slot).collect(),
-                    )
+                let confirm_delivery = |delivery: &Delivery| Confirmation {
+                    revision: delivery.effect.revision,
+                    slots: delivery.targets.iter().map(|&(slot, _)| slot).collect(),
                 };
                 let confirmations = batch.iter().map(confirm_delivery).collect();
                 let message = StoreToRelay::Deliver(batch);

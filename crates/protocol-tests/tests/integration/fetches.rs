@@ -105,18 +105,6 @@ fn body_that_was_not_fetched_is_ignored() {
     assert!(fixture.builds.is_empty());
 }
 
-/// A new sequence would make each relay pass the whole report to the leader's coordinator.
-#[test]
-fn end_of_a_preparation_is_reported_on_every_link_without_a_new_sequence() {
-    let sequence = AgentFixture::open_gate().get_report().sequence;
-    let mut fixture = start_preparation();
-    fixture.answer_fetch(Revision(11), &[2]);
-    fixture.reports.clear();
-    fixture.finish_build(&[2]);
-    let reports = fixture.reports.iter().map(|(link, _, report)| (*link, report.sequence, report.preparing.len()));
-    assert_eq!(std::collections::BTreeSet::from_iter(reports), [(0, sequence, 0), (1, sequence, 0)].into());
-}
-
 #[test]
 fn prepared_body_is_reported_once_indexed_and_enforced_by_its_commit_alone() {
     let mut fixture = start_preparation();

@@ -157,7 +157,7 @@ impl LeaderFixture {
     }
 
     pub fn confirm(&mut self, link: LinkId, hosts: &[HostIndex], revision: Revision) {
-        let confirmations = vec![Confirmation::new(revision, hosts.to_vec())];
+        let confirmations = vec![Confirmation { revision, slots: hosts.to_vec() }];
         self.send(link, RelayToStore::Hosts(HostBatch { confirmations, ..HostBatch::default() }));
     }
 

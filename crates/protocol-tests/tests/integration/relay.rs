@@ -211,8 +211,9 @@ fn host_that_disconnects_is_detached_and_holds_no_report() {
 #[test]
 fn report_with_an_exception_or_with_news_is_never_reduced_to_a_confirmation() {
     type EditReport = fn(&mut Report);
-    let edits: [(EditReport, usize); 5] = [
+    let edits: [(EditReport, usize); 6] = [
         (|report| report.lagging.push(Revision(2)..=Revision(2)), 2),
+        (|report| report.preparing.push(Revision(2)), 2),
         (|report| report.era = 1, 2),
         (|report| report.session.history = 0, 2),
         (|report| report.session.id = SessionId(2), 1),
@@ -227,19 +228,6 @@ fn report_with_an_exception_or_with_news_is_never_reduced_to_a_confirmation() {
         }
         assert_eq!(fixture.take_events().len(), expected_event_count, "edit {index}");
     }
-}
-
-#[test]
-fn confirmation_names_the_unfinished_preparations_of_each_of_its_hosts() {
-    let mut fixture = RelayFixture::new(3);
-    fixture.deliver(Revision(1), Revision(2), 0..3);
-    fixture.take_updates();
-    for (link, preparing) in [(0, vec![Revision(2)]), (1, Vec::new()), (2, vec![Revision(2)])] {
-        fixture.send_report(link, |report| report.preparing = preparing);
-    }
-    let [HostBatch { events, confirmations, .. }] = &fixture.batches[..] else { panic!("{:?}", fixture.batches) };
-    let groups = Vec::from_iter(confirmations.iter().map(|group| (&group.slots[..], group.get_preparing())));
-    assert_eq!((events.len(), groups), (0, vec![(&[0, 2][..], &[Revision(2)][..]), (&[1], &[])]));
 }
 
 #[test]

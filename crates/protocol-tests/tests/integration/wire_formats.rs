@@ -242,7 +242,7 @@ fn store_service_matches_the_golden_file() {
         RelayToStore::Hello(Hello { history, term: Term(term), location, capacity: 41 }),
         RelayToStore::Hosts(HostBatch {
             events: vec![(42, HostEvent::Detached)],
-            confirmations: vec![Confirmation::new(Revision(43), vec![44])],
+            confirmations: vec![Confirmation { revision: Revision(43), slots: vec![44] }],
             timings: vec![(Revision(63), RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 })],
         }),
         RelayToStore::Fetch(create_key(POLICY, Revision(48))),

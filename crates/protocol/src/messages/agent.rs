@@ -22,7 +22,7 @@ pub enum AgentToRelay {
     },
     Open(SessionRequest),
     End(SessionKey),
-    /// Answers each update, and is also sent on every link when `sequence` has grown or a preparation has ended.
+    /// Answers each update, and is also sent on every link when anything but `received` has changed.
     Report {
         /// The number of updates that the agent has handled on this link.
         update_count: u64,
@@ -80,7 +80,7 @@ pub fn is_encoded_delta(encoded: &[u8]) -> bool {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub session: SessionKey,
-    /// Grows whenever a VM's view, or a field other than `received`, `preparing` and the term, changes.
+    /// Grows whenever a VM's view, or a field other than `received` and the term, changes.
     pub sequence: u64,
     pub era: EraField,
     /// The agent has applied its effects up to this revision, and released every grant that they revoke.

@@ -120,23 +120,11 @@ pub enum HostEvent {
     Abandoned(AbandonedSession),
 }
 
-/// These hosts enforce every change through `revision`, and their reports say nothing else that is new, apart from `preparing`.
+/// These hosts enforce every change through `revision`, and their reports say nothing else that is new.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirmation {
     pub revision: Revision,
     pub slots: Vec<Slot>,
-    /// Each host's [`Report::preparing`], unless that is empty. A leader of release 0.3 commits without waiting for them.
-    pub preparing: Extension<Vec<Revision>, { tags::CONFIRMATION_PREPARING }>,
-}
-
-impl Confirmation {
-    pub fn new(revision: Revision, slots: Vec<Slot>) -> Self {
-        Self { revision, slots, preparing: Extension::NONE }
-    }
-
-    pub fn get_preparing(&self) -> &[Revision] {
-        self.preparing.as_deref().unwrap_or_default()
-    }
 }
 
 /// Where an effect waited between reaching a relay and being confirmed to the leader, in microseconds.

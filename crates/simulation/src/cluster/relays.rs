@@ -1,7 +1,7 @@
 //! The runtime of a relay, dedicated or inside a store node.
 
 use epochwall_protocol::Time;
-use epochwall_protocol::messages::{HostEvent, RelayToStore, StoreToRelay};
+use epochwall_protocol::messages::{RelayToStore, StoreToRelay};
 use epochwall_relay_core::{MIN_WINDOW, Relay, RelayAction, RelayConfig};
 use rand::Rng;
 
@@ -63,12 +63,10 @@ impl Cluster {
                 self.close_link(link, SERVER);
             }
             RelayAction::SendToStore(link, message) => {
-                if let RelayToStore::Hosts(batch) = &message {
-                    if batch.confirmations.iter().any(|confirmation| confirmation.slots.len() > 1) {
-                        self.count("aggregated confirmations");
-                    }
-                    let reports = batch.events.iter().filter(|(_, event)| matches!(event, HostEvent::Report(_)));
-                    reports.for_each(|_| self.count("whole reports"));
+                if let RelayToStore::Hosts(batch) = &message
+                    && batch.confirmations.iter().any(|confirmation| confirmation.slots.len() > 1)
+                {
+                    self.count("aggregated confirmations");
                 }
                 self.send(link, SERVER, Message::FromRelay(message));
             }

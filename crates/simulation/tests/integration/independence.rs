@@ -75,20 +75,6 @@ fn prepared_upload_is_enforced_without_a_build_after_its_commit() {
 }
 
 #[test]
-fn preparation_and_the_changes_during_it_cost_the_coordinator_no_report() {
-    run_scenario(Config { build_duration: millis(500), ..Config::default() }, |scenario| {
-        scenario.wait(millis(100));
-        let report_count = scenario.get_count("whole reports");
-        scenario.start_upload(put_policy("web", Edit::Fetch, 100), Author::Waits);
-        scenario.wait(millis(100));
-        scenario.enforce_change("shared", millis(20));
-        assert!(scenario.wait_for_event(LEASE, "committed uploads") > millis(300));
-        scenario.wait(millis(100));
-        assert_eq!(scenario.get_count("whole reports"), report_count);
-    });
-}
-
-#[test]
 fn prepared_attachment_is_enforced_without_a_build_after_its_commit() {
     run_scenario(Config { build_duration: millis(500), ..Config::default() }, |scenario| {
         let (_, version) = scenario.get_gate("vm").unwrap();

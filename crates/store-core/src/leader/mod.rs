@@ -45,7 +45,6 @@ use self::placements::Placements;
 use self::probes::{Probes, Waits};
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
-pub(crate) use self::redirection::FETCHING_HOST_LIMIT;
 use self::redirection::Redirections;
 use self::reports::Reports;
 use self::returns::Returns;

@@ -12,32 +12,24 @@ use super::directory::DirectoryPublisher;
 use super::reports::Reports;
 use super::routes::Routes;
 use crate::StoreAction;
-use crate::shard::ShardIndex;
 
 /// With more fetching hosts, their own load may be what stalls a relay, and repeated fetches would add to it.
-pub(crate) const FETCHING_HOST_LIMIT: usize = 512;
+const FETCHING_HOST_LIMIT: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Redirections {
     /// Each host that has been told during its current fetch, with the link of the stalled relay.
     notified: BTreeSet<(HostIndex, LinkId)>,
-    /// Only the shards learn when a host has indexed a prepared body.
-    preparing_hosts: BTreeMap<ShardIndex, Vec<HostIndex>>,
 }
 
 impl Redirections {
-    pub fn set_preparing_hosts(&mut self, shard: ShardIndex, hosts: Vec<HostIndex>) {
-        self.preparing_hosts.insert(shard, hosts);
-    }
-
     pub fn plan_notices(
         &mut self,
         reports: &Reports,
         routes: &Routes,
         directory: &DirectoryPublisher,
     ) -> Vec<StoreAction> {
-        let lagging_hosts = reports.get_fetching_hosts().iter().take(FETCHING_HOST_LIMIT + 1);
-        let hosts = BTreeSet::from_iter(lagging_hosts.chain(self.preparing_hosts.values().flatten()).copied());
+        let hosts = reports.get_fetching_hosts();
         let previous = std::mem::take(&mut self.notified);
         let mut slots_by_links: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for &host in hosts.iter().take_while(|_| hosts.len() <= FETCHING_HOST_LIMIT) {

@@ -10,7 +10,7 @@ use epochwall_state::State;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reports {
     reports: Vec<Option<Report>>,
-    /// The live sessions that have yet to fetch or index the body of a committed version.
+    /// The live sessions that have yet to fetch or index a body.
     fetching_hosts: BTreeSet<HostIndex>,
 }
 
@@ -25,7 +25,10 @@ impl Reports {
         let current = &mut self.reports[host as usize];
         let is_newer = current.as_ref().is_none_or(|old| get_order(old) < get_order(&report));
         if is_newer {
-            match report.lagging.is_empty() && report.statuses.iter().all(|status| status.is_ready) {
+            match report.preparing.is_empty()
+                && report.lagging.is_empty()
+                && report.statuses.iter().all(|status| status.is_ready)
+            {
                 true => self.fetching_hosts.remove(&host),
                 false => self.fetching_hosts.insert(host),
             };

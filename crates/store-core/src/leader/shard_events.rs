@@ -82,7 +82,6 @@ impl Leader {
                     _ => _ = self.preparations.insert(revision, shard_count),
                 }
             }
-            ShardEvent::PreparingHosts(hosts) => self.redirections.set_preparing_hosts(shard, hosts),
             ShardEvent::ChainMissing { host, received } => {
                 self.states.catch_up_host(replica, &mut self.shards, host, received);
             }

@@ -133,7 +133,7 @@ impl Deliveries {
 
     /// Returns whether the host has ignored retransmissions on both of its routes.
     pub fn is_silent(&self, host: HostIndex) -> bool {
-        self.is_retransmitting(host) && self.retransmissions.get(&host).is_some_and(|it| it.attempt_count > 2)
+        self.retransmissions.get(&host).is_some_and(|retransmission| retransmission.attempt_count > 2)
     }
 
     /// Sends the entry's effects, and follows the chains as the [`EffectLog`](crate::EffectLog) has.

@@ -144,8 +144,6 @@ pub(crate) enum ShardEvent {
     },
     /// The preparation awaits none of the shard's hosts any more.
     Prepared(Revision),
-    /// Replaces the list of the hosts that preparations await. It ends once it has too many for their redirection.
-    PreparingHosts(Vec<HostIndex>),
     /// The shard's effect log has no short chain from `received` to the host's last effect.
     ChainMissing {
         host: HostIndex,

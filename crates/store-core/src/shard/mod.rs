@@ -164,7 +164,6 @@ impl ActiveShard {
             ShardCommand::RetryAfter(host, timeout) => deliveries.retry_after(host, timeout, now),
             ShardCommand::Probe(probe) => {
                 self.preparations.expire_waits(deliveries, now);
-                deliveries.events.extend(self.preparations.report_hosts());
                 let hosts = self.describe_hosts(probe, now);
                 self.deliveries.events.push_back(ShardEvent::LateHosts(hosts));
             }
@@ -185,7 +184,6 @@ impl ActiveShard {
         if entry.is_preparation {
             let hosts = entry.effects.iter().flat_map(|effects| effects.list_hosts());
             self.preparations.track_preparation(entry.revision, hosts.filter(|&host| partition.contains(host)), now);
-            self.deliveries.events.extend(self.preparations.report_hosts());
         }
     }
 
@@ -209,7 +207,7 @@ impl ActiveShard {
             for &slot in &group.slots {
                 let Some(host) = self.deliveries.routes.find_host(relay, slot) else { continue };
                 self.waits.confirm_changes(host, group.revision, &[]);
-                self.preparations.confirm_host(host, group.revision, group.get_preparing());
+                self.preparations.confirm_host(host, group.revision, &[]);
                 self.report_host_completions(host, *link, timings);
                 self.deliveries.record_received(host, group.revision, now);
             }
