@@ -50,3 +50,11 @@ fn returning_hosts_that_never_report_hold_up_no_other_for_good() {
     fixture.run_for(1_100);
     assert_eq!(list_live_hosts(&fixture).len(), RETURNING_HOSTS.len());
 }
+
+#[test]
+fn returning_host_whose_session_ends_leaves_the_window() {
+    let mut fixture = request_sessions();
+    fixture.commit(Command::EndSession { host: 3, session: fixture.get_state().get_session_id(3).unwrap() });
+    fixture.run_for(30);
+    assert_eq!(list_live_hosts(&fixture), Vec::from_iter(4..20));
+}

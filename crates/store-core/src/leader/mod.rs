@@ -374,6 +374,9 @@ impl Leader {
             self.states.queue_state(host);
             self.fencing.handle_session_change(host);
             self.reports.handle_session_change(host);
+            if state.get_session_id(host).is_none() {
+                self.returns.record_report(host, false, now);
+            }
             self.observations.record_session_change(host, now);
         }
         if let Some(change) = &changed.change {

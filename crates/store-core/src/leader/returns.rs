@@ -19,8 +19,9 @@ const RELAY_WINDOW: usize = 128;
 const OPENING_WEIGHT: usize = 8;
 /// One that fetches its rules only loads its relay.
 const FETCHING_WEIGHT: usize = 1;
-/// Such a host leaves the window after this long without a report, because it is building indexes or has failed.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// Such a host leaves the window after this long without a report. It reports only once a VM has all its rules, and with a
+/// shorter timeout a slow relay gets ever more hosts, of which none finishes; see journal/returning-hosts.md.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows 4,000 sessions per second, which leaves half of the log's capacity to other writes.
 const SESSION_COST: Duration = Duration::from_micros(250);
 
@@ -89,7 +90,7 @@ impl Returns {
         None
     }
 
-    /// Call this for each new report of a live session.
+    /// Call this for each new report of a live session, and with `is_fetching` false when a session ends.
     pub fn record_report(&mut self, host: HostIndex, is_fetching: bool, now: Time) {
         let Some(admitted) = self.admitted.remove(&host) else { return };
         let window = self.windows.entry(admitted.relay).or_default();
