@@ -156,7 +156,7 @@ impl DependencyGraph {
 
     /// Returns an upper bound of the number of dependencies of `view`, without visiting its references.
     pub fn estimate_dependency_count(&self, view: &VmView) -> usize {
-        self.fleet.policies.iter().chain(&view.policies).map(|policy| 1 + self.count_references(policy)).sum()
+        self.fleet.policies.iter().chain(view.iter_policies()).map(|policy| 1 + self.count_references(policy)).sum()
     }
 
     pub fn count_references(&self, policy: &Id) -> usize {
@@ -165,7 +165,7 @@ impl DependencyGraph {
 
     /// Returns the policies of `vm`, in evaluation order.
     pub fn list_policies<'a>(&'a self, vm: &'a Id, view: &'a VmView) -> impl Iterator<Item = &'a Id> {
-        self.fleet.list_vm_policies(vm, &view.tenant).chain(&view.policies)
+        self.fleet.list_vm_policies(vm, &view.tenant).chain(view.iter_policies())
     }
 
     fn create_key(&self, policy: &Id, view: &VmView) -> PolicyKey {
@@ -191,7 +191,7 @@ impl DependencyGraph {
 
     pub fn resolve_lists(&self, vm: &Id, view: &VmView) -> PolicyLists {
         let keys = Vec::from_iter(self.list_policies(vm, view).map(|policy| self.create_key(policy, view)));
-        let fleet_count = keys.len() - view.policies.len();
+        let fleet_count = keys.len() - view.iter_policies().count();
         PolicyLists {
             keys,
             tiers: Tiers { fleet_count, operator_count: view.operator_policy_count },

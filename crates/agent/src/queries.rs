@@ -7,6 +7,7 @@ use std::time::Duration;
 use epochwall_client::types::VmTraffic;
 use epochwall_clock::read_lease_clock;
 use epochwall_encoding::Encoded;
+use epochwall_policy::Id;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_transport::renewal::read_unix_time;
 use epochwall_transport::{Link, encode};
@@ -70,11 +71,20 @@ impl AgentNode {
                 let node = self.clone();
                 Box::new(move || encode(&status.map(|_| node.describe_nics(&vm, additional_nics))))
             }
-            HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
+            HostQuery::Connection { vm, epoch, origin, header, is_revoked, nic } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
                 let gate = status.and_then(|_| self.datapath.get_gate(vm.as_str()));
                 Box::new(move || {
-                    encode(&gate.map(|gate| gate.connections.has_connection(&gate, origin, &header, is_revoked)))
+                    encode(&gate.map(|gate| match &*nic {
+                        Some(nic) => gate.connections.has_nic_connection(
+                            &gate,
+                            nic.as_ref().map(Id::as_str),
+                            origin,
+                            &header,
+                            is_revoked,
+                        ),
+                        None => gate.connections.has_connection(&gate, origin, &header, is_revoked),
+                    }))
                 })
             }
         }

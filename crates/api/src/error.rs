@@ -82,6 +82,7 @@ impl ApiError {
             awaited_hosts,
             blocking_witnesses,
             blocked_zones,
+            observed_vm_count,
         } = change;
         let (state, revision) = (Some(state), Some(revision));
         Self(Box::new(Problem {
@@ -93,6 +94,7 @@ impl ApiError {
             awaited_hosts,
             blocking_witnesses,
             blocked_zones,
+            observed_vm_count,
             ..*self.0
         }))
     }

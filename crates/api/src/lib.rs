@@ -26,6 +26,7 @@ mod leader_check;
 mod limits;
 mod membership_requests;
 mod metrics;
+mod observed_vms;
 mod openapi;
 mod parameters;
 mod peers;

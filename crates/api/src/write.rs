@@ -176,6 +176,7 @@ impl Call {
     pub async fn await_completion(&self, outcome: Outcome, completion: Completion) -> Result<Response> {
         let mut change =
             Change { epoch: outcome.epoch.map(u64::from), ..Change::new(outcome.revision.0, ChangeState::Committed) };
+        change.observed_vm_count = self.count_observed_vms();
         // `/v1/changes` cannot tell this write from a lost one with the same revision, nor a placement before a restore from
         // the restore itself, so the caller could not wait there.
         let is_ambiguous = |state: &Tables| {
@@ -354,7 +355,11 @@ impl Call {
     /// Returns a request with the caller as its author, and without a key, a condition or an audit note.
     pub fn build_bare_request(&self, command: Command) -> Request {
         let origin = Origin { token_digest: self.caller.digest, time: self.read_clock() };
-        Request { author: Some(self.build_author()), origin: Some(origin), ..command.into() }
+        // A request with a required level cannot be batched, so only the first ones have it.
+        let raises_level = command.has_level_4_vm_fields()
+            && self.api.store.read_state(|state| state.get_required_level() < LEVEL_4).unwrap_or(true);
+        let required_level = Extension(raises_level.then_some(LEVEL_4));
+        Request { author: Some(self.build_author()), origin: Some(origin), required_level, ..command.into() }
     }
 
     fn build_author(&self) -> Author {
@@ -438,7 +443,7 @@ pub fn find_progress_within_budget(api: &Api, revision: Revision) -> Result<Opti
 
 pub fn describe_unmet_condition(api: &Api, condition: &Condition, mut change: Change) -> Change {
     if let Ok(Some(progress)) = find_progress_within_budget(api, Revision(change.revision)) {
-        return Change { epoch: change.epoch, ..progress };
+        return Change { epoch: change.epoch, observed_vm_count: change.observed_vm_count, ..progress };
     }
     // Every live holder has the change, so the host that the epoch is granted to is down or not yet ready.
     if let Condition::Staged { vm, epoch } | Condition::Open { vm, epoch } = condition {

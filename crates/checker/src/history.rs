@@ -23,6 +23,8 @@ pub const FORMAT_VERSION: u32 = 1;
 /// The `object` of reads and writes of the list of fleet policies.
 pub const FLEET_POLICIES_ID: &str = "fleet-policies";
 
+pub const SECOND_NIC_ID: &str = "second";
+
 pub type Time = u64;
 pub const NEVER: Time = Time::MAX;
 
@@ -107,8 +109,44 @@ pub struct VmSpecification {
     /// In evaluation order. The first `operator_count` are operator policies.
     pub policies: Vec<Id>,
     pub operator_count: usize,
-    /// What the VM contributes to the group of each of its policies.
+    /// What the primary NIC contributes to the group of each of its policies.
     pub address: Option<IpAddr>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_nic: Option<SecondNic>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_observed: bool,
+}
+
+/// The additional NIC [`SECOND_NIC_ID`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecondNic {
+    pub address: IpAddr,
+    /// The tenant's policies on it. Without them, it has those of the primary NIC.
+    pub policies: Option<Vec<Id>>,
+    /// Whether it is on the network of the primary NIC.
+    pub is_bonded: bool,
+}
+
+impl VmSpecification {
+    pub fn list_addresses(&self) -> Vec<IpAddr> {
+        self.address.into_iter().chain(self.second_nic.as_ref().map(|nic| nic.address)).collect()
+    }
+
+    /// Returns each policy with each address that the VM contributes to its group.
+    pub fn list_memberships(&self) -> Vec<(&Id, IpAddr)> {
+        let mut memberships = Vec::from_iter(self.policies.iter().filter_map(|id| Some((id, self.address?))));
+        if let Some(nic) = &self.second_nic {
+            let shared_count = if nic.policies.is_some() { self.operator_count } else { self.policies.len() };
+            let ids = self.policies.iter().take(shared_count).chain(nic.policies.iter().flatten());
+            memberships.extend(ids.map(|id| (id, nic.address)));
+        }
+        memberships
+    }
+
+    /// Returns a number that the NICs which share their connections have in common.
+    pub fn get_network(&self, is_second_nic: bool) -> u8 {
+        (is_second_nic && !self.second_nic.as_ref().is_some_and(|nic| nic.is_bonded)).into()
+    }
 }
 
 impl Operation {
@@ -172,6 +210,10 @@ pub struct VmValue {
     pub epoch: u64,
     pub latest_epoch: u64,
     pub staged_epoch: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_nic: Option<SecondNic>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_observed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub struct Packet {
     pub destination_port: u16,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_reply: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_second_nic: bool,
 }
 
 impl Packet {
@@ -44,6 +46,7 @@ impl Packet {
             source_port: FIRST_SOURCE_PORT + (index % (1 << 14)) as u16,
             destination_port: CONNECTION_PORT,
             is_reply: false,
+            is_on_second_nic: false,
         }
     }
 

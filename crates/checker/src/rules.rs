@@ -135,7 +135,10 @@ pub type NamedSet = (Id, Arc<SetContent>);
 pub struct VmRules {
     /// The fleet policies, the operator policies and the VM's own.
     pub tiers: [Vec<Arc<PolicyContent>>; 3],
+    /// The VM's own policies on its second NIC, if it has that.
+    pub second_nic_tier: Option<Vec<Arc<PolicyContent>>>,
     pub sets: Vec<NamedSet>,
+    pub is_observed: bool,
 }
 
 impl VmRules {
@@ -155,13 +158,33 @@ impl VmRules {
 
     /// A reply also needs a tracked connection.
     pub fn is_permitted(&self, packet: &Packet) -> bool {
-        let mut actions =
-            self.tiers.iter().filter_map(|tier| tier.iter().find_map(|policy| policy.find_action(&self.sets, packet)));
-        match actions.find(|action| *action != Action::Pass) {
+        self.is_permitted_in_mode(packet, self.is_observed)
+    }
+
+    pub fn is_permitted_in_mode(&self, packet: &Packet, is_observed: bool) -> bool {
+        let [fleet, operator, primary] = &self.tiers;
+        let Some(tenant) = (if packet.is_on_second_nic { self.second_nic_tier.as_ref() } else { Some(primary) }) else {
+            return false;
+        };
+        let find_action = |tier: &[Arc<PolicyContent>]| {
+            tier.iter()
+                .find_map(|policy| policy.find_action(&self.sets, packet))
+                .filter(|action| *action != Action::Pass)
+        };
+        let find_tenant_action = || match find_action(tenant) {
+            None | Some(Action::Deny) if is_observed => Some(Action::Allow),
+            action => action,
+        };
+        match find_action(fleet).or_else(|| find_action(operator)).or_else(find_tenant_action) {
             Some(Action::Allow) => true,
             Some(Action::AllowStateless) => !packet.is_reply,
             Some(Action::Deny | Action::Pass) | None => false,
         }
+    }
+
+    /// Whether observe mode forwards `packet` if it is a reply without a connection. No rule of the load matches a reply.
+    pub fn admits_unsolicited_reply(&self, packet: &Packet) -> bool {
+        self.is_observed && packet.is_reply && (!packet.is_on_second_nic || self.second_nic_tier.is_some())
     }
 }
 
@@ -193,7 +216,7 @@ mod tests {
         let packet = Packet::create_connection(0);
         let get_verdicts = |policies: &[&[(u32, Action)]]| {
             let policies = policies.iter().map(|rules| create_policy(rules)).collect();
-            let rules = VmRules { tiers: [vec![], vec![], policies], sets: vec![] };
+            let rules = VmRules { tiers: [vec![], vec![], policies], ..VmRules::default() };
             (rules.is_permitted(&packet), rules.is_permitted(&Packet { is_reply: true, ..packet }))
         };
         assert_eq!(get_verdicts(&[&[]]), (false, false));

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
 pub(crate) use epochwall_flow_cache_program::tcp_flag;
-use epochwall_policy::{Direction, PacketHeader, VmIdentity, protocol};
+use epochwall_policy::{Direction, NicIdentity, PacketHeader, VmIdentity, protocol};
 use serde::{Deserialize, Serialize};
 
 /// The two ends of a connection as its VM sees them, so both directions have one key.
@@ -45,7 +45,7 @@ impl FlowKey {
         Self { transport: self.transport >> 32 << 32 | Self::ECHO | fields, ..self }
     }
 
-    /// Replaces the result of [`compute_nic_tag`] in the key. A new key has that of the primary NIC.
+    /// Replaces the result of [`compute_connection_tag`] in the key. A new key has that of the primary NIC.
     #[inline(always)]
     pub fn with_nic_tag(self, nic_tag: u32) -> Self {
         let transport = self.transport & ((1 << Self::NIC_TAG_SHIFT) - 1) | u64::from(nic_tag) << Self::NIC_TAG_SHIFT;
@@ -99,11 +99,29 @@ impl FlowKey {
     }
 }
 
+const MAX_TAG: u32 = (1 << (u64::BITS - FlowKey::NIC_TAG_SHIFT)) - 1;
+
 /// Returns 0 for the primary NIC, and else a hash of the name (FNV-1a). Tables keep it, so it must never change.
 #[inline]
 pub(crate) fn compute_nic_tag(nic: Option<&str>) -> u32 {
-    const MAX_TAG: u32 = (1 << (u64::BITS - FlowKey::NIC_TAG_SHIFT)) - 1;
     nic.map_or(0, |name| compute_stable_hash(name.as_bytes()) % MAX_TAG + 1)
+}
+
+/// Returns the tag in the keys of the connections of `nic`. The NICs of one network have the same, and the primary NIC always
+/// has 0. A NIC without a network has that of [`compute_nic_tag`].
+#[inline]
+pub(crate) fn compute_connection_tag(identity: &VmIdentity, nic: Option<&str>) -> u32 {
+    let Some(name) = nic else { return 0 };
+    identity.find_nic(nic).map_or_else(|| compute_nic_tag(nic), |nic| compute_additional_tag(identity, name, nic))
+}
+
+fn compute_additional_tag(identity: &VmIdentity, name: &str, nic: &NicIdentity) -> u32 {
+    match nic.get_network() {
+        None => compute_nic_tag(Some(name)),
+        network if network == identity.primary_nic.get_network() => 0,
+        // The complement separates a network from a NIC of the same name.
+        Some(network) => !compute_stable_hash(network.as_str().as_bytes()) % MAX_TAG + 1,
+    }
 }
 
 /// FNV-1a. Every process and release gets the same result.
@@ -112,12 +130,22 @@ pub fn compute_stable_hash(bytes: &[u8]) -> u32 {
     bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
-/// Whether no other NIC of `identity` has the tag of `nic`, and would share its connections.
+/// Whether no other NIC of `identity` has the tag of `nic`, nor that of its connections without being on its network.
 #[inline]
 pub fn has_distinct_tag(identity: &VmIdentity, nic: Option<&str>) -> bool {
     let Some(name) = nic else { return true };
-    let (tag, names) = (compute_nic_tag(nic), identity.additional_nics.iter().map(|(id, _)| id.as_str()));
-    names.filter(|other| *other != name).all(|other| compute_nic_tag(Some(other)) != tag)
+    let network = identity.find_nic(nic).and_then(NicIdentity::get_network);
+    let (tag, connection_tag) = (compute_nic_tag(nic), compute_connection_tag(identity, nic));
+    identity.additional_nics.iter().filter(|(id, _)| id.as_str() != name).all(|(id, other)| {
+        let other_tag = compute_nic_tag(Some(id.as_str()));
+        other_tag != tag
+            && match other.get_network() {
+                None => other_tag != connection_tag,
+                other_network => {
+                    other_network == network || compute_additional_tag(identity, id.as_str(), other) != connection_tag
+                }
+            }
+    })
 }
 
 /// The part of a packet that connection tracking reads.

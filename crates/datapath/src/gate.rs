@@ -8,6 +8,7 @@ use epochwall_classifier::{PolicyIndex, SetBindings, SetReplacement};
 use epochwall_policy::{Id, Reference, RevisionTimeline, RevocationRecord, Tier, VmIdentity};
 
 use crate::ConnectionTable;
+use crate::flow::compute_connection_tag;
 
 /// The permission to forward one VM's traffic, with its complete rule set.
 #[derive(Clone)]
@@ -18,7 +19,7 @@ pub struct Gate {
     pub epoch: u64,
     pub version: u64,
     pub identity: Arc<VmIdentity>,
-    /// In evaluation order. Connections are searched again only in indexes that have changed.
+    /// In evaluation order, and last the lists of the additional NICs in `identity`. Connections are searched again only in indexes that have changed.
     pub policies: Vec<(Id, Arc<PolicyIndex>)>,
     pub tiers: Tiers,
     /// A set for each reference of `policies`. If one is missing, the gate drops every frame as if it were closed.
@@ -84,7 +85,22 @@ impl IndexReplacement {
 }
 
 impl Gate {
-    /// A fleet policy that is also attached has two positions.
+    /// Returns the connection tag of the only NICs that the policy at `position` applies to, or `None` if it applies to all.
+    pub(crate) fn find_list_tag(&self, position: usize) -> Option<u32> {
+        if self.tiers.get_tier(position) != Tier::Tenant || !self.identity.has_nic_policies() {
+            return None;
+        }
+        let mut start = self.policies.len();
+        for (id, nic) in self.identity.additional_nics.iter().rev() {
+            start = start.saturating_sub(nic.get_policies().map_or(0, <[Id]>::len));
+            if position >= start {
+                return Some(compute_connection_tag(&self.identity, Some(id.as_str())));
+            }
+        }
+        Some(0)
+    }
+
+    /// A policy has a position in each list that names it.
     fn replace_policy(&mut self, id: &Id, index: &Arc<PolicyIndex>, record: &RevocationRecord) {
         let mut is_found = false;
         for (position, policy) in self.policies.iter_mut().enumerate().filter(|(_, policy)| policy.0 == *id) {

@@ -60,6 +60,20 @@ define_tags! {
     ZONE_BACKLOGS = 174,
     CHANGE_IS_CUMULATIVE = 175,
 
+    // A VM's specification, from 190.
+    NIC_POLICIES = 190,
+    NIC_NETWORK = 191,
+    VM_IS_OBSERVED = 192,
+    VM_LOGS_DROPS = 193,
+    EDIT_NETWORK = 194,
+    EDIT_IS_OBSERVED = 195,
+    EDIT_LOG_DROPS = 196,
+    EDIT_POLICY_LISTS = 197,
+    EDIT_NIC_POLICIES = 198,
+    EDIT_CLEARED_NETWORKS = 199,
+    ADDED_FIELD_ANSWERS = 200,
+    QUERY_NIC = 201,
+
     // Bodies and delivery, from 120.
 
     // Whole states and leadership, from 150.

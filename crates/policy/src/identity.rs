@@ -1,22 +1,53 @@
-//! A VM's addresses, and the network services that it may use or provide.
+//! A VM's NICs with their addresses, and the other settings of its filter.
 
-use std::{fmt, net::IpAddr, str::FromStr};
+use std::{fmt, net::IpAddr, str::FromStr, sync::Arc};
 
+use epochwall_encoding::{Extension, tags};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::Id;
 use crate::error::quote;
 
-/// The NICs of a VM. They share its gate, its policies and its connection table. Only an operator sets them.
+/// The NICs of a VM, and what applies to all of them. They share its gate and its connection table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmIdentity {
     pub primary_nic: NicIdentity,
     /// With distinct ids.
     pub additional_nics: Vec<(Id, NicIdentity)>,
+    /// See [`Self::is_observed`].
+    pub observation: Extension<(), { tags::VM_IS_OBSERVED }>,
+    /// See [`Self::logs_drops`].
+    pub drop_logging: Extension<(), { tags::VM_LOGS_DROPS }>,
 }
 
 impl VmIdentity {
+    /// Whether the VM is in observe mode: what the tenant's tier would drop is allowed and logged.
+    #[inline]
+    pub fn is_observed(&self) -> bool {
+        self.observation.is_some()
+    }
+
+    pub fn set_observed(&mut self, is_observed: bool) {
+        *self.observation = is_observed.then_some(());
+    }
+
+    /// Whether the flows that match no rule are logged.
+    #[inline]
+    pub fn logs_drops(&self) -> bool {
+        self.drop_logging.is_some()
+    }
+
+    /// Whether each NIC has a list of policies of its own. The VM's list is then that of the primary NIC.
+    pub fn has_nic_policies(&self) -> bool {
+        self.additional_nics.iter().any(|(_, nic)| nic.policies.is_some())
+    }
+
+    /// Yields the lists of the additional NICs, one after the other. A policy is repeated for each NIC that has it.
+    pub fn iter_nic_policies(&self) -> impl Iterator<Item = &Id> + Clone {
+        self.additional_nics.iter().filter_map(|(_, nic)| nic.get_policies()).flatten()
+    }
+
     /// A `nic` of `None` is the primary NIC.
     #[inline]
     pub fn find_nic(&self, nic: Option<&str>) -> Option<&NicIdentity> {
@@ -37,7 +68,7 @@ impl VmIdentity {
 
 impl From<NicIdentity> for VmIdentity {
     fn from(primary_nic: NicIdentity) -> Self {
-        Self { primary_nic, additional_nics: Vec::new() }
+        Self { primary_nic, ..Self::default() }
     }
 }
 
@@ -55,6 +86,29 @@ pub struct NicIdentity {
     pub serves_dhcp: bool,
     /// Whether the VM may send router advertisements.
     pub advertises_routers: bool,
+    /// The NICs of one VM with equal values share their connections.
+    pub network: Extension<Arc<Id>, { tags::NIC_NETWORK }>,
+    /// The tenant's tier on this NIC. Every additional NIC of a VM has it, or none has. The primary NIC never has.
+    pub policies: Extension<Arc<Vec<Id>>, { tags::NIC_POLICIES }>,
+}
+
+impl NicIdentity {
+    #[inline]
+    pub fn get_network(&self) -> Option<&Id> {
+        self.network.as_deref()
+    }
+
+    pub fn set_network(&mut self, network: Option<Id>) {
+        *self.network = network.map(Arc::new);
+    }
+
+    pub fn get_policies(&self) -> Option<&[Id]> {
+        self.policies.as_deref().map(Vec::as_slice)
+    }
+
+    pub fn set_policies(&mut self, policies: Option<Vec<Id>>) {
+        *self.policies = policies.map(Arc::new);
+    }
 }
 
 impl Default for NicIdentity {
@@ -67,6 +121,8 @@ impl Default for NicIdentity {
             dhcp_servers: Vec::new(),
             serves_dhcp: false,
             advertises_routers: false,
+            network: Extension::NONE,
+            policies: Extension::NONE,
         }
     }
 }

@@ -58,5 +58,7 @@ pub const MAX_VMS_PER_GROUP: usize = 200_000;
 pub const MAX_PATCHED_RULES: usize = 1_024;
 /// The largest number of policies attached to one VM.
 pub const MAX_POLICIES_PER_VM: usize = 16;
+/// The largest sum of the lengths of the lists of a VM's NICs.
+pub const MAX_NIC_POLICIES_PER_VM: usize = 128;
 /// The largest number of NICs of one VM, besides its primary one.
 pub const MAX_ADDITIONAL_NICS_PER_VM: usize = 15;

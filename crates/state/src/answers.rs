@@ -1,14 +1,15 @@
 //! What requests have been answered since a restore. A write that changed nothing is an answer too, so versions cannot
 //! replace this record. It is empty unless a restore was made at [`LEVEL_3`](epochwall_protocol::feature_level::LEVEL_3).
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::{HistoryId, Revision};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::vm_edits::SPEC_FIELD_COUNT;
-use super::{NicAnswers, State, Tables};
+use super::vm_edits::{RELEASED_SPEC_FIELD_COUNT, SPEC_FIELD_COUNT};
+use super::{NicAnswers, PolicyLists, State, Tables, VmEdit};
 use crate::command::{Command, LostWrite};
 
 /// Beyond this many records, a deleted policy or address set gets none, and reconciliation may name it again.
@@ -17,7 +18,9 @@ const DEPENDENCY_LIMIT: usize = 100_000;
 /// The revision of the last answer about each part of a VM, or 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VmAnswers {
-    /// In the order of [`VmEdit::list_given_fields`](super::VmEdit::list_given_fields).
+    /// In the order of [`VmEdit::list_given_fields`].
+    #[serde(serialize_with = "serialize_fields::<_, RELEASED_SPEC_FIELD_COUNT, _>")]
+    #[serde(deserialize_with = "deserialize_fields::<_, RELEASED_SPEC_FIELD_COUNT, _>")]
     pub fields: [Revision; SPEC_FIELD_COUNT],
     pub placement: Revision,
     pub deletion: Revision,
@@ -26,6 +29,32 @@ pub struct VmAnswers {
     /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client may send the whole
     /// list to change one NIC, so an edit answers only what differs from this.
     pub unedited_nics: Option<(Revision, Vec<(Id, NicIdentity)>)>,
+}
+
+type AddedFields = Extension<Vec<Revision>, { tags::ADDED_FIELD_ANSWERS }>;
+
+/// Release 0.3 has the first `RELEASED` of `fields`.
+pub(super) fn serialize_fields<S: Serializer, const RELEASED: usize, const N: usize>(
+    fields: &[Revision; N],
+    serializer: S,
+) -> Result<S::Ok, S::Error>
+where
+    [Revision; RELEASED]: Serialize,
+{
+    let (released, added) = fields.split_first_chunk::<RELEASED>().expect("no field is removed");
+    let added: AddedFields = Extension(added.iter().any(|&last| last != Revision::ZERO).then(|| added.to_vec()));
+    (released, added).serialize(serializer)
+}
+
+pub(super) fn deserialize_fields<'de, D: Deserializer<'de>, const RELEASED: usize, const N: usize>(
+    deserializer: D,
+) -> Result<[Revision; N], D::Error>
+where
+    [Revision; RELEASED]: Deserialize<'de>,
+{
+    let (released, added) = <([Revision; RELEASED], AddedFields)>::deserialize(deserializer)?;
+    let mut revisions = released.into_iter().chain(added.0.unwrap_or_default());
+    Ok(std::array::from_fn(|_| revisions.next().unwrap_or(Revision::ZERO)))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,9 +102,19 @@ pub(super) enum Subject {
     Fields(Id, [bool; SPEC_FIELD_COUNT]),
     /// The additional NICs before an edit of them.
     UneditedNics(Id, Vec<(Id, NicIdentity)>),
+    /// The list of policies of a VM's additional NIC.
+    NicList(Id, Id),
     Placement(Id),
     Dependency(DependencyId),
     Fleet,
+}
+
+const ADDITIONAL_NICS_INDEX: usize = RELEASED_SPEC_FIELD_COUNT - 1;
+
+/// Returns the subjects of an edit that decides some part of the additional NICs, which are `nics` before it.
+fn list_partial_nic_subjects(id: &Id, nics: &[(Id, NicIdentity)]) -> [Subject; 2] {
+    let given_fields = std::array::from_fn(|index| index == ADDITIONAL_NICS_INDEX);
+    [Subject::UneditedNics(id.clone(), nics.to_vec()), Subject::Fields(id.clone(), given_fields)]
 }
 
 impl Tables {
@@ -104,10 +143,13 @@ impl State {
         match command {
             // A tenant may repeat the other fields, but does not decide them.
             Command::EditVm { id, edit, tenant: Some(_) } => {
-                let edit = super::VmEdit { policies: edit.policies.clone(), ..Default::default() };
-                vec![Subject::Fields(id.clone(), edit.list_given_fields())]
+                let fields = VmEdit { policies: edit.policies.clone(), log_drops: edit.log_drops, ..VmEdit::default() };
+                [Subject::Fields(id.clone(), fields.list_given_fields())]
+                    .into_iter()
+                    .chain(self.list_nic_list_subjects(id, edit))
+                    .collect()
             }
-            Command::EditVm { id, edit, tenant: None } => self.list_edit_subjects(id, edit).collect(),
+            Command::EditVm { id, edit, tenant: None } => self.list_edit_subjects(id, edit),
             Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
                 [Subject::Reconciliation(id.clone())].into_iter().chain(self.list_edit_subjects(id, edit)).collect()
             }
@@ -139,10 +181,27 @@ impl State {
         }
     }
 
-    pub(super) fn list_edit_subjects(&self, id: &Id, edit: &super::VmEdit) -> impl Iterator<Item = Subject> {
-        let vm = self.get_vm(id.as_str()).filter(|_| edit.additional_nics.is_some());
-        let nics = vm.map(|vm| Subject::UneditedNics(id.clone(), vm.spec.identity.additional_nics.clone()));
-        nics.into_iter().chain([Subject::Fields(id.clone(), edit.list_given_fields())])
+    pub(super) fn list_edit_subjects(&self, id: &Id, edit: &VmEdit) -> Vec<Subject> {
+        if self.restore_sources.is_empty() {
+            return Vec::new();
+        }
+        let (mut subjects, mut given_fields) = (self.list_nic_list_subjects(id, edit), edit.list_given_fields());
+        if let Some((vm, nics)) = self.get_vm(id.as_str()).zip(edit.additional_nics.as_ref()) {
+            subjects.extend(list_partial_nic_subjects(id, &vm.spec.identity.additional_nics));
+            // An edit that leaves a NIC its `policies` or `network` is no replacement.
+            given_fields[ADDITIONAL_NICS_INDEX] = edit.resolve_additional_nics(&vm.spec) == *nics;
+        }
+        subjects.push(Subject::Fields(id.clone(), given_fields));
+        subjects
+    }
+
+    fn list_nic_list_subjects(&self, id: &Id, edit: &VmEdit) -> Vec<Subject> {
+        let Some(vm) = self.get_vm(id.as_str()).filter(|_| edit.decides_nic_policies()) else { return Vec::new() };
+        let nics = &vm.spec.identity.additional_nics;
+        let cleared = nics.iter().map(|(nic, _)| nic).filter(|_| *edit.policy_lists == Some(PolicyLists::Shared));
+        let decided = edit.iter_nic_lists().map(|(nic, _)| nic).chain(cleared);
+        let lists = decided.map(|nic| Subject::NicList(id.clone(), nic.clone()));
+        list_partial_nic_subjects(id, nics).into_iter().chain(lists).collect()
     }
 
     pub(super) fn record_answers(&mut self, subjects: impl IntoIterator<Item = Subject>) {
@@ -160,7 +219,7 @@ impl State {
                 }
                 Subject::Fields(id, given_fields) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
                     let VmAnswers { fields, replacement, unedited_nics, .. } = answers;
-                    if !given_fields.contains(&false) {
+                    if !given_fields[..RELEASED_SPEC_FIELD_COUNT].contains(&false) {
                         (*replacement, *unedited_nics) = (revision, None);
                     }
                     fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given).for_each(|(last, _)| {
@@ -172,6 +231,7 @@ impl State {
                         answers.unedited_nics = Some((revision, nics.clone()));
                     }
                 }),
+                Subject::NicList(id, nic) => self.record_nic_list_answer(&id, &nic),
                 Subject::Placement(id) => {
                     self.tables.answers.update_vm(id, is_reconciliation, |answers| answers.placement = revision);
                 }

@@ -58,6 +58,8 @@ pub(super) struct Attachments {
     vm_count: usize,
     /// The number of those that have the policy in `operator_policies`.
     operator_vm_count: usize,
+    /// The number of those in observe mode.
+    pub observed_vm_count: usize,
     grant_counts: GrantCounts,
     /// Sorted by tenant.
     group_sizes: Vec<(Id, GroupSize)>,
@@ -70,6 +72,7 @@ impl Attachments {
 
     fn add_spec(&mut self, policy: &Id, spec: &VmSpec) {
         self.vm_count += 1;
+        self.observed_vm_count += usize::from(spec.identity.is_observed());
         self.operator_vm_count += usize::from(spec.operator_policies.contains(policy));
         let position = self.find_tenant(&spec.tenant).unwrap_or_else(|position| {
             // Nearly every policy has one tenant.
@@ -77,14 +80,15 @@ impl Attachments {
             self.group_sizes.insert(position, (spec.tenant.clone(), GroupSize::default()));
             position
         });
-        self.group_sizes[position].1.add_vm(spec);
+        self.group_sizes[position].1.add_vm(spec, policy);
     }
 
     fn remove_spec(&mut self, policy: &Id, spec: &VmSpec) {
         self.vm_count -= 1;
+        self.observed_vm_count -= usize::from(spec.identity.is_observed());
         self.operator_vm_count -= usize::from(spec.operator_policies.contains(policy));
         let position = self.find_tenant(&spec.tenant).expect("add_spec indexed every tenant");
-        self.group_sizes[position].1.remove_vm(spec);
+        self.group_sizes[position].1.remove_vm(spec, policy);
         if self.group_sizes[position].1.vm_count == 0 {
             self.group_sizes.remove(position);
         }
@@ -165,7 +169,7 @@ impl State {
         self.indexes.attachments.get(policy).map_or(0, |attachments| attachments.vm_count)
     }
 
-    /// Returns the number of VMs that have the policy in `policies`.
+    /// Returns the number of VMs that have the policy in a tenant's list.
     pub(super) fn count_tenant_tier_vms(&self, policy: &Id) -> usize {
         self.indexes.attachments.get(policy).map_or(0, |counts| counts.vm_count - counts.operator_vm_count)
     }

@@ -112,15 +112,15 @@ impl BatchItem {
         &self.vm
     }
 
-    /// Returns the tenant, and the operator's and the tenant's policies, as far as the item sets them.
-    pub(super) fn get_new_lists(&self) -> (Option<&Id>, [Option<&Vec<Id>>; 2]) {
+    /// Returns the tenant and the policies, as far as the item sets them.
+    pub(super) fn list_new_attachments(&self) -> (Option<&Id>, Vec<&Id>) {
         let edit = match &self.write {
-            VmWrite::Put(spec) => return (Some(&spec.tenant), [Some(&spec.operator_policies), Some(&spec.policies)]),
+            VmWrite::Put(spec) => return (Some(&spec.tenant), spec.list_policies().collect()),
             VmWrite::Edit { edit, .. } => edit,
             VmWrite::EditNics(edit) => &edit.fields,
-            VmWrite::Delete => return (None, [None; 2]),
+            VmWrite::Delete => return (None, Vec::new()),
         };
-        (edit.tenant.as_ref(), [edit.operator_policies.as_ref(), edit.policies.as_ref()])
+        (edit.tenant.as_ref(), edit.iter_policies().collect())
     }
 }
 

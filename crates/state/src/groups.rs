@@ -1,4 +1,4 @@
-//! Groups: for a policy and a tenant, the addresses of that tenant's VMs that have the policy attached.
+//! Groups: for a policy and a tenant, the addresses of the NICs of that tenant's VMs that have the policy attached.
 //!
 //! Most policies are named by no rule, so their members are not kept. From the first reference on, a policy's groups are
 //! *tracked*: each entry that changes a VM also edits them. They stay tracked without a reference, because finding the
@@ -95,14 +95,14 @@ pub(super) struct GroupSize {
 }
 
 impl GroupSize {
-    pub fn add_vm(&mut self, spec: &VmSpec) {
+    pub fn add_vm(&mut self, spec: &VmSpec, policy: &Id) {
         self.vm_count += 1;
-        self.address_count += spec.list_addresses().count();
+        self.address_count += spec.list_group_addresses(policy).count();
     }
 
-    pub fn remove_vm(&mut self, spec: &VmSpec) {
+    pub fn remove_vm(&mut self, spec: &VmSpec, policy: &Id) {
         self.vm_count -= 1;
-        self.address_count -= spec.list_addresses().count();
+        self.address_count -= spec.list_group_addresses(policy).count();
     }
 
     pub fn check_limits(self, policy: &Id, tenant: &Id, level: FeatureLevel) -> Result<(), Refusal> {
@@ -122,11 +122,16 @@ pub(super) fn list_changed_memberships<'a>(
     old: Option<&'a VmSpec>,
     new: Option<&'a VmSpec>,
 ) -> impl Iterator<Item = (&'a VmSpec, &'a Id, i64)> {
-    let alike_specs =
-        old.zip(new).filter(|(old, new)| old.tenant == new.tenant && old.list_addresses().eq(new.list_addresses()));
-    let has_policy = |spec: &VmSpec, policy: &Id| spec.list_policies().any(|other| other == policy);
-    let is_changed =
-        move |policy: &&Id| !alike_specs.is_some_and(|(old, new)| has_policy(old, policy) && has_policy(new, policy));
+    let tenant_specs = old.zip(new).filter(|(old, new)| old.tenant == new.tenant);
+    let has_equal_addresses = tenant_specs.is_some_and(|(old, new)| old.list_addresses().eq(new.list_addresses()));
+    let is_kept = move |policy: &Id, (old, new): (&VmSpec, &VmSpec)| {
+        let has_shared_lists = !old.identity.has_nic_policies() && !new.identity.has_nic_policies();
+        old.has_policy(policy)
+            && new.has_policy(policy)
+            && (has_shared_lists && has_equal_addresses
+                || old.list_group_addresses(policy).eq(new.list_group_addresses(policy)))
+    };
+    let is_changed = move |policy: &&Id| !tenant_specs.is_some_and(|specs| is_kept(policy, specs));
     let specs = old.map(|old| (old, -1)).into_iter().chain(new.map(|new| (new, 1)));
     (specs.filter(|(spec, _)| spec.list_addresses().next().is_some())).flat_map(move |(spec, change)| {
         spec.list_policies().filter(is_changed).map(move |policy| (spec, policy, change))
@@ -162,7 +167,7 @@ impl State {
             let removal = || Detachment::Reference(Reference::Group(policy.clone()));
             if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {
                 let changes = self.effects.member_changes.entry((policy.clone(), spec.tenant.clone())).or_default();
-                spec.list_addresses().for_each(|address| *changes.entry(address).or_default() += change);
+                spec.list_group_addresses(policy).for_each(|address| *changes.entry(address).or_default() += change);
             }
         }
     }
@@ -271,8 +276,8 @@ impl State {
     fn start_tracking_groups(&mut self, policy: Id) {
         let mut tenant_addresses: BTreeMap<Id, Vec<IpNet>> = BTreeMap::new();
         for Vm { spec, .. } in self.list_member_candidates(&policy).into_iter().map(Arc::as_ref) {
-            if spec.list_policies().any(|id| *id == policy) && spec.list_addresses().next().is_some() {
-                tenant_addresses.entry(spec.tenant.clone()).or_default().extend(spec.list_addresses());
+            if spec.has_policy(&policy) && spec.list_group_addresses(&policy).next().is_some() {
+                tenant_addresses.entry(spec.tenant.clone()).or_default().extend(spec.list_group_addresses(&policy));
             }
         }
         for (tenant, addresses) in tenant_addresses {

@@ -13,15 +13,22 @@ use crate::command::Refusal;
 // These constants decide the results of entries, so they do not follow the layout of any type.
 /// Leaves a quarter of [`MAX_EFFECT_BYTES`](epochwall_protocol::messages::MAX_EFFECT_BYTES) to the policies' references.
 const MAX_HOST_VM_BYTES: usize = 768 << 20;
-/// Covers a VM's ids and grants. It is constant, so that no edit by a tenant meets the limit.
+/// Covers a VM's ids and grants. It is constant, so that no edit of the VM's own list meets the limit.
 const VM_BYTES: usize = 4 << 10;
 const ADDITIONAL_NIC_BYTES: usize = 256;
 const ADDRESS_BYTES: usize = 18;
+/// For a NIC's network, and for each policy in an additional NIC's list.
+const ID_BYTES: usize = 160;
 
 pub(super) fn compute_vm_bytes(VmSpec { identity, .. }: &VmSpec) -> usize {
     let count_addresses = |nic: &NicIdentity| nic.addresses.len() + nic.additional_macs.len() + nic.dhcp_servers.len();
     let address_count: usize = identity.iter_nics().map(count_addresses).sum();
-    VM_BYTES + ADDITIONAL_NIC_BYTES * identity.additional_nics.len() + ADDRESS_BYTES * address_count
+    let id_count =
+        identity.iter_nics().filter_map(NicIdentity::get_network).chain(identity.iter_nic_policies()).count();
+    VM_BYTES
+        + ADDITIONAL_NIC_BYTES * identity.additional_nics.len()
+        + ADDRESS_BYTES * address_count
+        + ID_BYTES * id_count
 }
 
 /// Lists once each host that has a grant of `vm`.

@@ -46,6 +46,9 @@ pub(super) struct Indexes {
     /// Each of [`Vm::list_placement_revisions`] with its VM. `None` is only the lower bound of a search.
     pub placed_vms_by_revision: BTreeSet<(Revision, Option<Id>)>,
     pub attachments: HashMap<Id, Attachments>,
+    /// The number of VMs in observe mode, and that of each tenant that has any.
+    pub observed_vm_count: usize,
+    pub observed_tenant_counts: HashMap<Id, usize>,
     pub tenant_hosts: HashMap<Id, GrantCounts>,
     /// Each tenant's VMs that have an address and no grant.
     pub unplaced_vms: HashMap<Id, BTreeSet<Id>>,
@@ -114,7 +117,10 @@ impl Indexes {
                 indexes.remove_host(&host.id);
             }
         }
-        tables.vms.iter().for_each(|(id, vm)| indexes.add_grants(id, vm));
+        for (id, vm) in &tables.vms {
+            indexes.add_grants(id, vm);
+            indexes.update_observed_counts(None, vm);
+        }
         indexes
     }
 

@@ -1,15 +1,17 @@
 //! Edits of single additional NICs. They need no condition, and tell reconciliation which fields were decided.
 
+use epochwall_encoding::Extension;
 use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, NicIdentity};
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
-use super::answers::Subject;
+use super::answers::{deserialize_fields, serialize_fields};
 use super::{State, Tables, VmEdit};
 use crate::command::{Outcome, Refusal};
 
-const NIC_FIELD_COUNT: usize = 7;
+/// The first seven are those of release 0.3, and the last is `policies`.
+const NIC_FIELD_COUNT: usize = 9;
 /// Beyond this many NICs of one VM, the oldest answers are forgotten, and reconciliation may name those NICs again.
 const ANSWERED_NIC_LIMIT: usize = 4 * MAX_ADDITIONAL_NICS_PER_VM;
 
@@ -19,7 +21,7 @@ pub struct NicEdit {
     pub removed: Vec<Id>,
     /// The additional NIC that gets the fields of a NIC in `fields`, instead of the primary one. A missing one is added.
     pub nic: Option<Id>,
-    /// Its `additional_nics` is ignored.
+    /// Its `additional_nics` is ignored. The list of `nic` is in its `nic_policies`.
     pub fields: VmEdit,
 }
 
@@ -27,6 +29,7 @@ pub struct NicEdit {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NicAnswers {
     /// In the order of the fields of a [`NicIdentity`].
+    #[serde(serialize_with = "serialize_fields::<_, 7, _>", deserialize_with = "deserialize_fields::<_, 7, _>")]
     pub fields: [Revision; NIC_FIELD_COUNT],
     /// Of any edit of the NIC, which confirms that it exists.
     pub edit: Revision,
@@ -40,8 +43,17 @@ fn move_nic_fields(edit: &mut VmEdit, nic: &mut NicIdentity) -> [bool; NIC_FIELD
         value.take().map(|value| *field = value).is_some()
     }
     // The pattern is exhaustive, so that a new field cannot be left out.
-    let NicIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
-        nic;
+    let NicIdentity {
+        mac,
+        addresses,
+        source_check,
+        additional_macs,
+        dhcp_servers,
+        serves_dhcp,
+        advertises_routers,
+        network,
+        policies: _,
+    } = nic;
     [
         move_field(&mut edit.mac, mac),
         move_field(&mut edit.addresses, addresses),
@@ -50,7 +62,15 @@ fn move_nic_fields(edit: &mut VmEdit, nic: &mut NicIdentity) -> [bool; NIC_FIELD
         move_field(&mut edit.dhcp_servers, dhcp_servers),
         move_field(&mut edit.serves_dhcp, serves_dhcp),
         move_field(&mut edit.advertises_routers, advertises_routers),
+        move_field(&mut edit.network.take().map(|id| id.map(Into::into)), network),
+        edit.nic_policies.is_some(),
     ]
+}
+
+/// Makes `edit` give the VM the additional `nics`, each with exactly its `network`.
+fn replace_nics(edit: VmEdit, nics: Vec<(Id, NicIdentity)>) -> VmEdit {
+    let cleared_networks = Extension::new(nics.iter().map(|(id, _)| id.clone()).collect());
+    VmEdit { additional_nics: Some(nics), cleared_networks, ..edit }
 }
 
 impl NicEdit {
@@ -76,21 +96,19 @@ impl Tables {
 impl State {
     /// Returns the specification that `edit` would give the VM `id`, if nothing refused it.
     pub(super) fn resolve_nic_edit(&self, id: &Id, mut edit: NicEdit) -> Option<VmSpec> {
-        let mut spec = self.get_vm(id.as_str())?.spec.clone();
-        edit.apply_to_list(&mut spec.identity.additional_nics);
-        Some(VmEdit { additional_nics: None, ..edit.fields }.apply_to(spec))
+        let spec = self.get_vm(id.as_str())?.spec.clone();
+        let mut nics = spec.identity.additional_nics.clone();
+        edit.apply_to_list(&mut nics);
+        Some(replace_nics(edit.fields, nics).apply_to(spec))
     }
 
     pub(super) fn edit_nics(&mut self, id: Id, mut edit: NicEdit) -> Result<Outcome, Refusal> {
-        let mut nics = self
-            .get_vm(id.as_str())
-            .ok_or_else(|| Refusal::VmNotFound(id.clone()))?
-            .spec
-            .identity
-            .additional_nics
-            .clone();
+        let old = &self.get_vm(id.as_str()).ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
+        edit.fields.additional_nics = None;
+        edit.fields.check_list_target(&id, old)?;
+        let mut nics = old.identity.additional_nics.clone();
         let list_edit = VmEdit { additional_nics: Some(Vec::new()), ..VmEdit::default() };
-        let list_subjects = Vec::from_iter(self.list_edit_subjects(&id, &list_edit));
+        let list_subjects = self.list_edit_subjects(&id, &list_edit);
         let missing: Vec<_> = edit.removed.iter().filter(|nic| nics.iter().all(|(other, _)| other != *nic)).collect();
         if let Some(&nic) = missing.first() {
             // The refusal also tells the caller that they are gone.
@@ -104,8 +122,8 @@ impl State {
         }
         // The list is a subject of its own, so that no edit passes for a replacement of the whole specification.
         let fields = VmEdit { additional_nics: None, can_create: false, ..edit.fields };
-        let subjects = [Subject::Fields(id.clone(), fields.list_given_fields())].into_iter().chain(list_subjects);
-        let outcome = self.edit_vm(id.clone(), VmEdit { additional_nics: Some(nics), ..fields }, None)?;
+        let subjects = Vec::from_iter(self.list_edit_subjects(&id, &fields).into_iter().chain(list_subjects));
+        let outcome = self.edit_vm(id.clone(), replace_nics(fields, nics), None)?;
         self.record_answers(subjects);
         edit.removed.iter().for_each(|nic| self.record_nic_answer(&id, nic, None));
         edited.into_iter().for_each(|(nic, given_fields)| self.record_nic_answer(&id, &nic, Some(given_fields)));
@@ -117,8 +135,7 @@ impl State {
         if self.restore_sources.is_empty() {
             return;
         }
-        let (revision, mut answers) = (self.revision, self.get_nic_answers(vm, nic));
-        match given_fields {
+        self.update_nic_answers(vm, nic, |answers, revision| match given_fields {
             None => answers.removal = revision,
             Some(given_fields) => {
                 answers.edit = revision;
@@ -126,7 +143,17 @@ impl State {
                     *last = revision;
                 }
             }
-        }
+        });
+    }
+
+    /// A tenant may write the list, so this does not confirm that the NIC exists.
+    pub(super) fn record_nic_list_answer(&mut self, vm: &Id, nic: &Id) {
+        self.update_nic_answers(vm, nic, |answers, revision| answers.fields[NIC_FIELD_COUNT - 1] = revision);
+    }
+
+    fn update_nic_answers(&mut self, vm: &Id, nic: &Id, update: impl FnOnce(&mut NicAnswers, Revision)) {
+        let mut answers = self.get_nic_answers(vm, nic);
+        update(&mut answers, self.revision);
         let nics = self.tables.answers.nics.entry(vm.clone()).or_default();
         nics.retain(|(id, _)| id != nic);
         nics.push((nic.clone(), answers));

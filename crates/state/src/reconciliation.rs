@@ -290,7 +290,8 @@ impl<'a> Comparison<'a> {
             // A host that was cut off before the backup may still hold a VM that was deleted before it.
             claims.retain(|(report, claim)| is_lost_claim(report, claim));
             if let Some(((report, claim), obstacle)) = self.select_claim(&claims) {
-                let spec = claim.spec.as_deref().cloned();
+                let mut spec = claim.spec.as_deref().cloned();
+                spec.iter_mut().for_each(|spec| spec.identity.set_observed(false));
                 let obstacle = obstacle.or(report.check_order(claim.epoch.to_revision()));
                 let obstacle = obstacle.or(spec.is_none().then_some(Obstacle::UnknownOrder));
                 differences.push(self.propose(id, DifferenceKind::Created, report.host, spec, obstacle));
@@ -375,6 +376,8 @@ impl<'a> Comparison<'a> {
         let answered_fields = self.tables.list_answered_fields(answers, vm, end);
         let lost_spec = claim.spec.as_deref()?;
         let mut spec = copy_fields(lost_spec.clone(), &vm.spec, answered_fields);
+        // Reconciliation never changes the mode.
+        spec.identity.observation = vm.spec.identity.observation;
         if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
             && (answers.replacement..*first_edit).contains(&end)
         {
@@ -465,7 +468,9 @@ fn merge_nics(
                     additional_macs,
                     dhcp_servers,
                     serves_dhcp,
-                    advertises_routers
+                    advertises_routers,
+                    network,
+                    policies
                 )
             }
             [unedited, current, lost] => (if current == unedited { lost } else { current })?,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
-use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, Tier};
+use epochwall_policy::{Id, NicIdentity, Reference, RuleDelta, RuleSet, Tier};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{HostIndex, Revision};
@@ -28,14 +28,15 @@ impl Tables {
         self.fleet.list_vm_policies(id, &spec.tenant).chain(spec.list_policies())
     }
 
-    /// Returns the VM's policies in evaluation order.
+    /// Returns the policies of the VM's `nic` in evaluation order.
     pub fn list_tiered_policies<'a>(
         &'a self,
         id: &'a Id,
         vm: &'a Vm,
+        nic: &'a NicIdentity,
     ) -> impl Iterator<Item = (Tier, &'a Id, &'a RuleSet)> {
         let fleet_policies = self.fleet.list_vm_policies(id, &vm.spec.tenant).map(|id| (Tier::Fleet, id));
-        let tiers = [(Tier::Operator, &vm.spec.operator_policies), (Tier::Tenant, &vm.spec.policies)];
+        let tiers = [(Tier::Operator, &vm.spec.operator_policies[..]), (Tier::Tenant, vm.spec.get_nic_policies(nic))];
         let own_policies = tiers.into_iter().flat_map(|(tier, ids)| ids.iter().map(move |id| (tier, id)));
         fleet_policies.chain(own_policies).map(|(tier, id)| (tier, id, &self.policies[id].content))
     }

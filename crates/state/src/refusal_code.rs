@@ -28,6 +28,10 @@ impl Refusal {
             UnknownVersion { .. } => (404, "unknown-version"),
             ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => (403, "forbidden"),
             RepeatedPolicy { .. } | TooManyPolicies { .. } | TooManyNics(_) | RepeatedId(_) => (400, "invalid-request"),
+            MixedPolicyLists { .. } | UnequalNetworkPolicies { .. } | TooManyNicPolicies { .. } => {
+                (400, "invalid-request")
+            }
+            AmbiguousPolicies(_) => (409, "per-nic-policies"),
             TooLarge { .. } | TooManyAuditRecords { .. } => (413, "body-too-large"),
             SkipPending => (503, "history-unverified"),
             VersionMismatch { .. } | SpecVersionMismatch { .. } | ItemVersionMismatch { .. } => {

@@ -2,7 +2,9 @@
 
 use epochwall_lease::SlotCommandError;
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_ADDRESSES_PER_SET, Reference, RuleError};
+use epochwall_policy::{
+    Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_ADDRESSES_PER_SET, MAX_NIC_POLICIES_PER_VM, Reference, RuleError,
+};
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::FeatureLevel;
 use epochwall_protocol::{Epoch, Revision};
@@ -172,4 +174,18 @@ pub enum Refusal {
     ZoneRegistrationMismatch(String),
     #[error("host {host} has --zone {actual:?}, and only these zones have witnesses: {expected}")]
     UnknownZone { host: Id, actual: String, expected: String },
+    #[error(
+        "NIC {nic} of VM {vm} would have no policies list, and another additional NIC would have one; give a list to all of \
+         them or to none. In an edit of single NICs, policy_lists per-nic copies the VM's list to each"
+    )]
+    MixedPolicyLists { vm: Id, nic: Id },
+    #[error(
+        "each NIC of VM {0} has policies of its own, so a write of policies must send additional_nics, name a NIC, or give \
+         policy_lists: per-nic for the primary NIC's list, or shared for one list on every NIC"
+    )]
+    AmbiguousPolicies(Id),
+    #[error("the NICs of VM {vm} on network {network} would have different policies; they share their connections")]
+    UnequalNetworkPolicies { vm: Id, network: Id },
+    #[error("the lists of the NICs of VM {vm} have {count} policies together; the limit is {MAX_NIC_POLICIES_PER_VM}")]
+    TooManyNicPolicies { vm: Id, count: usize },
 }

@@ -14,6 +14,7 @@ use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::FleetPolicies;
 use epochwall_protocol::revocations::{Revocation, VersionedRecord};
 
+use super::nic_policies::{has_equal_lists, is_detached};
 use super::{Collection, Policy, State, Tables, Versioned, Vm};
 use crate::command::{Outcome, Refusal};
 
@@ -86,14 +87,19 @@ impl Tables {
         let record =
             old.revocations.0.clone().unwrap_or_else(|| RevocationRecord::from_pruned_revision(old.spec_version.0));
         let (old, new) = (&old.spec, &new.spec);
-        if old.tenant != new.tenant {
+        let mut record = if old.tenant != new.tenant {
             // Every policy that stays names the groups of another tenant.
-            return self.record_list_change(record, self.fleet.policies.iter().chain(old.list_policies()));
+            self.record_list_change(record, self.fleet.policies.iter().chain(old.list_policies()))?
+        } else if has_equal_lists(old, new) {
+            self.get_expired_revision().map(|_| record)?
+        } else {
+            self.record_list_change(record, old.list_policies().filter(|id| is_detached(old, new, id)))?
+        };
+        if old.identity.is_observed() && !new.identity.is_observed() {
+            // Until now, any flow may have been allowed.
+            record.prune_through(self.revision.0);
         }
-        if (&old.operator_policies, &old.policies) == (&new.operator_policies, &new.policies) {
-            return self.get_expired_revision().map(|_| record);
-        }
-        self.record_list_change(record, old.list_policies().filter(|id| new.list_policies().all(|other| other != *id)))
+        Some(record)
     }
 
     fn record_list_change<'a>(

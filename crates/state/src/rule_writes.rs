@@ -22,29 +22,27 @@ impl Tables {
         let has_policy = |policy: &Id| policies.contains(policy);
         let has_set = |set: &Id| references.contains(&Reference::Set(set.clone()));
         // Another VM matters if it is in a group that this one names, before or after the write.
-        let affects_vm = |other: &Id, new_tenant: Option<&Id>, new_policies: [Option<&Vec<Id>>; 2]| {
+        let affects_vm = |other: &Id, new_tenant: Option<&Id>, new_policies: Vec<&Id>| {
             let old = self.vms.get(other).map(|other| &other.spec);
             let old_policies = old.into_iter().flat_map(VmSpec::list_policies);
-            let mut policies = old_policies.chain(new_policies.into_iter().flatten().flatten());
+            let mut policies = old_policies.chain(new_policies);
             other == id
                 || [old.map(|old| &old.tenant), new_tenant].contains(&Some(&vm.spec.tenant))
                     && policies.any(|policy| references.contains(&Reference::Group(policy.clone())))
         };
-        let is_relevant_spec = |id: &Id, spec: &VmSpec| {
-            affects_vm(id, Some(&spec.tenant), [Some(&spec.operator_policies), Some(&spec.policies)])
-        };
-        let is_relevant_edit = |id: &Id, edit: &VmEdit| {
-            affects_vm(id, edit.tenant.as_ref(), [edit.operator_policies.as_ref(), edit.policies.as_ref()])
-        };
+        let is_relevant_spec =
+            |id: &Id, spec: &VmSpec| affects_vm(id, Some(&spec.tenant), spec.list_policies().collect());
+        let is_relevant_edit =
+            |id: &Id, edit: &VmEdit| affects_vm(id, edit.tenant.as_ref(), edit.iter_policies().collect());
         match command {
             Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => true,
             Command::PutVm { id, spec } => is_relevant_spec(id, spec),
             Command::EditVm { id, edit, .. } => is_relevant_edit(id, edit),
             Command::EditNics { id, edit } => is_relevant_edit(id, &edit.fields),
-            Command::SetVmPolicies { id, policies, .. } => affects_vm(id, None, [None, Some(policies)]),
-            Command::DeleteVm { id } => affects_vm(id, None, [None; 2]),
+            Command::SetVmPolicies { id, policies, .. } => affects_vm(id, None, policies.iter().collect()),
+            Command::DeleteVm { id } => affects_vm(id, None, Vec::new()),
             Command::WriteVms(items) => items.iter().any(|item| {
-                let (tenant, policies) = item.get_new_lists();
+                let (tenant, policies) = item.list_new_attachments();
                 affects_vm(item.get_vm(), tenant, policies)
             }),
             Command::BulkLoad { policies, vms } => {

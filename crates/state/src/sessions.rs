@@ -208,6 +208,8 @@ impl State {
                 self.tables.first_spec_versions.entry(id.clone()).or_insert(vm.spec_version);
             }
             let mut vm = Vm { spec_version: Revision(history), modified: Revision(history), ..Vm::clone(&vm) };
+            // A lost entry may have ended observe mode.
+            vm.spec.identity.set_observed(false);
             for (age, grant) in (0..).zip(vm.grants.iter_mut().rev()) {
                 (grant.epoch, grant.since, vm.latest_epoch) = (Epoch(history - age), Revision(history), Epoch(history));
             }

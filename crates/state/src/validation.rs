@@ -76,9 +76,10 @@ impl State {
         };
         let is_kept = |policy: &&Id| {
             let replaced_vms = proposal.vms.iter().filter_map(|(old, _)| *old);
-            self.count_tenant_tier_vms(policy) > replaced_vms.filter(|vm| vm.spec.policies.contains(policy)).count()
+            self.count_tenant_tier_vms(policy)
+                > replaced_vms.filter(|vm| vm.spec.iter_tenant_policies().any(|other| other == *policy)).count()
         };
-        let attached = proposal.vms.iter().flat_map(|(_, spec)| &spec.policies).find(has_pass);
+        let attached = proposal.vms.iter().flat_map(|(_, spec)| spec.iter_tenant_policies()).find(has_pass);
         match attached.or_else(|| proposal.policies.keys().copied().filter(has_pass).find(is_kept)) {
             Some(policy) => Err(Refusal::PassInTenantPolicy(policy.clone())),
             None => Ok(()),
@@ -100,11 +101,11 @@ impl State {
         // A bulk load gives an unchanged specification as that of the record.
         for &(old, new) in proposal.vms.iter().filter(|(old, new)| old.is_none_or(|old| !std::ptr::eq(&old.spec, *new)))
         {
-            let old = old.map(|vm| (&vm.spec, GroupSize::remove_vm as fn(&mut _, &_)));
-            for (spec, update_size) in old.into_iter().chain([(new, GroupSize::add_vm as fn(&mut _, &_))]) {
+            let old = old.map(|vm| (&vm.spec, GroupSize::remove_vm as fn(&mut _, &_, &_)));
+            for (spec, update_size) in old.into_iter().chain([(new, GroupSize::add_vm as fn(&mut _, &_, &_))]) {
                 for policy in spec.list_policies().filter(is_referenced) {
                     let get_size = || self.get_group_size(policy, &spec.tenant);
-                    update_size(sizes.entry((policy, &spec.tenant)).or_insert_with(get_size), spec);
+                    update_size(sizes.entry((policy, &spec.tenant)).or_insert_with(get_size), spec, policy);
                 }
             }
         }

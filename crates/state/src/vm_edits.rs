@@ -1,16 +1,18 @@
 //! Partial and conditional writes of VMs. They are resolved when the entry is applied, so no stale read decides them.
 
 use epochwall_address_set::AddressSet;
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::nic_policies::find_foreign_attachment;
 use super::parallel::try_map_vms;
 use super::references::VersionCache;
-use crate::command::{Author, BulkVm, Outcome, Refusal};
+use super::{PolicyLists, State};
+use crate::command::{Author, BulkVm, Command, LostWrite, Outcome, Refusal};
 
 /// The fields of a [`VmSpec`] to change. `None` keeps the current value.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,10 +29,22 @@ pub struct VmEdit {
     pub dhcp_servers: Option<Vec<std::net::IpAddr>>,
     pub serves_dhcp: Option<bool>,
     pub advertises_routers: Option<bool>,
+    /// A NIC without `policies` or `network` keeps that value.
     pub additional_nics: Option<Vec<(Id, NicIdentity)>>,
+    pub network: Extension<Option<Id>, { tags::EDIT_NETWORK }>,
+    pub log_drops: Extension<bool, { tags::EDIT_LOG_DROPS }>,
+    /// Without it, a change of the tenant ends observe mode.
+    pub is_observed: Extension<bool, { tags::EDIT_IS_OBSERVED }>,
+    pub policy_lists: Extension<PolicyLists, { tags::EDIT_POLICY_LISTS }>,
+    /// An additional NIC with its new list.
+    pub nic_policies: Extension<Box<(Id, Vec<Id>)>, { tags::EDIT_NIC_POLICIES }>,
+    /// Those of `additional_nics` that lose their network.
+    pub cleared_networks: Extension<Vec<Id>, { tags::EDIT_CLEARED_NETWORKS }>,
 }
 
-pub(super) const SPEC_FIELD_COUNT: usize = 11;
+/// The fields that reconciliation compares. The first [`RELEASED_SPEC_FIELD_COUNT`] are those of release 0.3.
+pub(super) const SPEC_FIELD_COUNT: usize = 13;
+pub(super) const RELEASED_SPEC_FIELD_COUNT: usize = 11;
 
 /// Defines what depends on the order of the fields, which snapshots store. A field of a specification has the path given.
 macro_rules! define_field_order {
@@ -39,7 +53,9 @@ macro_rules! define_field_order {
             /// Returns for each field whether the edit sets it.
             pub fn list_given_fields(&self) -> [bool; SPEC_FIELD_COUNT] {
                 // The pattern is exhaustive, so that a new field cannot be left out.
-                let Self { can_create: _, $($field),+ } = self;
+                let Self {
+                    can_create: _, is_observed: _, policy_lists: _, nic_policies: _, cleared_networks: _, $($field),+
+                } = self;
                 [$($field.is_some()),+]
             }
         }
@@ -66,12 +82,17 @@ define_field_order!(
     dhcp_servers: identity.primary_nic.dhcp_servers,
     serves_dhcp: identity.primary_nic.serves_dhcp,
     advertises_routers: identity.primary_nic.advertises_routers,
-    additional_nics: identity.additional_nics
+    additional_nics: identity.additional_nics,
+    network: identity.primary_nic.network,
+    log_drops: identity.drop_logging
 );
 
 impl VmEdit {
     pub(super) fn apply_to(self, old: VmSpec) -> VmSpec {
-        let VmIdentity { primary_nic: old_nic, additional_nics } = old.identity;
+        let additional_nics = self.resolve_additional_nics(&old);
+        let VmIdentity { primary_nic: old_nic, observation, drop_logging, additional_nics: _ } = old.identity;
+        let has_same_tenant = self.tenant.as_ref().is_none_or(|tenant| *tenant == old.tenant);
+        let is_observed = self.is_observed.unwrap_or(observation.is_some() && has_same_tenant);
         VmSpec {
             tenant: self.tenant.unwrap_or(old.tenant),
             operator_policies: self.operator_policies.unwrap_or(old.operator_policies),
@@ -85,9 +106,36 @@ impl VmEdit {
                     dhcp_servers: self.dhcp_servers.unwrap_or(old_nic.dhcp_servers),
                     serves_dhcp: self.serves_dhcp.unwrap_or(old_nic.serves_dhcp),
                     advertises_routers: self.advertises_routers.unwrap_or(old_nic.advertises_routers),
+                    network: self.network.0.map_or(old_nic.network, |network| Extension(network.map(Into::into))),
+                    policies: Extension::NONE,
                 },
-                additional_nics: self.additional_nics.unwrap_or(additional_nics),
+                additional_nics,
+                observation: Extension(is_observed.then_some(())),
+                drop_logging: Extension(self.log_drops.unwrap_or(drop_logging.is_some()).then_some(())),
             },
+        }
+    }
+
+    /// Whether the edit may give a VM a field that an agent of release 0.3 would ignore.
+    fn needs_level_4(&self) -> bool {
+        let has_new_field = |(_, nic): &(Id, NicIdentity)| nic.policies.is_some() || nic.network.is_some();
+        [*self.log_drops, *self.is_observed].contains(&Some(true))
+            || matches!(*self.network, Some(Some(_)))
+            || *self.policy_lists == Some(PolicyLists::PerNic)
+            || self.nic_policies.is_some()
+            || self.additional_nics.iter().flatten().any(has_new_field)
+    }
+}
+
+impl Command {
+    /// Whether the command's request needs [`required_level`](crate::command::Request::required_level) 4 for a VM's fields.
+    pub fn has_level_4_vm_fields(&self) -> bool {
+        match self {
+            Self::EditVm { edit, .. }
+            | Self::ReconcileVm { write: LostWrite::Create(edit) | LostWrite::Edit(edit), .. } => edit.needs_level_4(),
+            Self::EditNics { edit, .. } => edit.fields.needs_level_4(),
+            Self::EditBulk(bulk) => bulk.vms.iter().any(|(_, edit, _)| edit.needs_level_4()),
+            _ => false,
         }
     }
 }
@@ -105,19 +153,23 @@ pub struct BulkEdit {
 }
 
 impl State {
-    /// With `tenant`, the VM must be that tenant's, and only its `policies` may change.
-    pub(super) fn edit_vm(&mut self, id: Id, edit: VmEdit, tenant: Option<Id>) -> Result<Outcome, Refusal> {
+    /// With `tenant`, the VM must be that tenant's, and only its lists and `log_drops` may change.
+    pub(super) fn edit_vm(&mut self, id: Id, mut edit: VmEdit, tenant: Option<Id>) -> Result<Outcome, Refusal> {
         let Some(tenant) = tenant else {
             let spec = self.resolve_edit(&id, edit)?;
             return self.put_vm(id, spec);
         };
         let vm = self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == tenant);
         let old = &vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
-        let new = edit.apply_to(old.clone());
-        match find_changed_operator_field(old, &new) {
-            Some(field) => Err(Refusal::OperatorField(field)),
-            None => self.set_vm_policies(id, tenant, new.policies),
+        edit.complete_tenant_nics(old);
+        let new = self.resolve_edit(&id, edit)?;
+        if let Some(field) = find_changed_operator_field(old, &new) {
+            return Err(Refusal::OperatorField(field));
         }
+        if let Some(policy) = find_foreign_attachment(old, &new) {
+            return Err(Refusal::ForeignPolicy { policy: policy.clone(), tenant });
+        }
+        self.put_vm(id, new)
     }
 
     pub(super) fn edit_bulk(&mut self, bulk: BulkEdit, author: Option<&Author>) -> Result<Outcome, Refusal> {
@@ -151,17 +203,34 @@ impl State {
             },
             (None, _) => return Err(Refusal::VmNotFound(id.clone())),
         };
-        Ok(edit.apply_to(old))
+        edit.check_list_target(id, &old)?;
+        let named_nic = edit.nic_policies.as_ref().map(|edit| edit.0.clone());
+        let spec = edit.apply_to(old);
+        match named_nic.filter(|nic| spec.identity.find_nic(Some(nic.as_str())).is_none()) {
+            Some(nic) => Err(Refusal::UnknownNic { vm: id.clone(), nic }),
+            None => Ok(spec),
+        }
     }
 }
 
 fn find_changed_operator_field(old: &VmSpec, new: &VmSpec) -> Option<&'static str> {
     // The patterns are exhaustive, so that a new field cannot be left out.
     let VmSpec { tenant, operator_policies, policies: _, identity } = old;
-    let VmIdentity { primary_nic, additional_nics } = identity;
+    let VmIdentity { primary_nic, additional_nics, observation, drop_logging: _ } = identity;
+    let omit_list =
+        |(id, nic): &(Id, NicIdentity)| (id.clone(), NicIdentity { policies: Extension::NONE, ..nic.clone() });
     let new_nic = &new.identity.primary_nic;
-    let NicIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
-        primary_nic;
+    let NicIdentity {
+        mac,
+        addresses,
+        source_check,
+        additional_macs,
+        dhcp_servers,
+        serves_dhcp,
+        advertises_routers,
+        network,
+        policies: _,
+    } = primary_nic;
     let differences = [
         ("tenant", *tenant != new.tenant),
         ("operator_policies", *operator_policies != new.operator_policies),
@@ -172,7 +241,12 @@ fn find_changed_operator_field(old: &VmSpec, new: &VmSpec) -> Option<&'static st
         ("dhcp_servers", *dhcp_servers != new_nic.dhcp_servers),
         ("serves_dhcp", *serves_dhcp != new_nic.serves_dhcp),
         ("advertises_routers", *advertises_routers != new_nic.advertises_routers),
-        ("additional_nics", *additional_nics != new.identity.additional_nics),
+        (
+            "additional_nics",
+            additional_nics.iter().map(omit_list).ne(new.identity.additional_nics.iter().map(omit_list)),
+        ),
+        ("network", *network != new_nic.network),
+        ("mode", *observation != new.identity.observation),
     ];
     differences.into_iter().find_map(|(field, is_changed)| is_changed.then_some(field))
 }

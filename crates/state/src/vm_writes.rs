@@ -53,6 +53,7 @@ impl VmWrite {
     }
 
     fn update_hosts(&self, indexes: &mut Indexes) {
+        indexes.update_observed_counts(self.old.as_deref(), &self.new);
         self.old.as_deref().inspect(|old| indexes.remove_grants(&self.id, old));
         if !self.is_removal() {
             indexes.add_grants(&self.id, &self.new);

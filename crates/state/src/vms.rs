@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM};
-use epochwall_protocol::content::get_policy_owner;
 use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{Epoch, Revision};
 
+use super::nic_policies::{check_nic_lists, is_detached};
 use super::validation::Proposal;
 use super::vm_writes::VmWrite;
-use super::{Detachment, State, Vm};
+use super::{Detachment, State, Vm, VmEdit};
 use crate::command::{Outcome, Refusal};
 
 impl State {
@@ -32,14 +32,7 @@ impl State {
     }
 
     pub(super) fn set_vm_policies(&mut self, id: Id, tenant: Id, policies: Vec<Id>) -> Result<Outcome, Refusal> {
-        let vm = self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == tenant);
-        let old = &vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
-        let is_foreign = |policy: &&Id| get_policy_owner(policy) != Some(tenant.as_str());
-        if let Some(policy) = policies.iter().filter(is_foreign).find(|policy| !old.policies.contains(policy)) {
-            return Err(Refusal::ForeignPolicy { policy: policy.clone(), tenant });
-        }
-        let spec = VmSpec { policies, ..old.clone() };
-        self.put_vm(id, spec)
+        self.edit_vm(id, VmEdit { policies: Some(policies), ..VmEdit::default() }, Some(tenant))
     }
 
     pub(super) fn delete_vm(&mut self, id: Id) -> Result<Outcome, Refusal> {
@@ -48,6 +41,8 @@ impl State {
         vm.is_deleted = true;
         vm.spec.operator_policies.clear();
         vm.spec.policies.clear();
+        vm.spec.identity.additional_nics.iter_mut().for_each(|(_, nic)| nic.set_policies(None));
+        vm.spec.identity.set_observed(false);
         vm.spec_version = self.revision;
         vm.grants.iter_mut().for_each(|grant| grant.revoke(self.tables.revision));
         self.store_vm(id, vm);
@@ -70,6 +65,7 @@ impl State {
         if count > MAX_POLICIES_PER_VM {
             return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM });
         }
+        check_nic_lists(id, spec)?;
         for (position, policy) in spec.list_policies().enumerate() {
             // An attached policy exists, and that index is faster than the table.
             if !self.indexes.attachments.contains_key(policy)
@@ -78,7 +74,7 @@ impl State {
             {
                 return Err(Refusal::UnknownPolicy { vm: id.clone(), policy: policy.clone() });
             }
-            if spec.list_policies().take(position).any(|earlier| earlier == policy) {
+            if spec.operator_policies.iter().chain(&spec.policies).take(position).any(|earlier| earlier == policy) {
                 return Err(Refusal::RepeatedPolicy { vm: id.clone(), policy: policy.clone() });
             }
         }
@@ -156,7 +152,7 @@ impl State {
         let old = &old_vm.spec;
         // With another tenant, every policy that stays names other groups.
         let has_new_tenant = old.tenant != new.tenant;
-        let is_detached = |policy: &&Id| has_new_tenant || !new.list_policies().any(|other| other == *policy);
+        let is_detached = |policy: &&Id| has_new_tenant || is_detached(old, new, policy);
         let fleet_policies = self.tables.fleet.policies.iter().filter(|_| has_new_tenant);
         for policy in old.list_policies().filter(is_detached).chain(fleet_policies) {
             if self.tables.feature_level >= LEVEL_4 {

@@ -149,7 +149,7 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
         modified: tables.first_spec_versions.get(id).copied().unwrap_or(vm.spec_version),
         spec_version: vm.spec_version,
         tenant: vm.spec.tenant.clone(),
-        policies: vm.spec.list_policies().cloned().collect(),
+        policies: [&vm.spec.operator_policies[..], &vm.spec.policies].concat(),
         operator_policy_count: vm.spec.operator_policies.len(),
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),

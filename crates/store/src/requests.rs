@@ -63,6 +63,11 @@ impl Store {
         token.is_some_and(|token| token.expires_unix_time_ms.is_none_or(|expiry_ms| unix_time_ms < expiry_ms))
     }
 
+    /// Whether any VM is in observe mode, without the state's lock.
+    pub fn has_observed_vms(&self) -> bool {
+        self.0.machine.summary.read().has_observed_vms
+    }
+
     /// Returns a copy of the local tables in constant time.
     pub fn get_tables(&self) -> Option<Tables> {
         self.0.machine.copy_tables()

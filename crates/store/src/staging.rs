@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleSet};
+use epochwall_policy::{Id, MAX_NIC_POLICIES_PER_VM, MAX_POLICIES_PER_VM, Reference, RuleSet};
 use epochwall_protocol::content::{DependencyId, Difference, get_policy_owner};
 use epochwall_state::command::Command;
 use epochwall_state::{Dependent, FleetWrite, State, Upload, UploadId, VmEdit, may_reference};
@@ -62,8 +62,8 @@ impl Store {
             // A `tenant` can stage only its own policies, for its own VM.
             let tenant = tenant.map(Id::as_str);
             let vm = state.get_vm(id.as_str()).filter(|vm| tenant.is_none_or(|id| vm.spec.tenant.as_str() == id))?;
-            let attached = edit.operator_policies.iter().chain(&edit.policies).flatten();
-            let added = attached.take(2 * MAX_POLICIES_PER_VM).filter(|id| {
+            let attached = edit.iter_policies().take(MAX_POLICIES_PER_VM + MAX_NIC_POLICIES_PER_VM);
+            let added = attached.filter(|id| {
                 tenant.is_none_or(|tenant| get_policy_owner(id) == Some(tenant))
                     && vm.grants.iter().any(|grant| !state.is_policy_on_host(id, grant.host))
             });

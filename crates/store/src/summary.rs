@@ -35,6 +35,7 @@ pub(crate) struct Summary {
     pub history_start: Revision,
     /// While this is false, no token is out of idempotency keys.
     pub is_key_table_full: bool,
+    pub has_observed_vms: bool,
     /// `None` unless this node leads.
     pub suspension: Option<Option<Suspension>>,
 }
@@ -51,6 +52,7 @@ impl Summary {
             eras: node.get_eras(),
             history_start: state.map_or(Revision::ZERO, |state| state.get_history_start()),
             is_key_table_full: state.is_some_and(|state| state.is_key_table_full()),
+            has_observed_vms: state.is_some_and(|state| state.count_observed_vms() > 0),
             suspension: node.get_leader().map(|(leader, _)| leader.get_suspension().cloned()),
         }
     }

@@ -1,6 +1,6 @@
 //! A VM's counters, rule hits and recent drops, and the replay of captured frames against its rules.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -25,7 +25,9 @@ impl AgentNode {
         let core = self.core.lock();
         let table = core.tables.get(vm).ok_or_else(|| LocalError::describe_unknown_vm(vm))?;
         let gate = self.datapath.get_gate(vm.as_str());
-        let policy_ids = gate.iter().flat_map(|gate| &gate.policies).map(|(id, _)| id);
+        let mut listed_ids = HashSet::new();
+        let policy_ids =
+            gate.iter().flat_map(|gate| &gate.policies).map(|(id, _)| id).filter(|&id| listed_ids.insert(id));
         let policies = policy_ids.filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?)));
         Ok((table.clone(), policies.collect()))
     }

@@ -10,7 +10,7 @@ use epochwall_client::types::{Explanation, PacketQuery, PortState, Verdict};
 use epochwall_datapath::{
     Decision, DropReason, Prediction, is_configuration_message, is_identity_declared, predict_verdict,
 };
-use epochwall_policy::{Action, Direction, Id, NicIdentity, PacketHeader, PolicyMatch, TieredMatch, protocol};
+use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, TieredMatch, protocol};
 use epochwall_protocol::messages::HostQuery;
 use epochwall_state::{Host, State, Tables};
 use tokio::time::{Instant, timeout_at};
@@ -43,14 +43,22 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         let identity = vm.spec.identity.find_nic(packet.nic.as_ref().map(Id::as_str));
         let identity =
             identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
-        let matcher = Matcher { tables: &tables, vm_id: &id, vm, tenant_vms: &tenant_vms, caller: &caller };
-        let (explanation, opening_header) = explain_untracked_packet(&matcher, identity, packet.direction, &header);
+        let matcher =
+            Matcher { tables: &tables, vm_id: &id, vm, nic: identity, tenant_vms: &tenant_vms, caller: &caller };
+        let (explanation, opening_header) = explain_untracked_packet(&matcher, packet.direction, &header);
         let tracked = opening_header.zip(vm.get_placement()).map(|(header, grant)| {
             let origin = if packet.direction == Direction::Egress { Direction::Ingress } else { Direction::Egress };
-            let is_revoked = explanation.verdict == Verdict::Forward;
+            let is_revoked = matcher.get_action(&matcher.find_match(origin, &header)) != Some(Action::Allow);
             TrackedCase {
                 host: tables.get_host(grant.host).clone(),
-                query: HostQuery::Connection { vm: id.clone(), epoch: grant.epoch, origin, header, is_revoked },
+                query: HostQuery::Connection {
+                    vm: id.clone(),
+                    epoch: grant.epoch,
+                    origin,
+                    header,
+                    is_revoked,
+                    nic: epochwall_encoding::Extension::new(packet.nic.clone()),
+                },
                 explanation: explain_tracked_packet(&matcher, origin, &header, is_revoked),
             }
         });
@@ -119,15 +127,21 @@ async fn query_connection(
 /// Also returns the first packet of the connection whose table entry would reverse the verdict.
 fn explain_untracked_packet(
     matcher: &Matcher,
-    identity: &NicIdentity,
     direction: Direction,
     header: &PacketHeader,
 ) -> (Explanation, Option<PacketHeader>) {
-    let mut found = matcher.find_match(direction, header);
-    let get_action = |found: &TieredMatch| found.decision.as_ref().map(|(_, found)| found.rule.action);
-    let find_action = |direction, header: &PacketHeader| get_action(&matcher.find_match(direction, header));
+    let (mut found, identity) = (matcher.find_match(direction, header), matcher.nic);
+    let find_action = |direction, header: &PacketHeader| matcher.get_action(&matcher.find_match(direction, header));
     let Prediction { mut decision, mut exceptions, mut opening_header } =
-        predict_verdict(identity, direction, header, get_action(&found), find_action);
+        predict_verdict(identity, direction, header, matcher.get_action(&found), find_action);
+    if matcher.is_observed(&found) && matches!(decision, Decision::Rule(_)) {
+        // A reply in a permitted connection would also pass in the mode `enforce`.
+        let find_enforced_action = |direction, header: &PacketHeader| {
+            matcher.find_match(direction, header).decision.map(|(_, found)| found.rule.action)
+        };
+        opening_header =
+            opening_header.or(predict_verdict(identity, direction, header, None, find_enforced_action).opening_header);
+    }
     if decision == Decision::Exempt
         && is_configuration_message(direction, header)
         && let Some(denial) = matcher.find_named_denial(direction, header)
@@ -139,6 +153,7 @@ fn explain_untracked_packet(
     }
     let mut reason = describe_decision(decision, direction, found.decision.as_ref().map(|(_, found)| found));
     let mut drop_reason = decision.get_drop_reason();
+    let is_observed = matches!(decision, Decision::Rule(_)) && matcher.is_observed(&found);
     if !is_identity_declared(identity) {
         reason = format!(
             "a port drops every frame until the VM has mac and addresses, or source_check false; then {reason}"
@@ -152,7 +167,17 @@ fn explain_untracked_packet(
             None => "the VM is still not placed",
         });
     }
-    (build_explanation(matcher, found, header, reason, drop_reason, &exceptions), opening_header)
+    let explanation = build_explanation(matcher, found, header, reason, drop_reason, &exceptions);
+    (mark_observed(explanation, is_observed), opening_header)
+}
+
+/// `is_observed` says that the deciding rule, or its absence, would drop the packet in the mode `enforce`.
+fn mark_observed(mut explanation: Explanation, is_observed: bool) -> Explanation {
+    if is_observed && explanation.verdict == Verdict::Forward {
+        explanation.would_drop = true;
+        explanation.reason += "; it passes only because the VM is in observe mode";
+    }
+    explanation
 }
 
 /// `origin` and `header` are those of the connection's first packet, whose rule decides.
@@ -167,7 +192,9 @@ fn explain_tracked_packet(
         false => ("allow", None, "that connection has ended, or the VM's gate is closed"),
     };
     let reason = format!("it belongs to a tracked connection that its destination opened, and that the rules {state}");
-    build_explanation(matcher, matcher.find_match(origin, header), header, reason, drop_reason, &[exception])
+    let found = matcher.find_match(origin, header);
+    let is_observed = matcher.is_observed(&found);
+    mark_observed(build_explanation(matcher, found, header, reason, drop_reason, &[exception]), is_observed)
 }
 
 /// `header` is the one that `found` matches.
@@ -186,6 +213,7 @@ fn build_explanation(
         verdict: if drop_reason.is_some() { Verdict::Drop } else { Verdict::Forward },
         reason,
         drop_reason: drop_reason.map(|reason| reason.to_string()),
+        would_drop: false,
         port_state: None,
         exceptions: exceptions.iter().map(ToString::to_string).collect(),
         policy: found.map(|found| found.policy),

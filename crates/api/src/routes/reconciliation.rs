@@ -258,8 +258,13 @@ fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obsta
 
 fn describe_spec(spec: &epochwall_protocol::messages::VmSpec) -> VmSpec {
     let epochwall_protocol::messages::VmSpec { tenant, operator_policies, policies, identity } = spec.clone();
+    let log_drops = identity.logs_drops().then_some(true);
     let nic = identity.primary_nic;
+    // A client of release 0.3 refuses the later fields, so unused ones are omitted.
     VmSpec {
+        network: nic.get_network().cloned().map(Some),
+        mode: None,
+        log_drops,
         tenant,
         policies,
         operator_policies: Some(operator_policies),

@@ -1,12 +1,14 @@
 //! VM specifications, and bulk loads.
 
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::MAX_BULK_VM_COUNT;
 use epochwall_client::types::{
     BulkLoad, Cutover, ItemVersion, Migration, MigrationDecision, MigrationRecord, MigrationState, Nic, NicPatch, Page,
-    PageQuery, Vm, VmFilter, VmPatch, VmSpec,
+    PageQuery, PolicyLists, Vm, VmFilter, VmMode, VmPatch, VmSpec,
 };
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, NicIdentity, check_address_family};
@@ -29,7 +31,7 @@ use crate::write::Completion;
 /// The version of a VM with more references is computed on a job thread, and charged to the tenant.
 const INLINE_REFERENCE_LIMIT: usize = 256;
 
-/// Creates a VM or replaces its specification. An omitted `operator_policies` keeps its value.
+/// Creates a VM or replaces its specification. An omitted `operator_policies`, `network`, `mode` or `log_drops` keeps its value.
 #[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -47,21 +49,45 @@ pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
     edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
 }
 
-/// Removes, adds or changes single additional NICs of an existing VM, together with other fields of the VM.
+/// Removes, adds or changes single additional NICs of an existing VM, together with other fields of the VM. A tenant can
+/// change only the lists of policies.
 #[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
     request_body = NicPatch, responses(ChangeResponses))]
 pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    call.caller.require_operator_or_orchestrator()?;
-    let NicPatch { remove, nic, patch } = call.parse_body().await?;
-    let fields = convert_patch(patch)?;
+    if call.caller.get_tenant().is_none() {
+        call.caller.require_operator_or_orchestrator()?;
+    }
+    let NicPatch { remove, nic, policy_lists, patch } = call.parse_body().await?;
+    let mut fields = convert_patch(patch)?;
     if fields.additional_nics.is_some() {
         return Err(ApiError::invalid("patch cannot have additional_nics; use nic and remove, or patch the VM"));
     }
-    check_operator_policies(&call, &fields)?;
+    check_operator_fields(&call, &fields)?;
     if let Some((nic, field)) = nic.as_ref().zip(find_field_of_all_nics(&fields)) {
         return Err(ApiError::invalid(format!(
             "patch.{field} would apply to every NIC of VM {id}, not only to nic {nic}; change it in a request without nic"
         )));
+    }
+    *fields.policy_lists = policy_lists.map(|form| match form {
+        PolicyLists::Shared => epochwall_state::PolicyLists::Shared,
+        PolicyLists::PerNic => epochwall_state::PolicyLists::PerNic,
+    });
+    if let Some(nic) = &nic {
+        *fields.nic_policies = fields.policies.take().map(|policies| Box::new((nic.clone(), policies)));
+    }
+    if fields.nic_policies.is_some() && policy_lists == Some(PolicyLists::Shared) {
+        return Err(ApiError::invalid(
+            "policy_lists shared leaves no NIC a list of its own; omit nic or patch.policies",
+        ));
+    }
+    if call.caller.get_tenant().is_some() {
+        let has_other_field = VmEdit { policies: None, ..fields.clone() }.list_given_fields().contains(&true);
+        if has_other_field || !remove.is_empty() || nic.is_some() && fields.nic_policies.is_none() {
+            return Err(ApiError::forbidden(
+                "a tenant token can send only policy_lists, patch.policies, and nic with patch.policies",
+            ));
+        }
+        return edit_vm(&call, id, fields).await;
     }
     let command = Command::EditNics { id: id.clone(), edit: Box::new(NicEdit { removed: remove, nic, fields }) };
     match call.commit(command).await {
@@ -83,8 +109,9 @@ pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> R
 fn find_field_of_all_nics(edit: &VmEdit) -> Option<&'static str> {
     let fields = [
         ("tenant", edit.tenant.is_some()),
-        ("policies", edit.policies.is_some()),
         ("operator_policies", edit.operator_policies.is_some()),
+        ("mode", edit.is_observed.is_some()),
+        ("log_drops", edit.log_drops.is_some()),
     ];
     fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field))
 }
@@ -93,10 +120,10 @@ fn find_field_of_all_nics(edit: &VmEdit) -> Option<&'static str> {
 async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     edit.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
     if call.caller.get_tenant().is_none() {
-        check_operator_policies(call, &edit)?;
+        check_operator_fields(call, &edit)?;
     }
-    let policies = edit.policies.iter().chain(&edit.operator_policies).flatten();
-    let policies = Vec::from_iter(policies.filter(|policy| call.caller.can_access_policy(policy)).cloned());
+    let policies =
+        BTreeSet::from_iter(edit.iter_policies().filter(|policy| call.caller.can_access_policy(policy)).cloned());
     let compute_work = |state: &epochwall_state::State| {
         let vm = call.caller.find_vm(state, &id);
         vm.map(|vm| IndexWork::of_attachment(state, vm, policies.iter())).unwrap_or_default()
@@ -106,10 +133,11 @@ async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
 }
 
 /// An orchestrator must not lift an operator's restriction.
-fn check_operator_policies(call: &Call, edit: &VmEdit) -> Result<()> {
-    match edit.operator_policies.is_some() && !call.caller.is_operator() {
-        true => Err(Refusal::OperatorField("operator_policies").into()),
-        false => Ok(()),
+fn check_operator_fields(call: &Call, edit: &VmEdit) -> Result<()> {
+    let fields = [("operator_policies", edit.operator_policies.is_some()), ("mode", edit.is_observed.is_some())];
+    match fields.into_iter().find(|&(_, is_given)| is_given && !call.caller.is_operator()) {
+        Some((field, _)) => Err(Refusal::OperatorField(field).into()),
+        None => Ok(()),
     }
 }
 
@@ -152,7 +180,7 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
         expected_policy_versions: convert_versions(bulk.expected_policies),
         expected_vm_versions: convert_versions(bulk.expected_vms),
     };
-    edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_policies(&call, edit))?;
+    edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_fields(&call, edit))?;
     call.write(Command::EditBulk(edit), Completion::Acknowledged).await
 }
 
@@ -239,7 +267,7 @@ fn matches_filter(tables: &Tables, vm: &epochwall_state::Vm, filter: &VmFilter) 
         && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
         && filter.migrating.is_none_or(|migrating| migrating == vm.get_undecided_migration().is_some())
         && filter.host.as_ref().is_none_or(is_placed_on)
-        && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
+        && filter.policy.as_ref().is_none_or(|policy| vm.spec.has_policy(policy))
 }
 
 fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revision) -> Vm {
@@ -262,6 +290,9 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revi
         serves_dhcp: nic.serves_dhcp,
         advertises_routers: nic.advertises_routers,
         additional_nics: vm.spec.identity.additional_nics.iter().cloned().map(Nic::from).collect(),
+        network: nic.get_network().cloned(),
+        mode: if vm.spec.identity.is_observed() { VmMode::Observe } else { VmMode::Enforce },
+        log_drops: vm.spec.identity.logs_drops(),
         host: placement.map(|grant| get_host_id(grant.host)),
         epoch: placement.map_or(0, |grant| grant.epoch.0),
         latest_epoch: vm.latest_epoch.0,
@@ -317,7 +348,17 @@ fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
 /// Accepts the addresses that an earlier release has stored.
 pub(super) fn convert_stored_patch(patch: VmPatch) -> Result<VmEdit> {
     patch.tenant.iter().try_for_each(check_tenant_id)?;
+    let nics = patch.additional_nics.as_deref();
+    let has_null_lists = nics.is_some_and(|nics| nics.iter().all(|nic| nic.policies == Some(None)));
+    let cleared_networks = nics.into_iter().flatten().filter(|nic| nic.network == Some(None));
+    let cleared_networks = Vec::from_iter(cleared_networks.map(|nic| nic.id.clone()));
     Ok(VmEdit {
+        network: epochwall_encoding::Extension(patch.network),
+        log_drops: epochwall_encoding::Extension(patch.log_drops),
+        is_observed: epochwall_encoding::Extension(patch.mode.map(|mode| mode == VmMode::Observe)),
+        policy_lists: epochwall_encoding::Extension(has_null_lists.then_some(epochwall_state::PolicyLists::Shared)),
+        nic_policies: Default::default(),
+        cleared_networks: epochwall_encoding::Extension(Some(cleared_networks).filter(|ids| !ids.is_empty())),
         can_create: false,
         tenant: patch.tenant,
         operator_policies: patch.operator_policies,

@@ -63,23 +63,26 @@ impl Model {
         let vm_id = &write.object;
         let previous = self.vms.get(vm_id).and_then(|vm| vm.states.last());
         let previous = previous.map(|state| state.specification.clone()).unwrap_or_default();
-        let awaited_address = match incarnation {
-            Some(_) => specification.address.filter(|address| Some(*address) != previous.address),
-            None => previous.address,
-        };
-        if let Some(address) = awaited_address {
+        let (previous_addresses, mut awaited_addresses) = (previous.list_addresses(), specification.list_addresses());
+        match incarnation {
+            Some(_) => awaited_addresses.retain(|address| !previous_addresses.contains(address)),
+            None => awaited_addresses.clone_from(&previous_addresses),
+        }
+        for address in awaited_addresses {
             self.update_dependents(&Dependency::RemovedAddress(address), write, commit, "group")?;
         }
         self.remove_member(vm_id, &previous);
         self.add_member(vm_id, specification);
-        let mut changed_groups = Vec::new();
-        for id in previous.policies.iter().chain(&specification.policies) {
+        let (mut changed_groups, previous_memberships) = (Vec::new(), previous.list_memberships());
+        for &(id, _) in previous_memberships.iter().chain(&specification.list_memberships()) {
             let members = self.collect_members(id);
             if self.groups.insert(id.clone(), members.clone()).unwrap_or_default() == members {
                 continue;
             }
             let group = Dependency::Group(id.clone());
-            if let Some(address) = previous.address.filter(|address| !members.prefixes.contains(&(*address).into())) {
+            let is_removed =
+                |&&(other, address): &&(&Id, IpAddr)| other == id && !members.prefixes.contains(&address.into());
+            for &(_, address) in previous_memberships.iter().filter(is_removed) {
                 for (dependent_id, state_index) in self.dependents.get(&group).cloned().unwrap_or_default() {
                     self.add_dependencies([Dependency::RemovedAddress(address)], &dependent_id, state_index);
                 }
@@ -112,15 +115,13 @@ impl Model {
     }
 
     fn add_member(&mut self, vm_id: &Id, specification: &VmSpecification) {
-        let Some(address) = specification.address else { return };
-        for id in &specification.policies {
+        for (id, address) in specification.list_memberships() {
             self.member_vms.entry(id.clone()).or_default().entry(address).or_default().insert(vm_id.clone());
         }
     }
 
     fn remove_member(&mut self, vm_id: &Id, specification: &VmSpecification) {
-        let Some(address) = specification.address else { return };
-        for id in &specification.policies {
+        for (id, address) in specification.list_memberships() {
             self.member_vms.entry(id.clone()).or_default().entry(address).or_default().remove(vm_id);
         }
     }
@@ -204,7 +205,14 @@ impl Model {
             *tier = ids.iter().map(|id| self.find_policy(id)).collect::<Result<_, _>>()?;
             dependencies.extend(ids.iter().cloned().map(Dependency::Object));
         }
-        for id in rules.tiers.iter().flatten().flat_map(|policy| policy.iter_references()) {
+        rules.is_observed = specification.is_observed;
+        if let Some(nic) = &specification.second_nic {
+            let ids = nic.policies.as_deref().unwrap_or(own_ids);
+            rules.second_nic_tier = Some(ids.iter().map(|id| self.find_policy(id)).collect::<Result<_, _>>()?);
+            dependencies.extend(ids.iter().cloned().map(Dependency::Object));
+        }
+        for id in rules.tiers.iter().chain(&rules.second_nic_tier).flatten().flat_map(|policy| policy.iter_references())
+        {
             if rules.sets.iter().all(|(other_id, _)| other_id != id) {
                 let (dependency, set) = self.find_set(id)?;
                 rules.sets.push((id.clone(), set));

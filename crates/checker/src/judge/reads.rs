@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::Report;
 use super::maximum::RunningMaximum;
 use super::model::{Content, Model, VmModel};
-use crate::history::{History, Probe, Promise, Read, ReadValue, Time, VmValue, format_time};
+use crate::history::{History, Probe, Promise, Read, ReadValue, Time, VmSpecification, VmValue, format_time};
 use crate::rules::{Padding, compute_digest};
 
 /// The revisions `start..end`, of which the first was written by a call sent at `sent`.
@@ -150,7 +150,9 @@ fn find_validity(model: &Model, read: &Read, padding_digests: &mut PaddingDigest
 fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
     let index = vm.find_state_index(value.version)?;
     let state = &vm.states[index];
-    let incarnation = state.incarnation.filter(|_| state.specification.policies == value.policies)?;
+    let VmSpecification { policies, second_nic, is_observed, .. } = &*state.specification;
+    let is_equal = (policies, second_nic, is_observed) == (&value.policies, &value.second_nic, &value.is_observed);
+    let incarnation = state.incarnation.filter(|_| is_equal)?;
     let mut validity = ALWAYS;
     validity.start_at(state.revision, state.sent);
     validity.end_at(vm.states.get(index + 1).map(|state| state.revision));

@@ -31,6 +31,12 @@ pub struct Counts {
     pub unanswered_probes: u64,
     /// Verdicts that the VM's previous version would have reversed.
     pub flipped_verdicts: u64,
+    /// First packets that only observe mode forwarded.
+    pub observed_probes: u64,
+    /// Verdicts that the VM's other NIC would have reversed.
+    pub nic_specific_probes: u64,
+    /// Replies forwarded on another NIC than the one that opened the connection.
+    pub bonded_connection_replies: u64,
     /// Probes for which P6 required an open gate.
     pub healthy_host_probes: u64,
     /// Probes that found a placed VM's gate closed, or got no reply, where a fault may explain it.
@@ -206,8 +212,12 @@ impl fmt::Display for Report {
         writeln!(output, "Probes:      {}: {}", counts.probes, format_counts(verdicts))?;
         writeln!(output, "             {} verdicts differ from the previous version's", counts.flipped_verdicts)?;
         writeln!(output, "             by changed object: {}", format_counts(&self.flipped_verdicts))?;
+        let special_verdicts =
+            [("by observe mode", counts.observed_probes), ("by the list of one NIC", counts.nic_specific_probes)];
+        writeln!(output, "             {}", format_counts(special_verdicts))?;
         let replies = [
             ("replies after a migration", counts.migrated_connection_replies),
+            ("on another NIC", counts.bonded_connection_replies),
             ("after a revocation", counts.revoked_connection_replies),
         ];
         writeln!(output, "Connections: {}", format_counts(replies))?;

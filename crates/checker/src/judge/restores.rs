@@ -2,7 +2,8 @@
 
 use super::model::{Content, Grant, Model, ObjectState, Staging, VmModel, VmState};
 use super::restore_gaps::RestoredTables;
-use crate::history::{Commit, History, NEVER, Operation, Restore, Time, Write};
+use crate::history::{Commit, History, NEVER, Operation, Restore, Time, VmSpecification, Write};
+use crate::rules::VmRules;
 
 impl Model {
     pub fn apply_restore(&mut self, restore: &Restore, history: &History) {
@@ -49,7 +50,7 @@ impl VmModel {
         let source_incarnation = source.and_then(|state| state.incarnation);
         let tables = RestoredTables::new(self, restore, source_incarnation, first_acknowledgement);
         let (specification, rules) =
-            source.map(|state| (state.specification.clone(), state.rules.clone())).unwrap_or_default();
+            source.map(|state| (VmSpecification::clone(&state.specification), state.rules.clone())).unwrap_or_default();
         self.restores.push(tables);
         self.states.push(VmState {
             revision,
@@ -57,8 +58,8 @@ impl VmModel {
             // Every session ends, and its connections with it.
             incarnation: source_incarnation.map(|_| revision),
             cause: "restore",
-            specification,
-            rules,
+            specification: VmSpecification { is_observed: false, ..specification }.into(),
+            rules: VmRules { is_observed: false, ..rules },
             obsolete_from: NEVER,
         });
         let latest = self.grants.values().rfind(|grant| grant.revision <= source_revision);

@@ -1,10 +1,17 @@
 //! P1 to P5: what an open gate may do. No fault excuses any of it.
 
+use epochwall_policy::protocol;
+
 use super::Report;
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
 use super::restore_gaps::is_dropped_by_restore;
-use crate::history::{Fault, Probe, Promise, Reply, format_time};
+use crate::history::{Fault, Probe, Promise, Reply, Time, format_time};
+use crate::packet::Packet;
+
+const CONNECTION_REVOKED: u8 = 5;
+/// The longest timeout of a UDP flow, with its slack.
+const UDP_LIFETIME: Time = 182_000_000;
 
 /// `probes` are those of one VM.
 pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], report: &mut Report) {
@@ -37,6 +44,14 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], report: &
         report.counts.restore_gap_drops += u64::from(is_in_gap);
         report.counts.forwarded_probes += u64::from(reply.verdict == 0);
         report.counts.denied_probes += u64::from(reply.verdict != 0);
+        if let Some(rules) = vm.find_state_index(reply.version).map(|index| &vm.states[index].rules) {
+            let is_forwarded = reply.verdict == 0 && !probe.packet.is_reply;
+            report.counts.observed_probes +=
+                u64::from(is_forwarded && !rules.is_permitted_in_mode(&probe.packet, false));
+            let other_packet = Packet { is_on_second_nic: !probe.packet.is_on_second_nic, ..probe.packet };
+            let is_nic_specific = rules.is_permitted(&probe.packet) != rules.is_permitted(&other_packet);
+            report.counts.nic_specific_probes += u64::from(rules.second_nic_tier.is_some() && is_nic_specific);
+        }
         if let Some(cause) = find_flip_cause(vm, probe, reply) {
             report.counts.flipped_verdicts += 1;
             *report.flipped_verdicts.entry(cause).or_default() += 1;
@@ -70,13 +85,24 @@ fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply, is_in_gap: bool) -> Op
         return Some((Promise::P1, format!("a later change was acknowledged at {}", format_time(state.obsolete_from))));
     }
     match (reply.verdict == 0, state.rules.is_permitted(&probe.packet)) {
-        (true, false) => Some((Promise::P5, "the rules of this version deny the packet".into())),
+        (true, false) if !state.rules.admits_unsolicited_reply(&probe.packet) => {
+            Some((Promise::P5, "the rules of this version deny the packet".into()))
+        }
         // Whether a reply has a tracked connection is judged in `connections`.
-        (false, true) if !probe.packet.is_reply && !is_in_gap => {
+        (false, true) if !probe.packet.is_reply && !is_in_gap && !may_answer_observed_flow(vm, probe, reply) => {
             Some((Promise::P2, "the rules of this version permit the packet".into()))
         }
         _ => None,
     }
+}
+
+/// Observe mode has allowed any flow. So after it, a table with a gap drops a UDP packet that may be a reply in one.
+fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply) -> bool {
+    let earlier_states = vm.states.iter().take_while(|state| state.revision < reply.version);
+    let mut recent_states =
+        earlier_states.filter(|state| probe.sent < state.obsolete_from.saturating_add(UDP_LIFETIME));
+    (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
+        && recent_states.any(|state| state.specification.is_observed)
 }
 
 /// Returns what caused the reported version, if the VM's previous version would have given the other verdict.

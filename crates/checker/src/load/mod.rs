@@ -127,6 +127,8 @@ struct VmView {
     recent_hosts: VecDeque<Id>,
     policy_indexes: Vec<usize>,
     connection_count: u32,
+    /// Whether most of the VM's specifications have a second NIC.
+    may_have_second_nic: bool,
 }
 
 impl Load {

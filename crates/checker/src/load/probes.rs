@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 
 use super::writes::{Confirmation, PendingWrite};
 use super::{Load, VmTarget, VmView, traffic};
-use crate::history::{Probe, Record, Reply};
+use crate::history::{Probe, Record, Reply, SECOND_NIC_ID};
 use crate::packet::Packet;
 
 const PROBE_ROUNDS_PER_SECOND: u32 = 1200;
@@ -53,8 +53,9 @@ impl Load {
 
     async fn record_probe(&self, prober: &Prober, is_to_duplicate: bool, vm: &Id, host: &Id, packet: Packet) -> bool {
         let (direction, frame) = packet.build_frame();
+        let port = if packet.is_on_second_nic { format!("{vm}/{SECOND_NIC_ID}") } else { vm.to_string() };
         let sent = self.recorder.read_clock();
-        let reply = prober.send_frame(host.as_str(), vm.as_str(), direction, &frame).await.ok();
+        let reply = prober.send_frame(host.as_str(), &port, direction, &frame).await.ok();
         let received = self.recorder.read_clock();
         let reply = reply.map(|reply| Reply { verdict: reply.verdict, epoch: reply.epoch, version: reply.version });
         let probe = Probe { vm: vm.clone(), host: host.clone(), is_to_duplicate, packet, sent, received, reply };
@@ -85,7 +86,7 @@ impl Load {
     pub(super) fn open_connection(self: &Arc<Self>, vm: &VmTarget) {
         let mut view = vm.view.lock();
         if let Some(host) = &view.host {
-            self.spawn_probe(&vm.id, host, Packet::create_connection(view.connection_count));
+            self.spawn_probe(&vm.id, host, traffic::create_opening_packet(&view, view.connection_count));
             view.connection_count += 1;
         }
     }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_client::ClientError;
-use epochwall_client::types::{FleetPolicies, Vm};
+use epochwall_client::types::{FleetPolicies, Vm, VmMode};
 use epochwall_policy::Id;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
 use super::{Load, RETRY_DELAY, call_for_each};
-use crate::history::{FLEET_POLICIES_ID, FleetList, Promise, Read, ReadValue, Record, VmValue};
+use crate::history::{FLEET_POLICIES_ID, FleetList, Promise, Read, ReadValue, Record, SecondNic, VmValue};
 use crate::rules::{compute_digest, create_id};
 
 const READ_INTERVAL: Duration = Duration::from_millis(25);
@@ -95,6 +95,14 @@ fn describe_vm(vm: Option<&Vm>) -> ReadValue {
         ReadValue::Vm(VmValue {
             version: vm.version,
             policies: [&vm.operator_policies[..], &vm.policies].concat(),
+            second_nic: vm.additional_nics.first().and_then(|nic| {
+                let (policies, is_bonded) = (
+                    nic.get_policies().map(<[Id]>::to_vec),
+                    vm.network.is_some() && nic.network == Some(vm.network.clone()),
+                );
+                Some(SecondNic { address: nic.addresses.first()?.addr(), policies, is_bonded })
+            }),
+            is_observed: vm.mode == VmMode::Observe,
             host: vm.host.clone(),
             epoch: vm.epoch,
             latest_epoch: vm.latest_epoch,

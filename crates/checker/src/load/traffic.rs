@@ -127,7 +127,15 @@ pub fn create_marker_packet(policy_index: usize, generation: u32, random: &mut S
 fn create_ingress_packet(protocol: u8, peer: IpAddr, destination_port: u16, random: &mut StdRng) -> Packet {
     // Few source ports, so that some packets find an entry in the connection table and some do not.
     let source_port = FIRST_SOURCE_PORT + random.random_range(0..4);
-    Packet { direction: Direction::Ingress, protocol, peer, source_port, destination_port, is_reply: false }
+    Packet {
+        direction: Direction::Ingress,
+        protocol,
+        peer,
+        source_port,
+        destination_port,
+        is_reply: false,
+        is_on_second_nic: false,
+    }
 }
 
 /// Returns the reply on one of the VM's latest connections.
@@ -135,15 +143,22 @@ pub fn create_reply_packet(view: &VmView, random: &mut StdRng) -> Packet {
     // Older connections date from before a migration's staging.
     let age_limit = if random.random_bool(0.7) { 3 } else { 24 };
     let index = view.connection_count.saturating_sub(random.random_range(1..=age_limit));
-    Packet { is_reply: true, ..Packet::create_connection(index) }
+    let opening = create_opening_packet(view, index);
+    let is_on_other_nic = view.may_have_second_nic && random.random_bool(0.3);
+    Packet { is_reply: true, is_on_second_nic: opening.is_on_second_nic != is_on_other_nic, ..opening }
+}
+
+/// Returns the first packet of the VM's connection number `index`.
+pub fn create_opening_packet(view: &VmView, index: u32) -> Packet {
+    Packet { is_on_second_nic: view.may_have_second_nic && index % 5 >= 3, ..Packet::create_connection(index) }
 }
 
 pub fn create_random_packet(load: &Load, view: &VmView, random: &mut StdRng) -> Packet {
     let policy_index = view.policy_indexes.choose(random).copied().unwrap_or(0);
     let policy = &load.policies[policy_index];
     let padding = *policy.padding.lock();
-    match random.random_range(0..14) {
-        0..3 => create_reply_packet(view, random),
+    let packet = match random.random_range(0..14) {
+        0..3 => return create_reply_packet(view, random),
         3..6 => {
             let generation = policy.generation.load(Ordering::Relaxed).saturating_sub(random.random_range(0..2));
             create_marker_packet(policy_index, generation, random)
@@ -159,7 +174,8 @@ pub fn create_random_packet(load: &Load, view: &VmView, random: &mut StdRng) -> 
             let packet = create_ingress_packet(protocol, peer, random.random_range(1..=LAST_RANDOM_PORT), random);
             Packet { direction: choose_value(&Direction::ALL, random), ..packet }
         }
-    }
+    };
+    Packet { is_on_second_nic: view.may_have_second_nic && random.random(), ..packet }
 }
 
 fn choose_value<T: Copy>(values: &[T], random: &mut StdRng) -> T {

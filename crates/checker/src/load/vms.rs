@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochwall_client::types::Vm;
+use epochwall_client::types::{Nic, Vm};
 use epochwall_policy::Id;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::policies::WIDE_POLICY_INDEX;
 use super::writes::Confirmation;
 use super::{Load, MigrationStep, RETRY_DELAY, VmTarget, traffic};
-use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write};
+use crate::history::{Operation, Promise, Record, Release, SecondNic, VmSpecification, Write};
 
 const ACTIONS_PER_SECOND: u32 = 50;
 const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
@@ -35,6 +35,8 @@ struct Driver<'a> {
     vm: &'a VmTarget,
     index: usize,
     address: Option<IpAddr>,
+    /// That of the last write.
+    specification: Option<VmSpecification>,
     random: StdRng,
     confirmations: JoinSet<()>,
 }
@@ -49,7 +51,9 @@ pub async fn start_bursts(load: Arc<Load>) {
 
 pub async fn drive_vm(load: Arc<Load>, index: usize) {
     let (vm, random) = (&load.vms[index], load.create_random("driver", index));
-    let mut driver = Driver { load: &load, vm, index, address: None, random, confirmations: JoinSet::new() };
+    let mut driver =
+        Driver { load: &load, vm, index, address: None, specification: None, random, confirmations: JoinSet::new() };
+    vm.view.lock().may_have_second_nic = index % 2 == 1;
     let interval = MIN_ACTION_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / ACTIONS_PER_SECOND);
     let mut creation_permit = load.creation_permits.acquire().await.ok();
     loop {
@@ -110,7 +114,9 @@ impl Driver<'_> {
     fn update_view(&self, vm: &Vm) {
         let find_index = |id: &Id| self.load.policies.iter().position(|policy| policy.id == *id);
         let mut view = self.vm.view.lock();
-        view.policy_indexes = vm.operator_policies.iter().chain(&vm.policies).filter_map(find_index).collect();
+        let nic_policies = vm.additional_nics.iter().filter_map(Nic::get_policies).flatten();
+        view.policy_indexes =
+            vm.operator_policies.iter().chain(&vm.policies).chain(nic_policies).filter_map(find_index).collect();
         view.host = vm.host.clone();
         if let Some(host) = vm.host.as_ref().filter(|host| !view.recent_hosts.contains(host)) {
             view.recent_hosts.push_front(host.clone());
@@ -139,6 +145,44 @@ impl Driver<'_> {
     }
 
     async fn put_vm(&mut self) {
+        let specification = self.vary_specification().unwrap_or_else(|| self.create_specification());
+        let nic_policies = specification.second_nic.iter().flat_map(|nic| nic.policies.iter().flatten());
+        let find_index = |id: &Id| self.load.policies.iter().position(|policy| policy.id == *id);
+        self.vm.view.lock().policy_indexes =
+            specification.policies.iter().chain(nic_policies).filter_map(find_index).collect();
+        self.specification = Some(specification.clone());
+        self.change_rules(Operation::PutVm(specification)).await;
+    }
+
+    fn may_be_observed(&self) -> bool {
+        self.index % 3 == 2
+    }
+
+    /// Sometimes changes only the mode, or only which NIC has which list. The VM's policies and addresses then stay.
+    fn vary_specification(&mut self) -> Option<VmSpecification> {
+        let mut specification = self.specification.clone().filter(|_| self.random.random_bool(0.4))?;
+        if self.may_be_observed() && self.random.random() {
+            specification.is_observed ^= true;
+            return Some(specification);
+        }
+        let nic_policies = specification.second_nic.as_mut().filter(|nic| !nic.is_bonded)?.policies.as_mut()?;
+        let primary_policies = specification.policies.split_off(specification.operator_count);
+        specification.policies.extend(std::mem::replace(nic_policies, primary_policies));
+        Some(specification)
+    }
+
+    /// `policies` are the operator's, and then the primary NIC's.
+    fn create_second_nic(&mut self, policies: &[Id], operator_count: usize) -> SecondNic {
+        let (random, (operator_policies, primary_policies)) = (&mut self.random, policies.split_at(operator_count));
+        let (is_bonded, count) = (random.random_bool(0.3), random.random_range(0..=2));
+        let tenant_policies = self.load.policies[..self.load.get_tenant_policy_count()].choose_multiple(random, count);
+        let own_policies = tenant_policies.map(|policy| policy.id.clone()).filter(|id| !operator_policies.contains(id));
+        let policies = if is_bonded { primary_policies.to_vec() } else { own_policies.collect() };
+        let policies = random.random_bool(if is_bonded { 0.5 } else { 0.8 }).then_some(policies);
+        SecondNic { address: traffic::choose_member_address(random), policies, is_bonded }
+    }
+
+    fn create_specification(&mut self) -> VmSpecification {
         let (load, random) = (self.load, &mut self.random);
         let previous_indexes = self.vm.view.lock().policy_indexes.clone();
         let (mut indexes, tenant_policy_count) = (previous_indexes.clone(), load.get_tenant_policy_count());
@@ -156,9 +200,11 @@ impl Driver<'_> {
         if self.address.is_none() || random.random() {
             self.address = Some(traffic::choose_member_address(random));
         }
-        let policies = indexes.iter().map(|index| load.policies[*index].id.clone()).collect();
-        self.vm.view.lock().policy_indexes = indexes;
-        self.change_rules(Operation::PutVm(VmSpecification { policies, operator_count, address: self.address })).await;
+        let policies = Vec::from_iter(indexes.iter().map(|index| load.policies[*index].id.clone()));
+        let has_second_nic = self.vm.view.lock().may_have_second_nic && random.random_bool(0.9);
+        let second_nic = has_second_nic.then(|| self.create_second_nic(&policies, operator_count));
+        let is_observed = self.may_be_observed() && self.random.random_bool(0.4);
+        VmSpecification { policies, operator_count, address: self.address, second_nic, is_observed }
     }
 
     /// Returns at commit, so that the next call can overtake the acknowledgement.

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use epochwall_client::types::{AddressSetPatch, Change, ChangeState, FleetPolicyList, Placement, PolicyPatch, VmSpec};
+use epochwall_client::types::{
+    AddressSetPatch, Change, ChangeState, FleetPolicyList, Nic, Placement, PolicyPatch, VmMode, VmSpec,
+};
 use epochwall_client::{ClientError, WriteOptions};
-use epochwall_policy::{Id, Rule, RuleSet};
+use epochwall_policy::{Id, NicIdentity, Rule, RuleSet};
 
 use super::{Load, RETRY_DELAY};
-use crate::history::{Commit, Operation, Promise, Record, VmSpecification, Write};
+use crate::history::{Commit, Operation, Promise, Record, SECOND_NIC_ID, SecondNic, VmSpecification, Write};
+use crate::rules::create_id;
 
 /// The documented ways to learn that a committed write is enforced.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,16 +128,8 @@ impl Load {
                 let body = FleetPolicyList { policies: list.policies.clone(), scopes: Some(list.scopes.clone()) };
                 client.put_fleet_list(&body, list.revert_after_ms.map(Duration::from_millis), options).await
             }
-            Operation::PutVm(VmSpecification { policies, operator_count, address }) => {
-                let (operator_policies, policies) = policies.split_at(*operator_count);
-                let spec = VmSpec {
-                    operator_policies: Some(operator_policies.to_vec()),
-                    addresses: address.map(|address| vec![address.into()]),
-                    // Probes use the same MAC and address for every VM.
-                    source_check: Some(false),
-                    ..VmSpec::new(self.tenant.clone(), policies.to_vec())
-                };
-                client.put_vm(id, &spec, options).await
+            Operation::PutVm(specification) => {
+                client.put_vm(id, &self.convert_specification(specification), options).await
             }
             Operation::DeleteVm => client.delete_vm(id, options).await,
             Operation::Place { host, expected_epoch } => {
@@ -143,6 +138,31 @@ impl Load {
             Operation::Prepare { target } => client.prepare_migration(id, target, options).await,
             Operation::Cutover { epoch } => client.cut_over_migration(id, *epoch, options).await,
             Operation::Abort { epoch } => client.abort_migration(id, *epoch, options).await,
+        }
+    }
+
+    fn convert_specification(&self, specification: &VmSpecification) -> VmSpec {
+        let VmSpecification { policies, operator_count, address, second_nic, is_observed } = specification;
+        let (operator_policies, policies) = policies.split_at(*operator_count);
+        let network = second_nic.as_ref().is_some_and(|nic| nic.is_bonded).then(|| create_id("bond"));
+        let convert_nic = |nic: &SecondNic| {
+            let identity =
+                NicIdentity { addresses: vec![nic.address.into()], source_check: false, ..NicIdentity::default() };
+            Nic {
+                network: Some(network.clone()),
+                policies: Some(nic.policies.clone()),
+                ..(create_id(SECOND_NIC_ID), identity).into()
+            }
+        };
+        VmSpec {
+            operator_policies: Some(operator_policies.to_vec()),
+            addresses: address.map(|address| vec![address.into()]),
+            // Probes use the same MAC and address for every VM.
+            source_check: Some(false),
+            additional_nics: Some(second_nic.iter().map(convert_nic).collect()),
+            network: Some(network.clone()),
+            mode: Some(if *is_observed { VmMode::Observe } else { VmMode::Enforce }),
+            ..VmSpec::new(self.tenant.clone(), policies.to_vec())
         }
     }
 

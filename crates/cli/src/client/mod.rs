@@ -27,6 +27,7 @@ mod temporary_file;
 mod traffic;
 mod vm;
 mod vm_ports;
+mod vm_spec;
 mod witnesses;
 mod zone;
 

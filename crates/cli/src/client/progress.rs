@@ -68,6 +68,7 @@ impl WaitArgs {
         }
         let revision = change.revision;
         let result = wait_until_enforced(context, revision).await;
+        let result = result.map(|enforced| Change { observed_vm_count: change.observed_vm_count, ..enforced });
         result.map_err(|error| anyhow::Error::new(error).context(UnconfirmedChange { revision }))
     }
 }
@@ -129,8 +130,10 @@ pub async fn wait_until_enforced(context: &Context, revision: u64) -> Result<Cha
 }
 
 pub fn format_change(change: &Change) -> String {
-    match change.state {
-        ChangeState::Enforced => format!("revision {} is enforced", change.revision),
-        _ => format!("revision {} is committed", change.revision),
-    }
+    let state = if change.state == ChangeState::Enforced { "enforced" } else { "committed" };
+    let warning = change.observed_vm_count.map(|count| {
+        let subject = if count == 1 { "VM is" } else { "VMs are" };
+        format!("; {} {subject} in observe mode, where the tenant's rules drop nothing", format_count(count))
+    });
+    format!("revision {} is {state}{}", change.revision, warning.unwrap_or_default())
 }

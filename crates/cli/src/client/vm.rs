@@ -2,15 +2,14 @@
 
 use std::net::IpAddr;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use epochwall_client::types::{
-    Change, Explanation, MatchedMember, MigrationState, Nic, NicPatch, PacketQuery, Placement, Problem, Verdict, Vm,
-    VmFilter, VmPatch, VmSpec,
+    Change, Explanation, MatchedMember, MigrationState, Nic, PacketQuery, Placement, Problem, Verdict, Vm, VmFilter,
+    VmMode,
 };
 use epochwall_client::{ClientError, WriteOptions};
-use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
+use epochwall_policy::{Direction, Id};
 
 use super::exit_code::UnconfirmedChange;
 use super::migrate::MigrateArgs;
@@ -18,6 +17,7 @@ use super::output::{format_fields, format_list, format_optional};
 use super::progress::{WaitArgs, describe_partial_failure, describe_skipped_writes, format_change};
 use super::rules::format_rule;
 use super::vm_ports::{VmWithPorts, format_ports};
+use super::vm_spec::SpecArgs;
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -105,98 +105,6 @@ impl WriteArgs {
         let add_condition =
             |options: &WriteOptions| WriteOptions { if_spec_version: self.if_spec_version, ..options.clone() };
         self.wait.submit(context, None, async |options| write(&add_condition(options)).await).await
-    }
-}
-
-#[derive(Args)]
-pub struct SpecArgs {
-    /// The tenant's policies for all NICs, in evaluation order; the flag without a value detaches all
-    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
-    policies: Option<Vec<Id>>,
-    /// The policies that are evaluated before the tenant's
-    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
-    operator_policies: Option<Vec<Id>>,
-    /// Change this additional NIC instead of the primary one, and add it if it is missing. Policies apply to all NICs, so
-    /// set them in a command without --nic
-    #[arg(long, value_name = "ID", conflicts_with_all = ["policies", "operator_policies"])]
-    nic: Option<Id>,
-    /// Remove these additional NICs
-    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
-    remove_nics: Vec<Id>,
-    #[arg(long)]
-    mac: Option<MacAddress>,
-    /// The addresses or prefixes that the VM may send from
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', num_args = 0..=1, value_parser = parse_prefix)]
-    addresses: Option<Vec<IpNet>>,
-    /// False lets a router VM send from any address
-    #[arg(long, value_name = "BOOL")]
-    source_check: Option<bool>,
-    /// MAC addresses that the VM may use besides --mac
-    #[arg(long, value_name = "MAC,...", value_delimiter = ',', num_args = 0..=1)]
-    additional_macs: Option<Vec<MacAddress>>,
-    /// The unicast addresses of the DHCP servers and relays that the VM may use
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', num_args = 0..=1)]
-    dhcp_servers: Option<Vec<IpAddr>>,
-    /// True lets the VM send DHCP replies
-    #[arg(long, value_name = "BOOL")]
-    serves_dhcp: Option<bool>,
-    /// True lets the VM send router advertisements
-    #[arg(long, value_name = "BOOL")]
-    advertises_routers: Option<bool>,
-}
-
-impl SpecArgs {
-    /// An omitted field keeps its value, and an orchestrator token may not send `operator_policies`.
-    fn build_nic_patch(self) -> NicPatch {
-        let patch = VmPatch {
-            tenant: None,
-            policies: self.policies,
-            operator_policies: self.operator_policies,
-            mac: self.mac.map(Some),
-            addresses: self.addresses,
-            source_check: self.source_check,
-            additional_macs: self.additional_macs,
-            dhcp_servers: self.dhcp_servers,
-            serves_dhcp: self.serves_dhcp,
-            advertises_routers: self.advertises_routers,
-            additional_nics: None,
-        };
-        NicPatch { remove: self.remove_nics, nic: self.nic, patch }
-    }
-
-    fn build_spec(self, tenant: Id) -> Result<VmSpec> {
-        let NicPatch { remove, nic, patch } = self.build_nic_patch();
-        ensure!(remove.is_empty(), "--remove-nics: a new VM has no additional NIC");
-        if let Some(id) = nic {
-            return Ok(VmSpec { additional_nics: Some(vec![build_nic(id, patch)]), ..VmSpec::new(tenant, Vec::new()) });
-        }
-        Ok(VmSpec {
-            tenant,
-            policies: patch.policies.unwrap_or_default(),
-            operator_policies: patch.operator_policies,
-            mac: patch.mac.flatten(),
-            addresses: patch.addresses,
-            source_check: patch.source_check,
-            additional_macs: patch.additional_macs,
-            dhcp_servers: patch.dhcp_servers,
-            serves_dhcp: patch.serves_dhcp,
-            advertises_routers: patch.advertises_routers,
-            additional_nics: patch.additional_nics,
-        })
-    }
-}
-
-fn build_nic(id: Id, patch: VmPatch) -> Nic {
-    let default = NicIdentity::default();
-    Nic {
-        id,
-        mac: patch.mac.flatten(),
-        addresses: patch.addresses.unwrap_or(default.addresses),
-        source_check: patch.source_check.unwrap_or(default.source_check),
-        additional_macs: patch.additional_macs.unwrap_or(default.additional_macs),
-        dhcp_servers: patch.dhcp_servers.unwrap_or(default.dhcp_servers),
-        serves_dhcp: patch.serves_dhcp.unwrap_or(default.serves_dhcp),
-        advertises_routers: patch.advertises_routers.unwrap_or(default.advertises_routers),
     }
 }
 
@@ -325,14 +233,14 @@ async fn check_host(context: &Context, host: &Id) -> Result<(), ClientError> {
 async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, write: &WriteArgs) -> Result<Change> {
     let client = &context.client;
     let patch = fields.build_nic_patch();
-    if patch.nic.is_none() && patch.remove.is_empty() {
+    if patch.nic.is_none() && patch.remove.is_empty() && patch.policy_lists.is_none() {
         return write.submit(context, async |options| client.patch_vm(vm, &patch.patch, options).await).await;
     }
     let result = write.submit(context, async |options| client.patch_nics(vm, &patch, options).await).await;
     let error = result.as_ref().err().filter(|error| !error.is::<UnconfirmedChange>());
     let problem = error.and_then(|error| error.downcast_ref::<ClientError>()?.get_problem());
     match problem.map(|problem| (problem.get_code(), problem)) {
-        Some(("unknown-nic" | "change-pending", problem)) if problem.state.is_none() => {
+        Some(("unknown-nic" | "change-pending", problem)) if problem.state.is_none() && !patch.remove.is_empty() => {
             anyhow::bail!("--remove-nics: {}; this command wrote nothing", problem.detail)
         }
         _ => result,
@@ -361,7 +269,21 @@ pub fn format_migration(vm: &Vm) -> String {
 }
 
 fn format_nic(nic: &Nic) -> String {
-    format!("{} ({}; {})", nic.id, format_optional(nic.mac), format_list(&nic.addresses))
+    let network = nic.network.iter().flatten().map(|network| format!("; network {network}"));
+    let policies = nic.get_policies().map(|policies| format!("; policies {}", format_list(policies)));
+    let suffix = String::from_iter(network.chain(policies));
+    format!("{} ({}; {}{suffix})", nic.id, format_optional(nic.mac), format_list(&nic.addresses))
+}
+
+/// Returns each policy once, and says if the VM is in observe mode.
+fn format_policies(vm: &Vm) -> String {
+    let mut policies = Vec::from_iter(vm.operator_policies.iter().chain(&vm.policies));
+    for policy in vm.additional_nics.iter().filter_map(Nic::get_policies).flatten() {
+        if !policies.contains(&policy) {
+            policies.push(policy);
+        }
+    }
+    format_list(policies) + if vm.mode == VmMode::Observe { " (observed)" } else { "" }
 }
 
 fn format_row(vm: &Vm) -> [String; 7] {
@@ -372,11 +294,12 @@ fn format_row(vm: &Vm) -> [String; 7] {
         vm.epoch.to_string(),
         vm.version.to_string(),
         format_migration(vm),
-        format_list(vm.operator_policies.iter().chain(&vm.policies)),
+        format_policies(vm),
     ]
 }
 
 fn format_vm(details @ VmWithPorts { vm, .. }: &VmWithPorts) -> String {
+    let has_nic_policies = vm.additional_nics.iter().any(|nic| nic.get_policies().is_some());
     let gap = vm.last_cutover.and_then(|cutover| cutover.gap_us).map(|gap_us| format!("{gap_us} us"));
     format_fields([
         ("VM", vm.id.to_string()),
@@ -388,7 +311,10 @@ fn format_vm(details @ VmWithPorts { vm, .. }: &VmWithPorts) -> String {
         ("Version", vm.version.to_string()),
         ("Spec version", format_optional(vm.spec_version)),
         ("Operator policies", format_list(&vm.operator_policies)),
-        ("Policies", format_list(&vm.policies)),
+        ("Policies", format_list(&vm.policies) + if has_nic_policies { " (primary NIC only)" } else { "" }),
+        ("Mode", vm.mode.as_str().to_owned()),
+        ("Log drops", vm.log_drops.to_string()),
+        ("Network", format_optional(vm.network.as_ref())),
         ("MAC", format_optional(vm.mac)),
         ("Addresses", format_list(&vm.addresses)),
         ("Source check", vm.source_check.to_string()),

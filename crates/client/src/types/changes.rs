@@ -37,6 +37,10 @@ pub struct Change {
     /// The zones with their own witnesses that were cut off, and whose hosts may forward without the change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_zones: Vec<String>,
+    /// How many VMs in observe mode the write concerns. On those, only a fleet or operator `deny` stops traffic. Omitted if
+    /// there are none, and by `/v1/changes`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_vm_count: Option<usize>,
 }
 
 impl Change {
@@ -51,6 +55,7 @@ impl Change {
             awaited_hosts,
             blocking_witnesses,
             blocked_zones,
+            observed_vm_count: None,
         }
     }
 }
@@ -88,6 +93,8 @@ pub struct Problem {
     /// The zones with their own witnesses that were cut off, and whose hosts may forward without the change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_zones: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_vm_count: Option<usize>,
     /// How long to wait before repeating a request that was refused with 429.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,

@@ -191,6 +191,15 @@ pub struct BulkVm {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::nics::deserialize_nics")]
     #[schema(max_items = 15)]
     pub additional_nics: Option<Vec<super::Nic>>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_present")]
+    #[schema(value_type = Option<Id>)]
+    pub network: Option<Option<Id>>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_present")]
+    #[schema(nullable = false)]
+    pub mode: Option<super::VmMode>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_present")]
+    #[schema(nullable = false)]
+    pub log_drops: Option<bool>,
 }
 
 impl BulkVm {
@@ -207,6 +216,9 @@ impl BulkVm {
             serves_dhcp,
             advertises_routers,
             additional_nics,
+            network,
+            mode,
+            log_drops,
         } = spec;
         Self {
             id,
@@ -222,6 +234,9 @@ impl BulkVm {
             serves_dhcp,
             advertises_routers,
             additional_nics,
+            network,
+            mode,
+            log_drops,
         }
     }
 
@@ -241,6 +256,9 @@ impl BulkVm {
             serves_dhcp,
             advertises_routers,
             additional_nics,
+            network,
+            mode,
+            log_drops,
         } = self;
         (
             id,
@@ -257,6 +275,9 @@ impl BulkVm {
                 serves_dhcp,
                 advertises_routers,
                 additional_nics,
+                network,
+                mode,
+                log_drops,
             },
         )
     }

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-pub use self::nics::{Nic, NicPatch};
+pub use self::nics::{Nic, NicPatch, PolicyLists};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 use super::{MatchedMember, PassedTier, PortState};
 
@@ -17,13 +17,35 @@ const MAX_ADDRESSES_PER_VM: usize = 256;
 pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
 pub(super) const MAX_DHCP_SERVERS_PER_VM: usize = 16;
 
-/// With an operator token each omitted field gets its default, apart from `operator_policies`. With a tenant token it
-/// changes only `policies`, and each optional field must be omitted or keep its value.
+/// How a VM's filter treats a packet that the tenant's tier drops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VmMode {
+    #[default]
+    Enforce,
+    /// It passes, and its flow is logged as `would_drop`.
+    Observe,
+}
+
+impl VmMode {
+    pub const ALL: [Self; 2] = [Self::Enforce, Self::Observe];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Enforce => "enforce",
+            Self::Observe => "observe",
+        }
+    }
+}
+
+/// With an operator token each omitted field gets its default, apart from `operator_policies`, `network`, `mode` and
+/// `log_drops`. With a tenant token it changes only the lists of `policies` and `log_drops`, and each other field must be
+/// omitted or keep its value.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmSpec {
     pub tenant: Id,
-    /// In evaluation order.
+    /// In evaluation order. They are those of the primary NIC if each of `additional_nics` has `policies`, and else of every NIC.
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub policies: Vec<Id>,
@@ -61,6 +83,18 @@ pub struct VmSpec {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "nics::deserialize_nics")]
     #[schema(max_items = 15)]
     pub additional_nics: Option<Vec<Nic>>,
+    /// The NICs of the VM with equal values share their connections. Null removes it. If omitted, it keeps its value.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<Id>)]
+    pub network: Option<Option<Id>>,
+    /// Only an operator can change it. If omitted, it keeps its value, or becomes `enforce` with a new `tenant`.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    pub mode: Option<VmMode>,
+    /// True logs the flows that match no rule. If omitted, it keeps its value.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    pub log_drops: Option<bool>,
 }
 
 impl VmSpec {
@@ -77,11 +111,14 @@ impl VmSpec {
             serves_dhcp: None,
             advertises_routers: None,
             additional_nics: None,
+            network: None,
+            mode: None,
+            log_drops: None,
         }
     }
 }
 
-/// The fields of a VM to change. The others keep their values. A tenant token can change only `policies`.
+/// The fields of a VM to change. The others keep their values. A tenant token can change only the lists of `policies`, and `log_drops`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmPatch {
@@ -130,6 +167,18 @@ pub struct VmPatch {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_patch_nics")]
     #[schema(nullable = false, max_items = 15)]
     pub additional_nics: Option<Vec<Nic>>,
+    /// The NICs of the VM with equal values share their connections. Null removes it. If omitted, it keeps its value.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<Id>)]
+    pub network: Option<Option<Id>>,
+    /// Only an operator can change it. If omitted, it keeps its value, or becomes `enforce` with a new `tenant`.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    pub mode: Option<VmMode>,
+    /// True logs the flows that match no rule. If omitted, it keeps its value.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    pub log_drops: Option<bool>,
 }
 
 impl From<VmSpec> for VmPatch {
@@ -146,12 +195,17 @@ impl From<VmSpec> for VmPatch {
             serves_dhcp: spec.serves_dhcp,
             advertises_routers: spec.advertises_routers,
             additional_nics: spec.additional_nics,
+            network: spec.network,
+            mode: spec.mode,
+            log_drops: spec.log_drops,
         }
     }
 }
 
 /// Distinguishes a null field from an omitted one.
-fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
+pub(super) fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
     T::deserialize(input).map(Some)
 }
 
@@ -202,6 +256,12 @@ pub struct Vm {
     pub advertises_routers: bool,
     #[serde(default)]
     pub additional_nics: Vec<Nic>,
+    #[serde(default)]
+    pub network: Option<Id>,
+    #[serde(default)]
+    pub mode: VmMode,
+    #[serde(default)]
+    pub log_drops: bool,
     /// Null before the first placement, and while a migration has lost its source.
     pub host: Option<Id>,
     /// The epoch that `host` holds, or 0.
@@ -244,6 +304,9 @@ impl Vm {
             serves_dhcp: Some(self.serves_dhcp),
             advertises_routers: Some(self.advertises_routers),
             additional_nics: Some(self.additional_nics.clone()),
+            network: Some(self.network.clone()),
+            mode: Some(self.mode),
+            log_drops: Some(self.log_drops),
         }
     }
 }
@@ -382,6 +445,9 @@ pub struct Explanation {
     pub reason: String,
     /// The counter of a dropped packet, such as `denied_by_rule`, or the `port_state` that stops a permitted one.
     pub drop_reason: Option<String>,
+    /// True if the packet passes only because the VM is in observe mode.
+    #[serde(default)]
+    pub would_drop: bool,
     /// Null if the filter drops the packet, the VM is not placed, or its host did not say.
     #[serde(default)]
     pub port_state: Option<PortState>,

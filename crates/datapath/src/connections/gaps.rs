@@ -6,6 +6,7 @@
 //! | Late: another host has entries | Every connection | At the delivery, or when the entries would have expired |
 //! | Loss | Every flow that does not show its origin | When the entries would have expired |
 //! | Eviction | The flows of [`super::evicted`] | The same |
+//! | Another NIC | A flow that does not show its origin, and has an entry under another NIC's tag | When that entry expires |
 //!
 //! Losses and evictions are in the table, and move with it. The agent derives the late gap from the VM's grants.
 
@@ -53,18 +54,29 @@ fn get_loss_index(protocol: u8) -> usize {
 }
 
 impl ConnectionStore {
-    /// Whether [`Self::find_gap`] can find one for any flow.
+    /// Whether [`Self::find_gap`] can find one for any flow with `nic_tag`.
     #[inline]
-    pub fn has_gap(&self, now: u64) -> bool {
+    pub fn has_gap(&self, nic_tag: u32, now: u64) -> bool {
         let GapExpiries { loss, eviction } = self.entries.get_header().gap_expiries;
-        self.late_gap.is_some() | (now < loss[0].max(loss[1]).max(eviction))
+        self.late_gap.is_some() | (now < loss[0].max(loss[1]).max(eviction)) | self.may_span_nics(nic_tag)
+    }
+
+    /// A NIC's tag changes with its network, and its flows continue without their entries. Only those entries show it.
+    fn is_tracked_on_other_nic(&self, key: &FlowKey, origin: Direction, now: u64) -> bool {
+        let has_origin = |entry: &Entry| entry.get_origin() == origin || entry.has_both_origins();
+        !key.shows_origin()
+            && self.iter_nic_tags().filter(|&tag| tag != key.get_nic_tag()).any(|tag| {
+                let key = key.with_nic_tag(tag);
+                self.find(&key, self.hash_key(&key), now).is_some_and(|index| has_origin(self.get(index)))
+                    || self.may_be_evicted(&key, origin, now)
+            })
     }
 
     /// Returns the gap that covers an unexpired connection with `key` whose first packet had direction `origin`.
     pub fn find_gap(&self, key: &FlowKey, origin: Direction, now: u64) -> Option<Gap> {
         let header = self.entries.get_header();
         let is_lost = !key.shows_origin() && now < header.gap_expiries.loss[get_loss_index(key.get_protocol())];
-        if is_lost || self.may_be_evicted(key, origin, now) {
+        if is_lost || self.may_be_evicted(key, origin, now) || self.is_tracked_on_other_nic(key, origin, now) {
             return Some(Gap::Lost);
         }
         let gap = self.late_gap.filter(|gap| key.get_protocol() != protocol::TCP || gap.is_open(now))?;

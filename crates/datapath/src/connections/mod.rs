@@ -319,7 +319,21 @@ impl ConnectionTable {
     /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
     /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules of `gate` deny that first packet.
     pub fn has_connection(&self, gate: &Gate, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
-        self.access_state(|state| state.has_connection(gate, origin, header, is_revoked, read_table_time()))
+        self.access_state(|state| state.has_connection(gate, None, origin, header, is_revoked, read_table_time()))
+            .unwrap_or(false)
+    }
+
+    /// As [`Self::has_connection`], on one NIC and those that share its connections.
+    pub fn has_nic_connection(
+        &self,
+        gate: &Gate,
+        nic: Option<&str>,
+        origin: Direction,
+        header: &PacketHeader,
+        is_revoked: bool,
+    ) -> bool {
+        let nic_tag = Some(crate::flow::compute_connection_tag(&gate.identity, nic));
+        self.access_state(|state| state.has_connection(gate, nic_tag, origin, header, is_revoked, read_table_time()))
             .unwrap_or(false)
     }
 

@@ -213,9 +213,20 @@ impl ConnectionStore {
         self.index.find(hash, |index| self.get(index).key == *key)
     }
 
+    /// Whether any entry may have another tag than `nic_tag`.
+    #[inline(always)]
+    pub fn may_span_nics(&self, nic_tag: u32) -> bool {
+        (nic_tag != 0) | !self.nic_tags.is_empty()
+    }
+
+    /// Yields every tag that an entry may have.
+    pub(super) fn iter_nic_tags(&self) -> impl Iterator<Item = u32> {
+        [0].into_iter().chain(self.nic_tags.iter().copied())
+    }
+
     /// Returns the entries, also expired ones, that have `key` on any NIC.
     pub(super) fn find_on_all_nics(&self, key: FlowKey) -> impl Iterator<Item = u32> {
-        let keys = [0].iter().chain(&self.nic_tags).map(move |&nic_tag| key.with_nic_tag(nic_tag));
+        let keys = self.iter_nic_tags().map(move |nic_tag| key.with_nic_tag(nic_tag));
         keys.filter_map(|key| self.find_any(&key, self.hash_key(&key)))
     }
 
@@ -242,7 +253,8 @@ impl ConnectionStore {
             self.removals.push(self.describe_removal(index));
         }
         self.index.remove(legacy_hash, index);
-        self.update_entry(index, |entry| entry.key.transport = key.transport);
+        // The NIC may have other policies than the primary one.
+        self.update_entry(index, |entry| (entry.key.transport, entry.generation) = (key.transport, 0));
         self.index.insert(hash, index);
         self.nic_tags.insert(key.get_nic_tag());
         Some(index)

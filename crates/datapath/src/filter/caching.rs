@@ -13,7 +13,7 @@ use super::tracking::Packet;
 use super::{Context, PortKind, VmState, find_identity};
 use crate::Gate;
 use crate::connections::{SlotLink, convert_key};
-use crate::flow::compute_nic_tag;
+use crate::flow::{compute_connection_tag, compute_nic_tag};
 use crate::flow_cache::FlowCache;
 use crate::flow_cache::maintenance::CacheActivity;
 use crate::frame::control::get_dhcp_ports;
@@ -68,7 +68,8 @@ impl VmState {
     /// As [`Self::revoke_slots`], for the slots that an earlier process has left in `cache`.
     pub fn attach_flow_cache(&mut self, gate: &Gate, nic: Option<&str>, cache: Arc<FlowCache>, now: u64) {
         let is_stopped = cache.is_stopped();
-        let position = self.connections.attach_flow_cache(cache, compute_nic_tag(nic), gate.epoch, now);
+        let tags = (compute_nic_tag(nic), compute_connection_tag(&gate.identity, nic));
+        let position = self.connections.attach_flow_cache(cache, tags, gate.epoch, now);
         if !self.connections.has_cached_flows() {
             return;
         }
@@ -116,7 +117,7 @@ impl VmState {
             direction: Direction::Egress,
             port_kind: PortKind::Real,
             nic,
-            nic_tag: compute_nic_tag(nic),
+            nic_tag: compute_connection_tag(&gate.identity, nic),
             addresses,
             now,
             has_extension_rule: self.policies.has_extension_rule,
@@ -144,9 +145,9 @@ impl VmState {
         frames: &[&[u8]],
         verdicts: &[Verdict],
     ) {
-        let Some(position) = self.connections.find_flow_cache(context.nic_tag) else { return };
-        // A test port needs no declared identity, and a takeover does not stop it.
-        if context.port_kind != PortKind::Real {
+        let Some(position) = self.connections.find_flow_cache(compute_nic_tag(context.nic)) else { return };
+        // A test port needs no declared identity, and a takeover does not stop it. A NIC on a new network awaits a new binding.
+        if context.port_kind != PortKind::Real || self.connections.get_cache_tag(position) != context.nic_tag {
             return;
         }
         self.update_changed_slots(context, position);

@@ -50,7 +50,7 @@ impl VmState {
         let (mut passed_tier, mut is_diverted) = (None, false);
         for (position, (_, index)) in (0u8..).zip(&gate.policies) {
             let tier = gate.tiers.get_tier(position.into());
-            if passed_tier == Some(tier) {
+            if passed_tier == Some(tier) || !self.policies.is_applicable(position.into(), key) {
                 continue;
             }
             let search = |protocol, [source_port, destination_port]: [u16; 2]| {
@@ -76,6 +76,7 @@ impl VmState {
                 }
             }
         }
-        is_diverted.then_some(query)
+        let is_observed = gate.identity.is_observed() && query.is_tenant_drop(gate.tiers);
+        (is_diverted && !is_observed).then_some(query)
     }
 }

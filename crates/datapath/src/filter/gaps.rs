@@ -55,11 +55,14 @@ impl VmState {
 
     /// `own_action` is that of the rule for the packet's own direction.
     #[cold]
-    pub(super) fn check_gaps(&self, context: &Context<'_>, flow: &Flow, own_action: Action) -> GapVerdict {
+    pub(super) fn check_gaps(&mut self, context: &Context<'_>, flow: &Flow, own_action: Action) -> GapVerdict {
         let (&Context { gate, direction, now, .. }, key) = (context, &flow.key);
         let origin = reverse_direction(direction);
         // A SYN or an echo request answers nothing, and other ICMP messages have no entries.
         let may_be_reply = flow.can_open != key.shows_origin();
+        if may_be_reply && self.connections.has_flow_caches() && self.connections.may_span_nics(context.nic_tag) {
+            self.connections.collect_key(*key, now);
+        }
         let Some(gap) = may_be_reply.then(|| self.connections.find_gap(key, origin, now)).flatten() else {
             return GapVerdict::Unaffected;
         };
@@ -81,6 +84,7 @@ impl VmState {
     pub fn has_connection(
         &mut self,
         gate: &Gate,
+        nic_tag: Option<u32>,
         origin: Direction,
         header: &PacketHeader,
         is_revoked: bool,
@@ -89,9 +93,13 @@ impl VmState {
         let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
         let addresses = [source, destination].map(to_bits);
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
+        let key = key.with_nic_tag(nic_tag.unwrap_or(0));
         self.connections.collect_key(key, now);
         let store = &self.connections;
-        let mut indexes = store.find_live_entries(key, now).peekable();
+        let mut indexes = store
+            .find_live_entries(key, now)
+            .filter(|&index| nic_tag.is_none() || store.get(index).key == key)
+            .peekable();
         if indexes.peek().is_none() {
             let gap = store.find_gap(&key, origin, now).filter(|_| is_revoked);
             return gap.is_some_and(|gap| {

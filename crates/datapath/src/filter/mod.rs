@@ -14,6 +14,7 @@ mod icmp_errors;
 mod inspection;
 mod link_history;
 mod log_selection;
+mod marking;
 mod named_denials;
 mod policies;
 mod revocations;
@@ -42,7 +43,7 @@ pub use saved_state::SavedFilterState;
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;
-use crate::flow::{compute_nic_tag, has_distinct_tag, orient_pair};
+use crate::flow::{compute_connection_tag, has_distinct_tag, orient_pair};
 use crate::frame::{
     Content, Datagram, ETHER_TYPE_OFFSET, Fragment, Frame, ether_type, parse_flow, parse_frame, parse_quoted_key,
     virtio,
@@ -98,7 +99,7 @@ struct Context<'a> {
     direction: Direction,
     port_kind: PortKind,
     nic: Option<&'a str>,
-    /// Each NIC is on a network of its own, so this is part of every key.
+    /// NICs on different networks share no connection, so this is part of every key.
     nic_tag: u32,
     /// A reference, so that its cold calls do not force the other fields into memory.
     addresses: &'a AddressCheck<'a>,
@@ -146,7 +147,7 @@ impl VmState {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
         };
-        let (nic_tag, addresses) = (compute_nic_tag(nic), &AddressCheck::new(identity));
+        let (nic_tag, addresses) = (compute_connection_tag(&gate.identity, nic), &AddressCheck::new(identity));
         let Some(batch_limit) = self.adopt_gate(gate, now) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
@@ -341,9 +342,11 @@ impl VmState {
         let direction = batch.direction;
         let frame = frame.get(batch.port_kind.get_prefix_length()..);
         let packet = match parse_frame(frame.unwrap_or_default(), direction, None).map(|frame| frame.content) {
-            Ok(Content::Ip(datagram)) if !datagram.is_later_fragment() => parse_flow(&datagram, direction)
-                .ok()
-                .map(|flow| (flow.with_nic_tag(compute_nic_tag(batch.nic)), datagram.extensions)),
+            Ok(Content::Ip(datagram)) if !datagram.is_later_fragment() => {
+                parse_flow(&datagram, direction).ok().map(|flow| {
+                    (flow.with_nic_tag(compute_connection_tag(&gate.identity, batch.nic)), datagram.extensions)
+                })
+            }
             _ => None,
         };
         let rule = packet.as_ref().filter(|_| reason == DropReason::DeniedByRule).and_then(|(flow, extensions)| {

@@ -58,7 +58,7 @@ impl VmState {
                 Some(Action::Allow | Action::AllowStateless) => return None,
                 Some(Action::Pass) => passed_tier = Some(tier),
                 Some(Action::Deny) if index.names_remote_address(outcome.get_token()?)? => {
-                    return Some(Query { policy_position, outcome, ..Query::new(key, direction) });
+                    return Some(Query::from_denial(key, direction, policy_position, outcome));
                 }
                 Some(Action::Deny) | None => {}
             }

@@ -11,21 +11,25 @@
 //!
 //! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The
 //! next packet of a marked or stale entry has the policies searched again.
+//!
+//! A position in the list of one NIC is skipped for the keys of the others. An entry that only observe mode allows has no
+//! policy's position, so every change makes it stale.
 
 use std::cell::Cell;
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use az::WrappingAs;
-use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPlan};
-use epochwall_policy::{Action, Direction, Id, Rule, Tier};
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, SetPlan};
+use epochwall_policy::{Action, Direction, Id, Tier, VmIdentity};
 
 use super::BATCH_SIZE;
 use super::extensions::MAX_SEARCH_COUNT;
 use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
+use super::marking::EntryMarker;
 use super::revocations::EnforcementHistory;
 use super::set_indexing::SetIndexer;
-use super::set_versions::{ChangedSet, SetVersions};
+use super::set_versions::SetVersions;
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
@@ -33,7 +37,9 @@ use crate::rule_hits::RuleHits;
 use crate::{Gate, Tiers};
 
 /// The policy position of a packet that no rule matches, and of an entry that is not allowed or is marked.
-const NO_POLICY: u8 = u8::MAX;
+pub(super) const NO_POLICY: u8 = u8::MAX;
+/// The policy position of an entry that only observe mode allows.
+const OBSERVED: u8 = NO_POLICY - 1;
 /// Every rule change on the host and every other port of the worker waits for the batch in progress, so a VM
 /// with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
@@ -51,24 +57,51 @@ pub(super) struct Query<'a> {
     pub policy_position: u8,
     /// No match also if the previous result stands.
     pub outcome: Outcome,
+    is_observed: bool,
 }
 
 impl<'a> Query<'a> {
     #[inline(always)]
     pub fn new(key: &'a FlowKey, direction: Direction) -> Self {
-        Self { key, direction, generation: 0, policy_position: NO_POLICY, outcome: Outcome::default() }
+        Self {
+            key,
+            direction,
+            generation: 0,
+            policy_position: NO_POLICY,
+            outcome: Outcome::default(),
+            is_observed: false,
+        }
+    }
+
+    /// Returns the result of a rule that denies the packet outside of [`PolicyTracker::classify`].
+    pub fn from_denial(key: &'a FlowKey, direction: Direction, policy_position: u8, outcome: Outcome) -> Self {
+        Self { policy_position, outcome, ..Self::new(key, direction) }
     }
 
     #[inline(always)]
     pub fn get_action(&self) -> Option<Action> {
-        self.outcome.get_action()
+        if self.is_observed { Some(Action::Allow) } else { self.outcome.get_action() }
+    }
+
+    /// Whether only observe mode allows the packet. `outcome` is then a tenant's `deny` rule, or no match.
+    #[inline(always)]
+    pub fn is_observed(&self) -> bool {
+        self.is_observed
+    }
+
+    /// Whether the result is a drop that no fleet or operator rule has decided.
+    pub fn is_tenant_drop(&self, tiers: Tiers) -> bool {
+        self.policy_position == NO_POLICY
+            || self.outcome.get_action() == Some(Action::Deny)
+                && tiers.get_tier(self.policy_position.into()) == Tier::Tenant
     }
 
     /// Starts from the entry's result if that was `allow`.
     #[inline(always)]
     pub fn from_entry(key: &'a FlowKey, entry: &Entry) -> Self {
-        let generation = if entry.policy_position == NO_POLICY { 0 } else { entry.generation };
-        Self { generation, policy_position: entry.policy_position, ..Self::new(key, entry.get_origin()) }
+        let (generation, policy_position) =
+            if entry.policy_position >= OBSERVED { (0, NO_POLICY) } else { (entry.generation, entry.policy_position) };
+        Self { generation, policy_position, ..Self::new(key, entry.get_origin()) }
     }
 
     /// Returns the verdict on a connection's first packet after the search.
@@ -91,6 +124,8 @@ struct PolicyState {
     id: Id,
     index_id: u64,
     tier: Tier,
+    /// See [`Gate::find_list_tag`].
+    list_tag: Option<u32>,
     has_pass: bool,
     set_plan: SetPlan,
     /// The last generation in which this policy may have started to deny or to divert packets that it or a later one
@@ -110,13 +145,15 @@ pub(crate) struct PolicyTracker {
     generation: u32,
     policies: Vec<PolicyState>,
     tiers: Tiers,
+    /// It has the mode, and the lists and networks of the NICs.
+    identity: Arc<VmIdentity>,
     sets: SetVersions,
     set_indexer: SetIndexer,
     /// The searches of single sets in the current batch.
     set_search_count: Cell<usize>,
     /// Whether the gate has a set for every reference.
     has_all_sets: bool,
-    /// Whether a policy [has an extension rule](PolicyIndex::has_extension_rule).
+    /// Whether a policy [has an extension rule](epochwall_classifier::PolicyIndex::has_extension_rule).
     pub(super) has_extension_rule: bool,
     /// Has a row for every judged entry.
     first_packets: FirstPackets,
@@ -134,6 +171,7 @@ impl PolicyTracker {
                 id: id.clone(),
                 index_id: index.get_id(),
                 tier: gate.tiers.get_tier(position),
+                list_tag: gate.find_list_tag(position),
                 has_pass: index.has_pass(),
                 set_plan: index.plan_set_search(&gate.sets, None)?,
                 denied_at: 1,
@@ -152,6 +190,7 @@ impl PolicyTracker {
         let adopted = self.policies.iter().map(|state| (state.index_id, &state.id));
         if self.generation == 0
             || (self.tiers, self.sets.bindings_id) != (gate.tiers, gate.sets.get_id())
+            || !Arc::ptr_eq(&self.identity, &gate.identity)
             || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id)))
         {
             self.start_generation(gate, connections);
@@ -179,7 +218,7 @@ impl PolicyTracker {
 
     #[cold]
     fn start_generation(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
-        assert!(gate.policies.len() < NO_POLICY.into(), "VM {} has {} policies", gate.vm, gate.policies.len());
+        assert!(gate.policies.len() < OBSERVED.into(), "VM {} has {} policies", gate.vm, gate.policies.len());
         if self.generation == u32::MAX {
             connections.clear_generations();
             *self = Self::default();
@@ -196,7 +235,9 @@ impl PolicyTracker {
         for (position, (id, index)) in (0..).zip(&gate.policies) {
             let (state, tier) = (previous.get(usize::from(position)), gate.tiers.get_tier(position.into()));
             let (mut denied_at, mut removed_at) = (generation, generation);
-            if let Some(state) = state.filter(|state| had_all_sets && state.tier == tier) {
+            let list_tag = gate.find_list_tag(position.into());
+            if let Some(state) = state.filter(|state| had_all_sets && state.tier == tier && state.list_tag == list_tag)
+            {
                 let unmarked = marker.mark_changes(position, index, state.index_id, &changed_sets);
                 denied_at = if unmarked.has_denial || is_pass_changed { generation } else { state.denied_at };
                 removed_at = if unmarked.has_removal { generation } else { state.removed_at };
@@ -208,6 +249,7 @@ impl PolicyTracker {
                 id: id.clone(),
                 index_id: index.get_id(),
                 tier,
+                list_tag,
                 has_pass: index.has_pass(),
                 set_plan: SetPlan::default(),
                 denied_at,
@@ -223,13 +265,14 @@ impl PolicyTracker {
             state.hits.adopt_index(index);
         }
         self.tiers = gate.tiers;
+        let was_observed = std::mem::replace(&mut self.identity, gate.identity.clone()).is_observed();
         self.has_extension_rule = gate.policies.iter().any(|(_, index)| index.has_extension_rule());
         self.plan_searches(gate);
         let is_unchanged =
             |position| self.policies.get(position).is_some_and(|state: &PolicyState| state.valid_since < generation);
         if !self.has_all_sets {
             connections.suspend_slots();
-        } else if !(0..previous_count).all(is_unchanged) {
+        } else if was_observed || !(0..previous_count).all(is_unchanged) {
             connections.require_review();
         }
     }
@@ -244,10 +287,20 @@ impl PolicyTracker {
         self.set_indexer
             .set_coverage(&gate.sets, self.policies.iter().any(|state| state.set_plan.has_unindexed_sets()));
         let get_cost = |(direction, is_ipv6)| {
-            let policies = self.policies.iter().zip(&gate.policies);
-            policies
-                .map(|(state, (_, index))| index.get_lookup_cost_with_plan(direction, is_ipv6, &state.set_plan))
-                .sum()
+            let sum_costs = |states: &[PolicyState], start: usize| -> u32 {
+                let policies = states.iter().zip(&gate.policies[start..]);
+                policies
+                    .map(|(state, (_, index))| index.get_lookup_cost_with_plan(direction, is_ipv6, &state.set_plan))
+                    .sum()
+            };
+            // A packet meets the policies of all NICs, and the list of one.
+            let (mut start, mut costs) = (0, [0; 2]);
+            for list in self.policies.chunk_by(|left, right| left.list_tag == right.list_tag) {
+                let cost = &mut costs[usize::from(list[0].list_tag.is_some())];
+                *cost = sum_costs(list, start).max(*cost);
+                start += list.len();
+            }
+            costs[0] + costs[1]
         };
         let cost = Direction::ALL
             .into_iter()
@@ -286,7 +339,11 @@ impl PolicyTracker {
         let action = query.get_entry_action();
         entry.action = action as u8;
         entry.generation = self.generation;
-        entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
+        entry.policy_position = match action {
+            _ if query.is_observed => OBSERVED,
+            Action::Allow => query.policy_position,
+            _ => NO_POLICY,
+        };
     }
 
     /// Makes a stamped entry current only in this generation, with `action`.
@@ -303,6 +360,9 @@ impl PolicyTracker {
         self.classify_family(gate, queries, &mut passes, true, |[source, destination], protocol, ports| {
             Ipv6Key::new(source, destination, protocol, ports[0], ports[1])
         });
+        if gate.identity.is_observed() {
+            queries.iter_mut().for_each(|query| query.is_observed = query.is_tenant_drop(gate.tiers));
+        }
         passes
     }
 
@@ -336,8 +396,10 @@ impl PolicyTracker {
             }
             // The previous result tells that an earlier policy does not deny, and that the deciding policy allows.
             // It does not tell whether a policy passes.
-            let mut searched = if has_previous_results && !state.has_pass { 0 } else { unresolved };
-            for query_index in iter_bits(unresolved & !searched) {
+            let select_nic = |tag| select_bits(queries, |query| query.key.get_nic_tag() == tag);
+            let applicable = unresolved & state.list_tag.map_or(u64::MAX, select_nic);
+            let mut searched = if has_previous_results && !state.has_pass { 0 } else { applicable };
+            for query_index in iter_bits(applicable & !searched) {
                 let query = &queries[query_index];
                 let is_deciding = position == query.policy_position;
                 let is_known = (position <= query.policy_position)
@@ -379,6 +441,11 @@ impl PolicyTracker {
         iter_bits(unresolved | passed).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
     }
 
+    /// Whether the policy at `position` is in a list of the NIC of `key`.
+    pub(super) fn is_applicable(&self, position: usize, key: &FlowKey) -> bool {
+        self.policies[position].list_tag.is_none_or(|tag| tag == key.get_nic_tag())
+    }
+
     /// Returns the best rule of the policy at `position` for `key`.
     pub(super) fn search_policy(&self, gate: &Gate, position: usize, direction: Direction, key: impl Key) -> Outcome {
         let (sets, mut outcomes) = (self.policies[position].set_plan.bind_sets(&gate.sets), [Outcome::default()]);
@@ -415,85 +482,5 @@ impl PolicyTracker {
 
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
         self.policies.iter().filter(|state| state.id == *policy).map(|state| state.hits.clone()).reduce(RuleHits::merge)
-    }
-}
-
-/// The kinds of change to one policy whose entries are not all marked.
-#[derive(Default)]
-struct UnmarkedChanges {
-    has_denial: bool,
-    has_removal: bool,
-}
-
-/// Marks the entries that one generation's changes may have revoked.
-struct EntryMarker<'a> {
-    first_packets: &'a FirstPackets,
-    connections: &'a mut ConnectionStore,
-    line_budget: usize,
-}
-
-impl EntryMarker<'_> {
-    /// Handles the changes to the policy at `position`: from the index with `previous_id` to `index`, and in its sets.
-    fn mark_changes(
-        &mut self,
-        position: u8,
-        index: &PolicyIndex,
-        previous_id: u64,
-        changed_sets: &[ChangedSet<'_>],
-    ) -> UnmarkedChanges {
-        let Some(deltas) = index.iter_deltas_since(previous_id) else {
-            return UnmarkedChanges { has_denial: true, has_removal: true };
-        };
-        let mut unmarked = UnmarkedChanges::default();
-        for delta in deltas {
-            delta.added.iter().for_each(|rule| self.mark_change(position, &rule, true, &mut unmarked));
-            delta.removed.iter().for_each(|rule| self.mark_change(position, &rule, false, &mut unmarked));
-        }
-        for changed in changed_sets {
-            for reference_use in index.iter_reference_uses(changed.reference) {
-                let Some(deltas) = changed.set.iter_deltas_since(changed.previous_id) else {
-                    unmarked.has_denial |= reference_use.action != Action::Allow;
-                    unmarked.has_removal |= reference_use.action == Action::Allow;
-                    continue;
-                };
-                for (members, is_added) in deltas.flat_map(|delta| [(&delta.added, true), (&delta.removed, false)]) {
-                    for &member in members {
-                        let rule = changed.create_member_rule(reference_use, member);
-                        self.mark_change(position, &rule, is_added, &mut unmarked);
-                    }
-                }
-            }
-        }
-        unmarked
-    }
-
-    fn mark_change(&mut self, position: u8, rule: &Rule, is_added: bool, unmarked: &mut UnmarkedChanges) {
-        let (is_unmarked, last_position) = match (rule.action, is_added) {
-            (Action::Allow, true) | (Action::Deny | Action::AllowStateless, false) => return,
-            (Action::Allow, false) => (&mut unmarked.has_removal, position),
-            (Action::Deny | Action::AllowStateless, true) | (Action::Pass, _) => (&mut unmarked.has_denial, NO_POLICY),
-        };
-        *is_unmarked = *is_unmarked || !self.mark_entries(rule, position..=last_position);
-    }
-
-    /// Marks the entries whose policy has one of `positions`, and whose first packet matches `rule` apart from its
-    /// references. Returns false if that would exceed the budget.
-    fn mark_entries(&mut self, rule: &Rule, positions: RangeInclusive<u8>) -> bool {
-        let Some(mut candidates) = self.first_packets.find_candidates(rule, &mut self.line_budget) else {
-            return false;
-        };
-        candidates.retain(|&mut index| index < self.connections.get_used_count());
-        candidates.iter().for_each(|&index| self.connections.prefetch_entry(index));
-        for index in candidates {
-            let entry = self.connections.get_mut(index);
-            let origin = entry.get_origin();
-            if positions.contains(&entry.policy_position)
-                && rule.matches_with(origin, &entry.key.to_header(origin), |_, _| true)
-            {
-                entry.policy_position = NO_POLICY;
-                self.connections.suspend_slot(index);
-            }
-        }
-        true
     }
 }

@@ -99,7 +99,8 @@ impl PolicyTracker {
         let header = key.to_header(origin);
         let query = HistoryQuery { origin, header, first_revision };
         let is_removed = |record: &RevocationRecord| record.may_match_removed_rule(origin, &header, first_revision);
-        if header.protocol == protocol::TCP || gate.records.lists.iter().any(is_removed) {
+        if header.protocol == protocol::TCP || gate.identity.is_observed() || gate.records.lists.iter().any(is_removed)
+        {
             return true;
         }
         let has_new_lists = gate.records.lists.iter().any(|record| record.has_changed_since(first_revision));
@@ -109,7 +110,7 @@ impl PolicyTracker {
         let (mut ended_tier, mut passed_tier) = (None, None);
         for (position, (_, index)) in gate.policies.iter().enumerate() {
             let tier = Some(gate.tiers.get_tier(position));
-            if tier == ended_tier {
+            if tier == ended_tier || !self.is_applicable(position, key) {
                 continue;
             }
             let record = gate.records.policies.get(position).unwrap_or(&missing_record);

@@ -9,7 +9,7 @@ use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
 use crate::flow::tcp_flag::{ACK, SYN};
-use crate::flow::{Flow, FlowKey, reverse_direction};
+use crate::flow::{Flow, FlowKey, compute_nic_tag, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
 
@@ -26,7 +26,8 @@ impl VmState {
     pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
         if self.connections.has_flow_caches() {
             self.connections.collect_records(context.now);
-            packets.iter().for_each(|packet| self.connections.prepare_packet(&packet.flow, packet.hash));
+            let position = self.connections.find_flow_cache(compute_nic_tag(context.nic));
+            packets.iter().for_each(|packet| self.connections.prepare_packet(position, &packet.flow, packet.hash));
         }
         let mut entry_indexes = [0; BATCH_SIZE];
         for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {
@@ -108,7 +109,9 @@ impl VmState {
         self.policies.classify(context.gate, &mut queries);
         // A search from a previous result skips policies that may have gained an `allow` rule, so only its `allow` is
         // final.
-        let is_uncertain = |query: &Query<'_>| query.generation != 0 && query.get_entry_action() != Action::Allow;
+        let is_uncertain = |query: &Query<'_>| {
+            query.generation != 0 && (query.is_observed() || query.get_entry_action() != Action::Allow)
+        };
         let uncertain = select_bits(&queries, is_uncertain);
         if uncertain != 0 {
             let mut repeated: ArrayVec<_, BATCH_SIZE> =
@@ -208,7 +211,7 @@ impl VmState {
                     Verdict::Forward
                 }
                 // An earlier packet of the batch may have evicted this one's entry.
-                Some(_) => self.admit_packet(context, packet, query, self.connections.has_gap(now)),
+                Some(_) => self.admit_packet(context, packet, query, self.connections.has_gap(context.nic_tag, now)),
             };
         }
         self.policies.count_hits(gate, &queries, &passes);

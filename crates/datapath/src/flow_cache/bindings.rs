@@ -10,6 +10,7 @@ use parking_lot::MappedMutexGuard;
 
 use super::FlowCache;
 use crate::clock::read_table_time;
+use crate::flow::compute_connection_tag;
 use crate::gate::Gates;
 use crate::{ConnectionTable, Gate, PortId};
 
@@ -35,14 +36,19 @@ impl PortCache {
     ///
     /// No worker may use an earlier gate any more, because it could fill a slot under that gate's rules.
     fn follow_gate(&mut self, id: &PortId, lease_deadline: Duration, gate: Option<&Gate>, start_time: u64) {
+        let nic = id.nic.as_ref().map(Id::as_str);
         let is_current = |binding: &Binding| {
-            gate.is_some_and(|gate| Arc::ptr_eq(&binding.table, &gate.connections) && binding.epoch == gate.epoch)
+            gate.is_some_and(|gate| {
+                Arc::ptr_eq(&binding.table, &gate.connections)
+                    && binding.epoch == gate.epoch
+                    && compute_connection_tag(&binding.identity, nic) == compute_connection_tag(&gate.identity, nic)
+            })
         };
         if !self.binding.as_ref().is_some_and(is_current) {
             self.unbind();
         }
         let Some(gate) = gate else { return self.cache.stop_forwarding() };
-        let (mut state, mut now, nic) = (gate.connections.lock(), read_table_time(), id.nic.as_ref().map(Id::as_str));
+        let (mut state, mut now) = (gate.connections.lock(), read_table_time());
         match &self.binding {
             Some(binding) => state.revoke_slots(gate, binding.identity != gate.identity, now),
             None => state.attach_flow_cache(gate, nic, self.cache.clone(), now),

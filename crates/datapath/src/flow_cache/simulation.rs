@@ -79,7 +79,7 @@ impl FlowCache {
     }
 }
 
-/// The primary NIC of one VM, whose kernel and worker both run on the caller's thread.
+/// One NIC of a VM, whose kernel and worker both run on the caller's thread.
 pub struct SimulatedPort {
     pub(crate) id: PortId,
     pub(crate) cache: Arc<FlowCache>,
@@ -95,8 +95,12 @@ impl SimulatedPort {
     }
 
     pub(crate) fn with_cache(gate: Gate, cache: Arc<FlowCache>) -> Self {
+        Self::with_id(PortId::from(gate.vm.clone()), gate, cache)
+    }
+
+    pub(crate) fn with_id(id: PortId, gate: Gate, cache: Arc<FlowCache>) -> Self {
         let (mut publisher, mut readers) = Publisher::new(1);
-        let (id, mut bindings) = (PortId::from(gate.vm.clone()), CacheBindings::default());
+        let mut bindings = CacheBindings::default();
         publisher.publish(
             Duration::MAX,
             move |gates: &mut Gates| gates.set_gate(&gate.vm, Some(gate.clone())),
@@ -128,7 +132,8 @@ impl SimulatedPort {
 
     /// Returns whether the worker forwards `message`, which is the last queued miss.
     pub fn send_to_worker(&mut self, direction: Direction, message: &[u8]) -> bool {
-        let batch = Batch { direction, frames: &[message], port_kind: PortKind::Real, nic: None, can_hold: false };
+        let nic = self.id.nic.as_ref().map(epochwall_policy::Id::as_str);
+        let batch = Batch { direction, frames: &[message], port_kind: PortKind::Real, nic, can_hold: false };
         let is_forwarded = self.pipeline.process_batch(self.id.vm.as_str(), &batch).forwarded == 1;
         self.drain_queues();
         is_forwarded

@@ -124,7 +124,7 @@ fn each_nic_has_its_own_addresses_and_link_history() {
     let addresses = vec!["10.1.0.5/32".parse().unwrap()];
     let storage = NicIdentity { mac: Some(MacAddress(OTHER_MAC)), addresses, ..NicIdentity::default() };
     let additional_nics = vec![(create_id("storage"), storage), (create_id("twin"), create_identity())];
-    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics }.into();
+    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics, ..VmIdentity::default() }.into();
     vm.publish_gate();
     let [primary, storage] =
         ["10.0.0.5", "10.1.0.5"].map(|local| Packet::create_udp([local, "192.0.2.1"], Egress, [9, 53], 0));

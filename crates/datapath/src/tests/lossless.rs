@@ -4,6 +4,9 @@
 //! The reference sees the packets that the real filter forwards. The real filter must forward no packet that the reference
 //! drops, and each of its other drops must have a cause that `docs/packets.md` names.
 
+mod modes;
+mod scripts;
+
 use std::collections::BTreeMap;
 use std::io::Cursor;
 use std::sync::Arc;
@@ -210,7 +213,12 @@ impl World {
     }
 
     fn get_action(&self, flow_index: usize, direction: Direction) -> Option<Action> {
-        self.actions[flow_index.min(3)][direction as usize]
+        self.actions[flow_index.min(3)][direction as usize].or(self
+            .vm
+            .gate
+            .identity
+            .is_observed()
+            .then_some(Action::Allow))
     }
 
     fn change_rule(&mut self) {
@@ -228,7 +236,7 @@ impl World {
         let create_rule = |(index, direction): (usize, Direction)| {
             let (kind, [local_port, remote_port]) = FLOWS[index];
             let (id, action) =
-                (create_id(&format!("r{index}-{}", direction.as_str())), self.get_action(index, direction)?);
+                (create_id(&format!("r{index}-{}", direction.as_str())), self.actions[index][direction as usize]?);
             let destination_ports = PortRange::single(if direction == Egress { remote_port } else { local_port });
             let protocol = [protocol::UDP, protocol::UDP, protocol::TCP, protocol::ICMP][index];
             let destination_ports = if matches!(kind, Kind::Echo(_)) { PortRange::ANY } else { destination_ports };
@@ -237,6 +245,7 @@ impl World {
         let rules =
             Vec::from_iter((0..4).flat_map(|index| [(index, Ingress), (index, Egress)]).filter_map(create_rule));
         self.vm.set_rules(&rules);
+        self.add_other_list();
     }
 
     fn advance_time(&mut self) {
@@ -275,7 +284,8 @@ impl World {
         let has_late_gap =
             self.late.as_ref().is_some_and(|late| kind == Kind::Tcp || self.is_recent(Some(late.fence_tick)));
         let has_loss_gap = kind == Kind::Udp && self.is_recent(self.loss_tick);
-        let was_reverse_allowed = self.is_recent(self.allowed_ticks[index.min(3)][reverse as usize]);
+        let was_reverse_allowed =
+            self.is_recent(self.allowed_ticks[index.min(3)][reverse as usize]) || self.vm.gate.identity.is_observed();
         let may_be_reply = (has_late_gap || has_loss_gap) && (kind == Kind::Tcp || was_reverse_allowed);
         let is_ambiguous = flow.ambiguous_until.is_some_and(|tick| self.tick <= tick);
         let is_outdated = kind == Kind::Tcp && self.tcp_entry == TcpEntry::Outdated;
@@ -504,69 +514,6 @@ impl World {
             self.lose_late_tables();
         }
         self.install_table(self.get_table(), self.vm.gate.epoch);
-    }
-
-    /// Runs one late migration of the first flow, in which each step may be left out. Uniform steps rarely take this order,
-    /// in which a late table can narrow an entry's origins.
-    fn run_late_migration(&mut self) {
-        let send_packet: Step = |world| {
-            let direction = *Direction::ALL.choose(&mut world.random).unwrap();
-            world.send_packet(0, direction);
-        };
-        let [tick, change_rule]: [Step; 2] = [Self::advance_time, Self::change_rule];
-        (0..2).for_each(|direction| self.set_action(0, direction, Some(Action::Allow)));
-        let steps: [(u32, Step); 17] = [
-            (50, Self::copy_table),
-            (90, send_packet),
-            (20, |world| world.evict_flow(0)),
-            (60, tick),
-            (100, |world| world.cut_over(false)),
-            (90, send_packet),
-            (20, change_rule),
-            (20, |world| world.restart_agent(false)),
-            (20, |world| world.set_action(0, 0, Some(Action::AllowStateless))),
-            (60, tick),
-            (50, send_packet),
-            (100, Self::deliver_late_tables),
-            (30, tick),
-            (30, |world| world.set_action(0, 0, Some(Action::Allow))),
-            (100, change_rule),
-            (100, send_packet),
-            (100, send_packet),
-        ];
-        self.take_optional_steps(&steps);
-    }
-
-    /// Runs a migration that ends without a delivery, and one to the host that has kept its table. Each step may be left out.
-    fn run_return_to_kept_table(&mut self) {
-        let connect: Step = |world| {
-            let origin = *Direction::ALL.choose(&mut world.random).unwrap();
-            world.connect(2, origin);
-        };
-        (0..2).for_each(|direction| self.set_action(2, direction, Some(Action::Allow)));
-        self.take_optional_steps(&[
-            (90, connect),
-            (30, Self::change_rule),
-            (60, Self::copy_table),
-            (60, |world| world.cut_over(false)),
-            (100, Self::end_migration),
-            (30, Self::change_rule),
-            (30, Self::copy_table),
-            (90, connect),
-            (30, Self::change_rule),
-            (100, |world| world.cut_over(false)),
-            (20, |world| world.restart_agent(false)),
-            (20, Self::deliver_late_tables),
-            (80, Self::change_rule),
-        ]);
-    }
-
-    fn take_optional_steps(&mut self, steps: &[(u32, Step)]) {
-        for &(percent, take_step) in steps {
-            if self.random.random_range(0..100) < percent {
-                take_step(self);
-            }
-        }
     }
 
     /// Returns the outcome of a packet.

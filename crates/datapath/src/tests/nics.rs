@@ -1,4 +1,4 @@
-//! NICs with one address are on different networks, and share no state.
+//! NICs with one address share no state, unless they are on one network.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ const RECORD_LENGTH: usize = 23;
 fn create_vm() -> TestVm {
     let mut vm = TestVm::new(&[allow_port(Egress, 443), allow_port(Ingress, 53)]);
     let additional_nics = NICS.into_iter().flatten().map(|name| (create_id(name), create_identity())).collect();
-    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics }.into();
+    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics, ..VmIdentity::default() }.into();
     vm.publish_gate();
     vm
 }
@@ -105,7 +105,8 @@ fn nics_whose_names_have_one_tag_share_no_connection() {
     let names = ["nic154", "nic15320", "other"];
     let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
     let additional_nics = names.map(|name| (create_id(name), create_identity())).to_vec();
-    vm.gate.identity = Arc::new(VmIdentity { primary_nic: create_identity(), additional_nics });
+    vm.gate.identity =
+        Arc::new(VmIdentity { primary_nic: create_identity(), additional_nics, ..VmIdentity::default() });
     vm.publish_gate();
     let request = Packet::create_udp(FAMILIES[0], Egress, [9, 53], 0);
     vm.nic = Some(names[0]);
@@ -114,4 +115,47 @@ fn nics_whose_names_have_one_tag_share_no_connection() {
     vm.assert_dropped(&request.to_reply(), IdentityUndeclared);
     vm.nic = Some(names[2]);
     vm.assert_forwarded(&request);
+}
+
+/// `networks` are those of [`NICS`].
+fn set_networks(vm: &mut TestVm, networks: [Option<&str>; 3]) {
+    let mut identity = VmIdentity::clone(&vm.gate.identity);
+    let nics = [&mut identity.primary_nic].into_iter().chain(identity.additional_nics.iter_mut().map(|(_, nic)| nic));
+    nics.zip(networks).for_each(|(nic, network)| nic.set_network(network.map(create_id)));
+    vm.gate.identity = Arc::new(identity);
+    vm.publish_gate();
+}
+
+#[test]
+fn nics_share_connections_exactly_if_their_networks_are_equal() {
+    // A network may have the name of another NIC.
+    for networks in [[Some("a"), Some("a"), None], [None, Some("a"), Some("a")], [Some("a"), Some("backup"), None]] {
+        let mut vm = create_vm();
+        set_networks(&mut vm, networks);
+        let replies = connect_nics(&mut vm);
+        for (nic_index, index) in (0..3).flat_map(|nic_index| (0..3).map(move |index| (nic_index, index))) {
+            vm.nic = NICS[nic_index];
+            let is_shared = nic_index == index || networks[index].is_some() && networks[index] == networks[nic_index];
+            assert_eq!(
+                vm.send_packet(&replies[index]) == Verdict::Forward,
+                is_shared,
+                "{networks:?}: {index} on {nic_index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_flow_does_not_outlive_its_rule_when_its_nic_changes_its_network() {
+    let (separate, bonded) = ([None; 3], [Some("a"), Some("a"), None]);
+    for [before, after] in [[separate, bonded], [bonded, separate]] {
+        let (mut vm, query) = (create_vm(), Packet::create_udp(IPV4, Ingress, [443, 53], 0));
+        set_networks(&mut vm, before);
+        vm.nic = NICS[1];
+        vm.assert_forwarded(&query);
+        set_networks(&mut vm, after);
+        vm.assert_forwarded(&query.to_reply());
+        vm.set_rules(&[allow_port(Egress, 443)]);
+        vm.assert_dropped(&query, ConnectionRevoked);
+    }
 }

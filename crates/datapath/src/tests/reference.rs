@@ -10,7 +10,8 @@ use epochwall_classifier::PolicyIndex;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::testing::RuleGenerator;
 use epochwall_policy::{
-    Action, Direction, Id, NicIdentity, PacketHeader, Reference, Rule, RuleDelta, RuleSet, find_tiered_match, protocol,
+    Action, Direction, Id, NicIdentity, PacketHeader, Reference, Rule, RuleDelta, RuleSet, Tier, VmIdentity,
+    find_tiered_match, protocol,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom, IteratorRandom, SliceRandom};
@@ -28,19 +29,44 @@ use crate::verdict::Verdict;
 struct ReferenceFilter {
     policies: Vec<(Id, RuleSet, Arc<PolicyIndex>)>,
     tiers: Tiers,
+    /// If set, up to this many of the last policies are the list of the NIC `other`, and the NIC `bond` has the primary one's.
+    other_list_length: Option<usize>,
+    is_observed: bool,
     sets: BTreeMap<Reference, AddressSet>,
     /// The first packet of each connection, under both of its directions and headers.
     connections: HashMap<(Direction, PacketHeader), SyntheticFlow>,
 }
 
 impl ReferenceFilter {
+    /// Returns the positions at which the list of the primary NIC and that of `other` start.
+    fn get_list_starts(&self) -> [usize; 2] {
+        let first = (self.tiers.fleet_count + self.tiers.operator_count).min(self.policies.len());
+        [first, self.policies.len().saturating_sub(self.other_list_length.unwrap_or(0)).max(first)]
+    }
+
+    /// Both directions of a flow are on one network.
+    fn is_on_other_nic(&self, header: &PacketHeader) -> bool {
+        self.other_list_length.is_some() && (header.source_port ^ header.destination_port) & 1 == 1
+    }
+
     fn find_action(&self, direction: Direction, header: &PacketHeader) -> Option<Action> {
-        let policies = self.policies.iter().enumerate();
+        match self.find_decision(direction, header) {
+            None | Some((Tier::Tenant, Action::Deny)) if self.is_observed => Some(Action::Allow),
+            decision => decision.map(|(_, action)| action),
+        }
+    }
+
+    fn find_decision(&self, direction: Direction, header: &PacketHeader) -> Option<(Tier, Action)> {
+        let [first, other] = self.get_list_starts();
+        let is_applicable = |position| position < first || (position >= other) == self.is_on_other_nic(header);
+        let policies = self.policies.iter().enumerate().filter(|&(position, _)| is_applicable(position));
         let policies = policies.map(|(position, (id, rules, _))| (self.tiers.get_tier(position), id, rules));
         let is_member = |reference: &Reference, address: IpAddr| {
             self.sets[reference].iter().any(|prefix| prefix.contains(&address))
         };
-        Some(find_tiered_match(policies, direction, header, is_member).decision?.1.rule.action)
+        find_tiered_match(policies, direction, header, is_member)
+            .decision
+            .map(|(tier, found)| (tier, found.rule.action))
     }
 
     fn is_forwarded(&mut self, direction: Direction, header: PacketHeader) -> bool {
@@ -150,10 +176,15 @@ impl Experiment {
         vm.gate.policies = reference.policies.iter().map(|(id, _, index)| (id.clone(), index.clone())).collect();
         vm.gate.tiers = reference.tiers;
         vm.gate.sets = reference.sets.clone().into_iter().collect();
+        if reference.other_list_length.is_some() {
+            add_nics(reference, vm);
+            vm.nic = *[None, Some("bond"), Some("other"), Some("other")].choose(random).unwrap();
+        }
         vm.publish_gate();
         let direction = Direction::ALL[random.random_range(0..2)];
-        let headers: Vec<_> =
+        let mut headers: Vec<_> =
             (0..random.random_range(0..=64)).map(|_| flows.choose(random).unwrap().get_header(direction)).collect();
+        headers.retain(|header| reference.is_on_other_nic(header) == (vm.nic == Some("other")));
         let mut frames = vec![Vec::new(); headers.len()];
         for (frame, header) in frames.iter_mut().zip(&headers) {
             let is_reply =
@@ -165,6 +196,26 @@ impl Experiment {
             assert_eq!(verdict == Verdict::Forward, reference.is_forwarded(direction, header), "{context}, {header:?}");
             *verdict_counts.entry(format!("{verdict:?}")).or_default() += 1;
         }
+    }
+}
+
+/// Gives the gate, which has the policies of `reference`, its NICs and its mode.
+fn add_nics(reference: &ReferenceFilter, vm: &mut TestVm) {
+    let ([first, other], gate) = (reference.get_list_starts(), &mut vm.gate);
+    gate.tiers.fleet_count = gate.tiers.fleet_count.min(first);
+    gate.tiers.operator_count = first - gate.tiers.fleet_count;
+    let mut identity = VmIdentity::default();
+    identity.set_observed(reference.is_observed);
+    identity.primary_nic.set_network(Some(create_id("bond")));
+    for (name, positions) in [("bond", first..other), ("other", other..gate.policies.len())] {
+        let mut nic = NicIdentity::default();
+        nic.set_network(Some(create_id(name)));
+        nic.set_policies(Some(gate.policies[positions].iter().map(|(id, _)| id.clone()).collect()));
+        identity.additional_nics.push((create_id(name), nic));
+    }
+    gate.policies.splice(other..other, gate.policies[first..other].to_vec());
+    if *gate.identity != identity {
+        gate.identity = Arc::new(identity);
     }
 }
 
@@ -188,32 +239,50 @@ fn after_each_random_change_batches_agree_with_a_reference_filter() {
     run_experiments(|seed| Experiment::new(seed, RuleGenerator::new(seed), 60), Experiment::change_policies);
 }
 
+fn create_tiered_experiment(seed: u64) -> Experiment {
+    let mut generator = RuleGenerator::new(seed);
+    generator.references =
+        vec![Reference::Set(create_id("a")), Reference::Group(create_id("a")), Reference::Set(create_id("b"))];
+    generator.actions = &[
+        Action::Allow,
+        Action::Allow,
+        Action::Allow,
+        Action::Pass,
+        Action::Pass,
+        Action::Deny,
+        Action::AllowStateless,
+    ];
+    let mut experiment = Experiment::new(seed, generator, 30);
+    experiment.reference.tiers = Tiers { fleet_count: 2, operator_count: seed.az::<usize>() % 3 };
+    experiment
+}
+
+fn change_rules_or_members(experiment: &mut Experiment, step: usize) {
+    let kind = experiment.random.random_range(0..5);
+    if kind < 3 {
+        experiment.change_policies(step);
+    }
+    if kind >= 2 {
+        experiment.change_sets_and_tiers();
+    }
+}
+
 #[test]
 fn after_each_random_change_of_members_rules_or_tiers_batches_agree_with_a_reference_filter() {
-    let create_experiment = |seed| {
-        let mut generator = RuleGenerator::new(seed);
-        generator.references =
-            vec![Reference::Set(create_id("a")), Reference::Group(create_id("a")), Reference::Set(create_id("b"))];
-        generator.actions = &[
-            Action::Allow,
-            Action::Allow,
-            Action::Allow,
-            Action::Pass,
-            Action::Pass,
-            Action::Deny,
-            Action::AllowStateless,
-        ];
-        let mut experiment = Experiment::new(seed, generator, 30);
-        experiment.reference.tiers = Tiers { fleet_count: 2, operator_count: seed.az::<usize>() % 3 };
+    run_experiments(create_tiered_experiment, change_rules_or_members);
+}
+
+#[test]
+fn after_each_random_change_of_the_lists_of_nics_or_the_mode_batches_agree_with_a_reference_filter() {
+    let create_experiment = |seed: u64| {
+        let mut experiment = create_tiered_experiment(seed);
+        experiment.reference.tiers = Tiers { fleet_count: seed.az::<usize>() % 2, operator_count: 0 };
+        experiment.reference.other_list_length = Some(2);
         experiment
     };
-    run_experiments(create_experiment, |experiment, step| {
-        let kind = experiment.random.random_range(0..5);
-        if kind < 3 {
-            experiment.change_policies(step);
-        }
-        if kind >= 2 {
-            experiment.change_sets_and_tiers();
-        }
+    run_experiments(create_experiment, |experiment, step| match experiment.random.random_range(0..12) {
+        0 => experiment.reference.is_observed = experiment.random.random_ratio(1, 4),
+        1 => experiment.reference.other_list_length = Some(experiment.random.random_range(0..4)),
+        _ => change_rules_or_members(experiment, step),
     });
 }

@@ -68,8 +68,9 @@ fn list_references() -> impl Iterator<Item = Reference> {
 /// Compares each named group, and the hosts of each set and group, with a scan of the VMs.
 fn assert_valid_references(state: &State) {
     for (vm_id, vm) in &state.vms {
-        for (_, reference) in
-            state.list_tiered_policies(vm_id, vm).flat_map(|(_, _, rules)| rules.get_references().iter())
+        for (_, reference) in state
+            .list_tiered_policies(vm_id, vm, &vm.spec.identity.primary_nic)
+            .flat_map(|(_, _, rules)| rules.get_references().iter())
         {
             let id = DependencyId::resolve(reference, &vm.spec.tenant);
             let (hosts, members) = (state.list_hosts(&id), state.find_addresses(&id).unwrap());

@@ -1,6 +1,7 @@
 //! Comparing restored tables with inventories that are stale or contradict each other, and applying the result.
 
 mod doubtful_differences;
+mod nic_policies;
 mod restore_review;
 
 use epochwall_protocol::lineage::Position;

@@ -104,7 +104,7 @@ pub struct VmView {
     pub modified: Revision,
     pub spec_version: Revision,
     pub tenant: Id,
-    /// In evaluation order, without the fleet policies.
+    /// In evaluation order, without the fleet policies and the lists in `identity`.
     pub policies: Vec<Id>,
     /// This many of `policies` are the operator's.
     pub operator_policy_count: usize,
@@ -169,6 +169,11 @@ impl Arrival {
 }
 
 impl VmView {
+    /// Yields the operator's list, and then the tenant's for each NIC that has one.
+    pub fn iter_policies(&self) -> impl Iterator<Item = &Id> + Clone {
+        self.policies.iter().chain(self.identity.iter_nic_policies())
+    }
+
     pub fn find_own_grant(&self, epoch: Epoch) -> Option<&GrantView> {
         self.grants.iter().find(|grant| grant.epoch == epoch && grant.peer.is_none())
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,15 @@ pub enum HostQuery {
     /// Keeps the index of a query of release 0.2, which no longer decodes.
     Retired(Never),
     /// A `bool`: whether the table of `vm` at `epoch` has a connection whose first packet had `header` and direction
-    /// `origin`. `is_revoked` says whether the committed rules deny that packet.
-    Connection { vm: Id, epoch: Epoch, origin: Direction, header: PacketHeader, is_revoked: bool },
+    /// `origin`. `is_revoked` says whether the committed rules deny that packet. Without `nic`, any NIC may have it.
+    Connection {
+        vm: Id,
+        epoch: Epoch,
+        origin: Direction,
+        header: PacketHeader,
+        is_revoked: bool,
+        nic: Extension<Option<Id>, { tags::QUERY_NIC }>,
+    },
     /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`.
     Inventories { first: HistoryId, history: HistoryId },
     /// Like `Traffic`, if the host also knows that the VM is `tenant`'s.

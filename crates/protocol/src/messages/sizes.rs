@@ -75,5 +75,8 @@ pub fn estimate_identity_bytes(identity: &VmIdentity) -> usize {
     let estimate_lists_bytes = |nic: &NicIdentity| {
         size_of_val(&nic.addresses[..]) + size_of_val(&nic.additional_macs[..]) + size_of_val(&nic.dhcp_servers[..])
     };
-    ITEM_BYTES * identity.additional_nics.len() + identity.iter_nics().map(estimate_lists_bytes).sum::<usize>()
+    let ids = identity.iter_nics().filter_map(NicIdentity::get_network).chain(identity.iter_nic_policies());
+    ITEM_BYTES * identity.additional_nics.len()
+        + estimate_ids_bytes(ids)
+        + identity.iter_nics().map(estimate_lists_bytes).sum::<usize>()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochwall_agent_core::{Gate, Tiers};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, Reference, RuleSet};
+use epochwall_policy::{Id, NicIdentity, Reference, RuleSet, VmIdentity};
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::VmSpec;
 
@@ -24,12 +24,22 @@ pub struct GateContents {
     pub(super) tiers: Tiers,
     /// Flow records name it.
     tenant: Id,
+    /// It has the mode, and the lists and networks of the NICs.
+    pub(super) identity: VmIdentity,
     pub(super) sets: BTreeMap<Reference, Members>,
     /// The version of each policy, set and group.
     pub versions: Vec<(Subject, Revision)>,
 }
 
 impl GateContents {
+    /// Returns the policies that decide the packets of `nic`, or `None` if the VM lacks it.
+    pub(super) fn list_nic_policies(&self, nic: Option<&str>) -> Option<Vec<&Id>> {
+        let own_list = self.identity.find_nic(nic)?.get_policies();
+        let shared_count = self.tiers.fleet_count + self.tiers.operator_count;
+        let count = own_list.map_or(self.policies.len() - self.identity.iter_nic_policies().count(), |_| shared_count);
+        Some(self.policies[..count].iter().map(|(id, _)| id).chain(own_list.into_iter().flatten()).collect())
+    }
+
     pub fn is_held_by(&self, gate: &Gate<LinearIndex>) -> bool {
         let has_members =
             |((expected, members), (actual, set)): ((_, &Members), &(_, epochwall_policy::AddressSet))| {
@@ -38,6 +48,7 @@ impl GateContents {
         self.policies.iter().map(|(id, rules)| (id, rules)).eq(gate.policies.iter().map(|(id, index)| (id, &index.0)))
             && self.tiers == gate.tiers
             && self.tenant == gate.tenant
+            && self.identity == *gate.identity
             && self.sets.len() == gate.sets.iter().len()
             && self.sets.iter().zip(gate.sets.iter()).all(has_members)
     }
@@ -49,8 +60,34 @@ fn list_references(rules: &RuleSet) -> impl Iterator<Item = &Reference> {
 
 /// Lists each group of the VM with each address that the VM gives it.
 fn list_memberships(spec: &VmSpec) -> BTreeSet<(GroupKey, IpNet)> {
-    let groups = spec.list_policies().map(|policy| (policy.clone(), spec.tenant.clone()));
-    groups.flat_map(|key| spec.identity.iter_addresses().map(move |&address| (key.clone(), address))).collect()
+    let mut memberships = BTreeSet::new();
+    for nic in spec.identity.iter_nics() {
+        for policy in spec.operator_policies.iter().chain(nic.get_policies().unwrap_or(&spec.policies)) {
+            memberships.extend(nic.addresses.iter().map(|&address| ((policy.clone(), spec.tenant.clone()), address)));
+        }
+    }
+    memberships
+}
+
+/// Yields the tenant's list of each NIC that has one.
+fn iter_tenant_lists(spec: &VmSpec) -> impl Iterator<Item = &Id> {
+    spec.policies.iter().chain(spec.identity.iter_nics().filter_map(NicIdentity::get_policies).flatten())
+}
+
+/// Fails if the store should have refused the lists of `spec`.
+fn check_lists(spec: &VmSpec) -> Result<(), String> {
+    let nics = &spec.identity.additional_nics;
+    if ![0, nics.len()].contains(&nics.iter().filter(|(_, nic)| nic.policies.is_some()).count()) {
+        return Err(format!("only some NICs have lists in {spec:?}"));
+    }
+    let mut network_lists = BTreeMap::new();
+    for nic in spec.identity.iter_nics().filter(|nic| nic.network.is_some()) {
+        let list = nic.get_policies().unwrap_or(&spec.policies);
+        if *network_lists.entry(nic.get_network()).or_insert(list) != list {
+            return Err(format!("NICs on one network have different lists in {spec:?}"));
+        }
+    }
+    Ok(())
 }
 
 impl Ledger {
@@ -66,7 +103,8 @@ impl Ledger {
             }
         }
         let specs = self.vms.values().filter_map(|vm| vm.spec.as_ref());
-        if let Some(id) = specs.flat_map(|spec| &spec.policies).find(|id| self.policies[*id].1.has_pass()) {
+        specs.clone().try_for_each(check_lists)?;
+        if let Some(id) = specs.flat_map(iter_tenant_lists).find(|id| self.policies[*id].1.has_pass()) {
             return Err(format!("policy {id} has a pass rule and is in a VM's policies"));
         }
         if let Some(id) = self.fleet.get_policies().iter().find(|id| !self.policies.contains_key(*id)) {
@@ -111,10 +149,11 @@ impl Ledger {
             tenant: spec.tenant.clone(),
             policies: Vec::new(),
             tiers,
+            identity: spec.identity.clone(),
             sets: BTreeMap::new(),
             versions: Vec::new(),
         };
-        for id in fleet_policies.iter().chain(&spec.operator_policies).chain(&spec.policies) {
+        for id in fleet_policies.iter().chain(&spec.operator_policies).chain(iter_tenant_lists(spec)) {
             let (version, rules) = &self.policies[id];
             contents.policies.push((id.clone(), rules.clone()));
             contents.versions.push((Subject::PolicyVersion(id.clone()), *version));

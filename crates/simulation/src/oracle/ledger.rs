@@ -8,7 +8,7 @@ use epochwall_protocol::content::{Content, DependencyId};
 use epochwall_protocol::messages::{GrantState, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 use epochwall_state::command::{BulkVm, Command, LostWrite, Outcome, Refusal, Request};
-use epochwall_state::{Decision, NicEdit, Tables, UploadPlan, Uploadable, Write};
+use epochwall_state::{Decision, NicEdit, PolicyLists, Tables, UploadPlan, Uploadable, Write};
 
 use super::dependencies::{GateContents, GroupKey, Members};
 
@@ -19,6 +19,8 @@ pub struct VmRecord {
     /// `None` once the VM is deleted.
     pub spec: Option<VmSpec>,
     pub(super) spec_version: Revision,
+    /// The last revision at which a write ended its observe mode.
+    pub(super) observation_end: Revision,
     /// The revision at which each VM of this id was created.
     pub creations: Vec<Revision>,
     /// A deletion is a version without rules.
@@ -303,6 +305,7 @@ impl Ledger {
         for (id, restored) in &tables.vms {
             let vm = self.get_vm(id);
             vm.spec_version = tables.revision;
+            vm.spec.iter_mut().for_each(|spec| spec.identity.set_observed(false));
             vm.epoch_hosts.clear();
             vm.interrupted = None;
             for grant in &restored.grants {
@@ -346,12 +349,19 @@ impl Ledger {
         vm.creations.extend(vm.spec.is_none().then_some(revision));
         vm.spec_version = revision;
         let old = vm.spec.replace(spec.clone());
+        if old.as_ref().is_some_and(|old| old.identity.is_observed()) && !spec.identity.is_observed() {
+            vm.observation_end = revision;
+        }
         self.record_member_obligations(revision, old.as_ref(), Some(spec));
     }
 
-    /// The simulation edits only the addresses of a NIC.
+    /// The simulation edits only the addresses, the network and the list of a NIC, the form of the lists, and the mode.
     fn edit_nics(&mut self, revision: Revision, id: &Id, edit: &NicEdit) -> Result<(), String> {
         let mut spec = self.vms[id].spec.clone().ok_or(format!("an edit of the deleted {id} was accepted"))?;
+        let (old, fields) = (spec.identity.clone(), &edit.fields);
+        if fields.policies.is_some() && fields.policy_lists.is_none() && old.has_nic_policies() {
+            return Err(format!("a write of the policies of {id} that names none of its lists was accepted"));
+        }
         let mut nics = std::mem::take(&mut spec.identity.additional_nics);
         let find_index = |nics: &[(Id, NicIdentity)], nic: &Id| nics.iter().position(|(other, _)| other == nic);
         for nic in &edit.removed {
@@ -366,6 +376,18 @@ impl Ledger {
             None => &mut spec.identity.primary_nic,
         };
         edit.fields.addresses.iter().for_each(|addresses| identity.addresses.clone_from(addresses));
+        fields.network.iter().for_each(|network| identity.set_network(network.clone()));
+        fields.nic_policies.iter().for_each(|edit| identity.set_policies(Some(edit.1.clone())));
+        for (nic_id, nic) in &mut nics {
+            // A NIC that is removed and added by one edit keeps its list.
+            let old_list = old.find_nic(Some(nic_id.as_str())).and_then(NicIdentity::get_policies);
+            let copy = (*fields.policy_lists == Some(PolicyLists::PerNic) && !old.has_nic_policies())
+                .then_some(&spec.policies[..]);
+            let list = nic.get_policies().or(old_list).or(copy).map(<[Id]>::to_vec);
+            nic.set_policies(list.filter(|_| *fields.policy_lists != Some(PolicyLists::Shared)));
+        }
+        fields.policies.iter().for_each(|policies| spec.policies.clone_from(policies));
+        fields.is_observed.iter().for_each(|&is_observed| spec.identity.set_observed(is_observed));
         spec.identity.additional_nics = nics;
         self.put_vm(revision, id, &spec);
         Ok(())

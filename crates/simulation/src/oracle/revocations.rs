@@ -37,10 +37,18 @@ pub(super) fn check_coverage(vm: &VmRecord, gate: &Gate<LinearIndex>) -> Result<
     Ok(())
 }
 
-/// Fails if a record is pruned beyond `limit`, or that of a set beyond `set_limit`.
-pub(super) fn check_precision(gate: &Gate<LinearIndex>, limit: Revision, set_limit: Revision) -> Result<(), String> {
+/// Fails if a record is pruned beyond `limit`, or that of a set beyond `set_limit`. That of `vm` may also be pruned
+/// through the end of its observe mode.
+pub(super) fn check_precision(
+    vm: &VmRecord,
+    gate: &Gate<LinearIndex>,
+    limit: Revision,
+    set_limit: Revision,
+) -> Result<(), String> {
     let (policy_records, set_records) = (&gate.policy_records, &gate.set_records);
-    let records = gate.list_records.iter().chain(policy_records).map(|record| (record, limit));
+    let [fleet_record, vm_record] = &gate.list_records;
+    let records = policy_records.iter().chain([fleet_record]).map(|record| (record, limit));
+    let records = records.chain([(vm_record, limit.max(vm.observation_end))]);
     let mut records = records.chain(set_records.iter().map(|record| (record, set_limit.max(limit))));
     match records.find(|(record, limit)| record.get_pruned_revision() > limit.0) {
         Some((record, _)) => Err(format!("the needlessly pruned {record:?}")),
@@ -64,6 +72,7 @@ impl Comparison<'_> {
         if !has_new_lists && (!has_same_ids || self.earlier.tiers != self.current.tiers) {
             return Err("a change of the lists".into());
         }
+        self.check_mode_and_nics(has_new_lists)?;
         for (id, rules) in &self.earlier.policies {
             let position = self.gate.policies.iter().position(|(other, _)| other == id);
             let record = position.map(|position| &self.gate.policy_records[position]);
@@ -90,6 +99,37 @@ impl Comparison<'_> {
                 let is_covered = if rule.action == Action::Allow { is_recorded(&rule) } else { is_changed };
                 if !is_covered {
                     rule.iter_references().try_for_each(|reference| self.check_members(reference))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A policy that has left one NIC is detached there, although the gate still has it.
+    fn check_mode_and_nics(&self, has_new_lists: bool) -> Result<(), String> {
+        let (records, first_revision) = (&self.gate.list_records, self.first_revision.0);
+        let is_pruned = records.iter().any(|record| record.get_pruned_revision() > first_revision);
+        if self.earlier.identity.is_observed() && !self.current.identity.is_observed() && !is_pruned {
+            return Err("the end of observe mode".into());
+        }
+        for nic in self.earlier.identity.additional_nics.iter().map(|(id, _)| Some(id.as_str())).chain([None]) {
+            let Some((earlier, current)) = self.earlier.list_nic_policies(nic).zip(self.current.list_nic_policies(nic))
+            else {
+                continue;
+            };
+            if earlier != current && !has_new_lists {
+                return Err(format!("a change of the list of NIC {nic:?}"));
+            }
+            let detached =
+                self.earlier.policies.iter().filter(|(id, _)| earlier.contains(&id) && !current.contains(&id));
+            for (id, rules) in detached {
+                let is_relevant = |rule: &Rule| rule.action == Action::Allow && rule.protocol != Some(protocol::TCP);
+                let is_recorded = |rule: &Rule| {
+                    let header = create_header(rule);
+                    records.iter().any(|record| record.may_match_removed_rule(rule.direction, &header, first_revision))
+                };
+                if !rules.iter().filter(is_relevant).take(COMPARED_ITEM_COUNT).all(|rule| is_recorded(&rule)) {
+                    return Err(format!("the detachment of {id} from NIC {nic:?}"));
                 }
             }
         }

@@ -1,9 +1,9 @@
 //! Operations on address sets, groups and fleet policies. Few addresses and tenants make VMs share and reuse addresses.
 
-use epochwall_policy::{Action, AddressDelta, Id, Reference};
+use epochwall_policy::{Action, AddressDelta, Id, NicIdentity, Reference};
 use epochwall_protocol::messages::Scope;
 use epochwall_state::command::{Command, Idempotency, Request};
-use epochwall_state::{BatchItem, BulkEdit, FleetWrite, NicEdit, VmEdit};
+use epochwall_state::{BatchItem, BulkEdit, FleetWrite, NicEdit, PolicyLists, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -25,6 +25,10 @@ fn choose_some<'a>(random: &mut SmallRng, values: &[&'a str]) -> Vec<&'a str> {
     values.choose_multiple(random, count).copied().collect()
 }
 
+fn choose_policies(random: &mut SmallRng) -> Vec<Id> {
+    choose_some(random, &POLICIES).into_iter().map(parse_id).collect()
+}
+
 fn choose_reference(random: &mut SmallRng) -> Reference {
     match random.random_bool(0.4) {
         true => Reference::Set(parse_id(choose(random, &[SETS[0], SETS[0], SETS[1]]))),
@@ -37,7 +41,8 @@ impl Run {
         SETS.iter().filter(|_| self.reference_probability > 0.0).map(|id| put_set(id, &PREFIXES[..1])).collect()
     }
 
-    /// May give a policy references and a `pass` rule, or a VM addresses, operator policies and another tenant.
+    /// May give a policy references and a `pass` rule, or a VM addresses, operator policies, another tenant, observe mode
+    /// and a NIC with a list of its own.
     pub(super) fn vary_command(&mut self, command: Command) -> Command {
         let random = &mut self.cluster.random;
         match command {
@@ -54,18 +59,38 @@ impl Run {
                 spec.tenant = parse_id(choose(random, &["tenant", "tenant", "tenant", "other"]));
                 let operator_count = choose(random, &[0, 0, 1]).min(spec.policies.len());
                 spec.operator_policies = spec.policies.drain(..operator_count).collect();
+                spec.identity.set_observed(random.random_bool(0.15));
+                if random.random_bool(0.4) {
+                    let mut nic = NicIdentity {
+                        addresses: parse_prefixes(&choose_some(random, &PREFIXES)),
+                        ..NicIdentity::default()
+                    };
+                    let mut policies = choose_policies(random);
+                    policies.retain(|policy| !spec.operator_policies.contains(policy));
+                    nic.set_policies(Some(policies));
+                    spec.identity.additional_nics = vec![(parse_id(NICS[0]), nic)];
+                }
             }),
             _ => command,
         }
     }
 
-    /// Adds, changes or removes NICs, whose addresses are members of the VM's groups.
+    /// Adds, changes or removes NICs, whose addresses are members of their groups, and changes the lists or the mode.
     pub(super) fn choose_nic_edit(&mut self, vm: &str) -> Command {
         let random = &mut self.cluster.random;
         let removed = Vec::from_iter(random.random_bool(0.3).then(|| parse_id(choose(random, &NICS))));
         let nic = random.random_bool(0.8).then(|| parse_id(choose(random, &NICS)));
         let addresses = random.random_bool(0.8).then(|| parse_prefixes(&choose_some(random, &PREFIXES)));
-        let fields = VmEdit { addresses, ..VmEdit::default() };
+        let mut fields = VmEdit { addresses, ..VmEdit::default() };
+        *fields.network = random.random_bool(0.3).then(|| random.random_bool(0.7).then(|| parse_id("bond")));
+        *fields.is_observed = random.random_bool(0.2).then(|| random.random());
+        *fields.policy_lists =
+            choose(random, &[None, None, None, Some(PolicyLists::PerNic), Some(PolicyLists::Shared)]);
+        let policies = random.random_bool(0.5).then(|| choose_policies(random));
+        match &nic {
+            Some(nic) => *fields.nic_policies = policies.map(|policies| Box::new((nic.clone(), policies))),
+            None => fields.policies = policies,
+        }
         Command::EditNics { id: parse_id(vm), edit: Box::new(NicEdit { removed, nic, fields }) }
     }
 

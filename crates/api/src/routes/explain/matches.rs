@@ -5,7 +5,8 @@ use std::net::IpAddr;
 use epochwall_client::types::{MatchedMember, PassedTier};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
-    Action, Direction, Id, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch, find_tiered_match,
+    Action, Direction, Id, NicIdentity, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch,
+    find_tiered_match,
 };
 use epochwall_state::{Tables, Vm};
 use imbl::OrdSet;
@@ -16,6 +17,7 @@ pub struct Matcher<'a> {
     pub tables: &'a Tables,
     pub vm_id: &'a Id,
     pub vm: &'a Vm,
+    pub nic: &'a NicIdentity,
     /// The VMs of the tenant of `vm`.
     pub tenant_vms: &'a OrdSet<Id>,
     pub caller: &'a Caller,
@@ -24,7 +26,23 @@ pub struct Matcher<'a> {
 impl Matcher<'_> {
     pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> TieredMatch {
         let is_member = |reference: &_, address| self.is_member(reference, address);
-        find_tiered_match(self.tables.list_tiered_policies(self.vm_id, self.vm), direction, header, is_member)
+        find_tiered_match(self.tables.list_tiered_policies(self.vm_id, self.vm, self.nic), direction, header, is_member)
+    }
+
+    /// Whether `found` is a drop by the tenant's tier, which the VM's observe mode allows.
+    pub fn is_observed(&self, found: &TieredMatch) -> bool {
+        let is_tenant_denial =
+            |(tier, found): &(Tier, PolicyMatch)| *tier == Tier::Tenant && found.rule.action == Action::Deny;
+        self.vm.spec.identity.is_observed() && found.decision.as_ref().is_none_or(is_tenant_denial)
+    }
+
+    /// Returns the action that the port takes, or `None` if no rule matches.
+    pub fn get_action(&self, found: &TieredMatch) -> Option<Action> {
+        if self.is_observed(found) {
+            Some(Action::Allow)
+        } else {
+            found.decision.as_ref().map(|(_, found)| found.rule.action)
+        }
     }
 
     /// Returns the fleet's or the operator's denial of the remote address, which also stops an exempt message that
@@ -32,7 +50,7 @@ impl Matcher<'_> {
     pub fn find_named_denial(&self, direction: Direction, header: &PacketHeader) -> Option<TieredMatch> {
         let is_member = |reference: &_, address| self.is_member(reference, address);
         let denies_any_address = |rule: Rule| rule.action == Action::Deny && !rule.names_remote_address();
-        let policies = self.tables.list_tiered_policies(self.vm_id, self.vm).filter(|(tier, _, rules)| {
+        let policies = self.tables.list_tiered_policies(self.vm_id, self.vm, self.nic).filter(|(tier, _, rules)| {
             *tier != Tier::Tenant
                 && !rules.find_match_with(direction, header, is_member).is_some_and(denies_any_address)
         });
@@ -75,7 +93,7 @@ impl Matcher<'_> {
 
     fn find_member_vm(&self, policy: &Id, prefix: IpNet) -> Option<Id> {
         let is_member = |vm: &Vm| {
-            vm.spec.list_policies().any(|id| id == policy) && vm.spec.list_addresses().any(|address| address == prefix)
+            vm.spec.has_policy(policy) && vm.spec.list_group_addresses(policy).any(|address| address == prefix)
         };
         self.tenant_vms.iter().find(|id| self.tables.get_vm(id.as_str()).is_some_and(|vm| is_member(vm))).cloned()
     }

@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{
-    DifferenceKind, Reconciliation, ReconciliationFailure, ReconciliationResult, VmDifference,
+    DifferenceKind, Reconciliation, ReconciliationFailure, ReconciliationResult, VmDifference, VmSpec,
 };
 use epochwall_policy::Id;
 use epochwall_state::command::{Command, Idempotency, LostWrite, Outcome, Request};
@@ -82,9 +82,21 @@ fn check_difference(VmDifference { vm, kind, host, spec, blocked_reason, .. }: &
         DifferenceKind::Created | DifferenceKind::Moved if host.is_none() => "needs a host",
         DifferenceKind::Created | DifferenceKind::Changed if spec.is_none() => "needs a spec",
         DifferenceKind::Deleted if spec.is_some() || host.is_some() => "is deleted, so it takes no host or spec",
+        _ if spec.as_ref().is_some_and(|spec| spec.mode.is_some()) => "has a mode, which reconciliation never sets",
         _ => return Ok(()),
     };
     Err(ApiError::invalid(format!("the difference of VM {vm} {problem}")))
+}
+
+/// A plan's specification is whole, so a field that it omits is unused.
+fn complete_spec(mut spec: VmSpec) -> VmSpec {
+    spec.network.get_or_insert_default();
+    spec.log_drops.get_or_insert_default();
+    for nic in spec.additional_nics.get_or_insert_default() {
+        nic.network.get_or_insert_default();
+        nic.policies.get_or_insert_default();
+    }
+    spec
 }
 
 /// Commits the difference at `index` of a request.
@@ -99,7 +111,7 @@ impl Reconciler<'_> {
     async fn commit(self, difference: &VmDifference) -> Result<Outcome> {
         let VmDifference { vm: id, kind, host, spec, .. } = difference;
         if let Some(spec) = spec {
-            let edit = Box::new(add_defaults(convert_stored_patch(spec.clone().into())?));
+            let edit = Box::new(add_defaults(convert_stored_patch(complete_spec(spec.clone()).into())?));
             let write = if *kind == DifferenceKind::Created { LostWrite::Create(edit) } else { LostWrite::Edit(edit) };
             let outcome = self.commit_step(0, id, write, &serde_json::json!({"spec": spec})).await?;
             if *kind == DifferenceKind::Changed {

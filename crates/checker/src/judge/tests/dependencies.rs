@@ -10,7 +10,7 @@ use crate::rules::{Padding, SetContent, create_id};
 
 fn create_member(address_index: u32) -> Operation {
     let address = Some(get_member_address(address_index));
-    Operation::PutVm(VmSpecification { policies: vec![create_id("web")], operator_count: 0, address })
+    Operation::PutVm(VmSpecification { policies: vec![create_id("web")], address, ..Default::default() })
 }
 
 /// `addition` to `object` makes the probes' peer a member of `reference`. Revision 12, at time 2000, is `removal`.

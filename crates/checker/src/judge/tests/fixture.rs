@@ -54,7 +54,16 @@ pub fn create_policy_value(version: u64, port: u16) -> ReadValue {
 
 pub fn create_vm_value(host: &str, epoch: u64, staged_epoch: Option<u64>) -> ReadValue {
     let (policies, host, latest_epoch) = (vec![create_id("web")], Some(create_id(host)), staged_epoch.unwrap_or(epoch));
-    ReadValue::Vm(VmValue { version: 4, policies, host, epoch, latest_epoch, staged_epoch })
+    ReadValue::Vm(VmValue {
+        version: 4,
+        policies,
+        host,
+        epoch,
+        latest_epoch,
+        staged_epoch,
+        second_nic: None,
+        is_observed: false,
+    })
 }
 
 pub fn create_put_vm(policies: &[&str]) -> Operation {

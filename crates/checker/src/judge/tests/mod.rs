@@ -5,5 +5,6 @@ mod faults;
 mod fixture;
 mod flow_logs;
 mod gates;
+mod nics;
 mod restores;
 mod store;

@@ -20,6 +20,7 @@ mod handovers;
 mod host_states;
 mod large_policies;
 mod migration_repeats;
+mod nics;
 mod operations;
 mod pipelining;
 mod placements;

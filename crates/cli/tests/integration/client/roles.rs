@@ -64,7 +64,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/migration", "post", ORCHESTRATOR),
     ("/vms/{id}/migration/abort", "post", ORCHESTRATOR),
     ("/vms/{id}/migration/cutover", "post", ORCHESTRATOR),
-    ("/vms/{id}/nics", "patch", ORCHESTRATOR),
+    ("/vms/{id}/nics", "patch", BOTH),
     ("/vms/{id}/place", "post", ORCHESTRATOR),
     ("/vms/{id}/ports", "get", BOTH),
 ];
@@ -141,6 +141,9 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
         ("dhcp_servers", json!([]), true),
         ("serves_dhcp", json!(false), true),
         ("advertises_routers", json!(false), true),
+        ("network", json!("bond"), true),
+        ("mode", json!("enforce"), false),
+        ("log_drops", json!(false), true),
         ("additional_nics", json!([]), true),
     ];
     let names = vm_fields.iter().map(|(name, ..)| name.to_string());
@@ -153,8 +156,17 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
         check_bulk(json!({"vm_patches": [{"id": "loader-vm", "patch": {name: value}}]}), is_permitted);
         if name != "additional_nics" {
             let reply = orchestrator.send("PATCH /v1/vms/loader-vm/nics", json!({"nic": "a", "patch": {name: value}}));
-            let status = if matches!(name, "tenant" | "policies") { 400 } else { 200 };
+            let status = if matches!(name, "tenant" | "log_drops") { 400 } else { 200 };
             reply.expect(if is_permitted { status } else { 403 });
+            let reply = tenant.send("PATCH /v1/vms/loader-vm/nics", json!({"nic": "a", "patch": {name: value}}));
+            reply.expect(if name == "policies" {
+                200
+            } else if status == 400 {
+                400
+            } else {
+                403
+            });
+            operator.send("PATCH /v1/vms/loader-vm", json!({"additional_nics": []})).expect(200);
         }
     }
 }

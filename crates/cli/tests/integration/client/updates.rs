@@ -41,10 +41,10 @@ fn vm_update_sends_only_the_given_fields() {
     assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"serves_dhcp":true}"#);
     operator.run("vm update partial-vm --nic a --source-check false").expect(0, "enforced");
     assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"nic":"a","patch":{"source_check":false}}"#);
-    for option in ["--policies", "--operator-policies"] {
+    for option in ["--mode observe", "--operator-policies"] {
         operator.run(&format!("vm update partial-vm --nic a {option}")).expect(2, "cannot be used with");
     }
-    for patch in [json!({"policies": []}), json!({"operator_policies": []}), json!({"tenant": "other"})] {
+    for patch in [json!({"mode": "observe"}), json!({"operator_policies": []}), json!({"tenant": "other"})] {
         let reply = operator.send("PATCH /v1/vms/partial-vm/nics", json!({"nic": "a", "patch": patch}));
         reply.expect_problem(400, "would apply to every NIC");
     }

@@ -33,11 +33,12 @@ impl ConnectionStore {
         })
     }
 
-    /// Brings the entry with the key of `flow` up to date, so that the packet can be judged and recorded.
-    pub fn prepare_packet(&mut self, flow: &Flow, hash: u32) {
+    /// Brings the entry with the key of `flow` up to date, so that the packet can be judged and recorded. `position` is that of
+    /// the cache of the packet's port.
+    pub fn prepare_packet(&mut self, position: Option<usize>, flow: &Flow, hash: u32) {
         let Some(link) = self.find_any(&flow.key, hash).and_then(|index| self.find_link(index)) else { return };
-        if flow.tcp_flags & SYN != 0 {
-            // It may replace the entry, or reverse its origin.
+        if flow.tcp_flags & SYN != 0 || position != Some(link.position) {
+            // It may replace the entry or reverse its origin, or the connection has moved to another NIC of its network.
             return self.release_link(link);
         }
         self.collect_slot(link);

@@ -34,6 +34,9 @@ const _: () = assert!(INGRESS == Direction::Ingress as usize && EGRESS == Direct
 /// A table's view of one port's cache.
 pub(super) struct CachedPort {
     cache: Arc<FlowCache>,
+    /// Identifies the NIC.
+    port_tag: u32,
+    /// That of the keys of its entries, which the NICs of one network share. An entry has a slot in at most one cache.
     nic_tag: u32,
     /// By slot. [`HEADER_INDEX`] marks a free one. Empty while no slot has been used.
     entry_indexes: Vec<u32>,
@@ -136,8 +139,13 @@ impl ConnectionStore {
     }
 
     /// Returns the position of the NIC's cache.
-    pub fn find_flow_cache(&self, nic_tag: u32) -> Option<usize> {
-        self.cached_ports.iter().position(|port| port.nic_tag == nic_tag)
+    pub fn find_flow_cache(&self, port_tag: u32) -> Option<usize> {
+        self.cached_ports.iter().position(|port| port.port_tag == port_tag)
+    }
+
+    /// Returns the NIC tag of the entries that the cache at `position` takes.
+    pub fn get_cache_tag(&self, position: usize) -> u32 {
+        self.cached_ports[position].nic_tag
     }
 
     /// Returns the hits since each cache was attached, by direction.
@@ -155,10 +163,17 @@ impl ConnectionStore {
 
     /// Returns the cache's position. If an earlier process has left slots of `epoch` in it, they keep their permissions and
     /// the caller must review them all.
-    pub fn attach_flow_cache(&mut self, cache: Arc<FlowCache>, nic_tag: u32, epoch: u64, now: u64) -> usize {
+    pub fn attach_flow_cache(
+        &mut self,
+        cache: Arc<FlowCache>,
+        (port_tag, nic_tag): (u32, u32),
+        epoch: u64,
+        now: u64,
+    ) -> usize {
         let (position, memory) = (self.cached_ports.len(), cache.get_memory());
         let mut port = CachedPort {
             cache: cache.clone(),
+            port_tag,
             nic_tag,
             entry_indexes: Vec::new(),
             slot_numbers: Vec::new(),
@@ -176,8 +191,10 @@ impl ConnectionStore {
             for slot_index in iter_slots(memory.used_words.iter().map(|word| word.load(Relaxed))) {
                 let slot = &memory.slots[slot_index];
                 let key = convert_key(&slot.get_key(), nic_tag);
-                let is_unlinked =
-                    |&index: &u32| port.slot_numbers.get(index as usize).is_none_or(|&number| number == 0);
+                let is_unlinked = |&index: &u32| {
+                    self.find_link(index).is_none()
+                        && port.slot_numbers.get(index as usize).is_none_or(|&number| number == 0)
+                };
                 match self.find_any(&key, self.hash_key(&key)).filter(is_unlinked) {
                     Some(entry_index) => {
                         port.add_link(SlotLink { position, slot_index, entry_index });

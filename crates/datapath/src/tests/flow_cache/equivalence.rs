@@ -1,7 +1,7 @@
 //! Compares a port with a cache and one without, under random frames, changes and pauses of the maintenance.
 
 use epochwall_address_set::{AddressDelta, AddressSet};
-use epochwall_policy::{Direction, Reference};
+use epochwall_policy::{Direction, Reference, VmIdentity};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -11,7 +11,7 @@ use super::*;
 use crate::clock::to_milliseconds;
 use crate::tests::fixture::create_id;
 use crate::verdict::Verdict;
-use crate::{SetBindings, Tiers};
+use crate::{FlowCache, PortId, SetBindings, Tiers};
 
 fn create_packet(random: &mut SmallRng) -> Packet {
     let (direction, ends) = (*Direction::ALL.choose(random).unwrap(), *FAMILIES.choose(random).unwrap());
@@ -133,6 +133,101 @@ fn a_cache_changes_no_verdict_and_no_state() {
         }
     }
     assert!(counts.iter().all(|&count| count > 20_000), "{counts:?}");
+}
+
+/// Two NICs with one address and a cache each. The additional one has a list of its own, or is on the primary one's network.
+struct NicExperiment {
+    experiment: Experiment,
+    /// The port of the NIC that is not in use.
+    other_port: SimulatedPort,
+    is_bonded: bool,
+    is_observed: bool,
+}
+
+impl NicExperiment {
+    const NIC: &str = "backup";
+
+    fn new(seed: u64) -> Self {
+        let experiment = Experiment::new(seed);
+        let id = PortId { vm: create_id("vm"), nic: Some(create_id(Self::NIC)) };
+        let other_port = SimulatedPort::with_id(id, experiment.vm.get_gate(), Arc::new(FlowCache::create_simulated()));
+        let mut nics = Self { experiment, other_port, is_bonded: true, is_observed: false };
+        nics.publish_nics();
+        nics
+    }
+
+    fn publish_nics(&mut self) {
+        let vm = &mut self.experiment.vm;
+        let mut identity = VmIdentity::from(create_identity());
+        identity.set_observed(self.is_observed);
+        identity.primary_nic.set_network(self.is_bonded.then(|| create_id("bond")));
+        let mut nic = identity.primary_nic.clone();
+        vm.plain.gate.policies.truncate(2);
+        if !self.is_bonded {
+            nic.set_policies(Some(vec![create_id("policy")]));
+            vm.plain.gate.policies.extend(TestVm::new(&[allow_port(Egress, 1)]).gate.policies);
+        }
+        identity.additional_nics.push((create_id(Self::NIC), nic));
+        vm.plain.gate.identity = Arc::new(identity);
+        vm.change_gate(TestVm::publish_gate);
+        self.other_port.set_gate(Some(vm.get_gate()));
+    }
+
+    fn change_gate(&mut self) {
+        match self.experiment.random.random_range(0..6) {
+            0 => self.is_bonded ^= true,
+            1 => self.is_observed ^= true,
+            _ => {
+                // The experiment's changes assume a gate with its two policies.
+                let (is_bonded, vm) = (std::mem::replace(&mut self.is_bonded, true), &self.experiment.vm);
+                if vm.plain.gate.policies.len() > 2 {
+                    self.publish_nics();
+                }
+                self.experiment.change_gate();
+                self.other_port.set_gate(Some(self.experiment.vm.get_gate()));
+                self.is_bonded = is_bonded;
+            }
+        }
+        self.publish_nics();
+    }
+
+    fn switch_nic(&mut self) {
+        let vm = &mut self.experiment.vm;
+        std::mem::swap(&mut vm.port, &mut self.other_port);
+        vm.plain.nic = vm.port.id.nic.as_ref().map(|_| Self::NIC);
+        vm.advance_time(0);
+    }
+}
+
+#[test]
+fn caches_change_no_verdict_under_lists_networks_and_observe_mode() {
+    // By the NIC, by whether the VM is observed, and by the outcome.
+    let mut counts = [[[0; 3]; 2]; 2];
+    for seed in 0..60 {
+        let mut nics = NicExperiment::new(seed);
+        for step in 0..4000 {
+            let Experiment { vm, random, .. } = &mut nics.experiment;
+            match random.random_range(0..100) {
+                0 => nics.change_gate(),
+                1 => vm.run_maintenance(),
+                2..5 => nics.switch_nic(),
+                5..8 => nics.experiment.compare_entry(),
+                8..12 => vm.advance_time(*[1, 10, 100, 400, 1100].choose(random).unwrap()),
+                _ => {
+                    let packet = create_packet(random);
+                    let expected = vm.plain.send_frame(packet.direction, &create_message(&packet));
+                    let outcome = vm.send_packet(&packet);
+                    assert_eq!(
+                        outcome != Dropped,
+                        expected == Verdict::Forward,
+                        "seed {seed}, step {step}: {packet:?}"
+                    );
+                    counts[usize::from(vm.plain.nic.is_some())][usize::from(nics.is_observed)][outcome as usize] += 1;
+                }
+            }
+        }
+    }
+    assert!(counts.as_flattened().as_flattened().iter().all(|&count| count > 1000), "{counts:?}");
 }
 
 /// `fuzz/fuzz_targets/flow_cache.rs` searches for the same.

@@ -1,0 +1,58 @@
+//! The lists and networks of NICs, and observe mode.
+
+use epochwall_policy::protocol;
+
+use super::fixture::*;
+use crate::history::Promise::*;
+use crate::history::{History, Operation, Promise, SecondNic, VmSpecification};
+use crate::packet::{Packet, get_member_address};
+use crate::rules::create_id;
+
+fn edit_specification(history: &mut History, edit: impl FnOnce(&mut VmSpecification)) {
+    let Operation::PutVm(specification) = &mut history.get_write(2).operation else { panic!("write 2 is the VM's") };
+    edit(specification);
+}
+
+/// The probe is at the first version, on a second NIC.
+#[track_caller]
+fn assert_nic_probe(expected: &[Promise], (policies, is_bonded): (Option<&[&str]>, bool), packet: Packet, verdict: u8) {
+    assert_doctored(expected, |history| {
+        let policies = policies.map(|ids| ids.iter().map(create_id).collect());
+        let nic = SecondNic { address: get_member_address(0), policies, is_bonded };
+        edit_specification(history, |specification| specification.second_nic = Some(nic));
+        history.add_probe(600, "a", Packet { is_on_second_nic: true, ..packet }, verdict, (3, 2));
+    });
+}
+
+#[test]
+fn a_nic_follows_its_own_list() {
+    assert_nic_probe(&[P5], (Some(&[]), false), create_packet(80), FORWARDED);
+    assert_nic_probe(&[], (Some(&[]), false), create_packet(80), DROPPED);
+    assert_nic_probe(&[P2], (Some(&["web"]), false), create_packet(80), DROPPED);
+    assert_nic_probe(&[P2], (None, false), create_packet(80), DROPPED);
+}
+
+#[test]
+fn only_nics_on_one_network_share_a_connection() {
+    assert_nic_probe(&[P5], (None, false), create_reply(0), FORWARDED);
+    assert_nic_probe(&[], (None, true), create_reply(0), FORWARDED);
+    assert_nic_probe(&[Connections], (None, true), create_reply(0), DROPPED);
+}
+
+#[test]
+fn observe_mode_forwards_what_no_rule_allows_unless_an_operator_policy_denies_it() {
+    let assert_observed = |expected: &[Promise], operator_count, (time, host, gate), packet, verdict| {
+        assert_doctored(expected, |history| {
+            edit_specification(history, |it| (it.is_observed, it.operator_count) = (true, operator_count));
+            history.add_probe(time, host, packet, verdict, gate);
+        });
+    };
+    let (first, revoked) = ((600, "a", (3, 2)), (4500, "b", (5, 7)));
+    assert_observed(&[], 0, first, create_packet(22), FORWARDED);
+    assert_observed(&[P2], 0, first, create_packet(22), DROPPED);
+    assert_observed(&[P2], 0, first, Packet { protocol: protocol::UDP, ..create_packet(22) }, 5);
+    assert_observed(&[], 0, revoked, create_reply(0), FORWARDED);
+    assert_observed(&[Connections], 0, revoked, create_reply(0), DROPPED);
+    assert_observed(&[P5], 1, revoked, create_reply(0), FORWARDED);
+    assert_observed(&[P5], 1, revoked, Packet::create_connection(2), FORWARDED);
+}

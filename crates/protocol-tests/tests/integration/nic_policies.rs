@@ -1,0 +1,104 @@
+//! The lists of NICs and observe mode, in the replicated state.
+
+use epochwall_policy::{Id, NicIdentity};
+use epochwall_protocol::feature_level::LEVEL_4;
+use epochwall_protocol::messages::VmSpec;
+use epochwall_state::command::{Command, Refusal, Request};
+use epochwall_state::{State, Tables, VmEdit};
+
+use crate::fixture::*;
+
+/// The primary NIC has address 1, and each additional NIC the next.
+pub fn build_nic_spec(primary_policies: &[&str], nic_lists: &[&[&str]]) -> VmSpec {
+    let mut spec = build_member_spec(primary_policies, [1]);
+    for (index, policies) in nic_lists.iter().enumerate() {
+        let mut nic = NicIdentity { addresses: vec![build_address(2 + index)], ..NicIdentity::default() };
+        nic.set_policies(Some(build_spec(policies).policies));
+        spec.identity.additional_nics.push((parse_id(&format!("nic-{index}")), nic));
+    }
+    spec
+}
+
+pub fn put_spec(spec: VmSpec) -> Command {
+    Command::PutVm { id: parse_id("vm"), spec }
+}
+
+#[test]
+fn group_has_the_addresses_of_the_nics_with_its_policy() {
+    for is_named_first in [true, false] {
+        let mut fixture = Fixture::new();
+        let referrer = put_referrer("acme.peers", [reference_group("acme.web"), reference_group("acme.db")]);
+        is_named_first.then(|| fixture.accept(referrer.clone()));
+        let mut list_members = |spec| {
+            fixture.accept(put_spec(spec));
+            fixture.accept(referrer.clone());
+            ["acme.web", "acme.db"].map(|policy| {
+                let members = fixture.state.get_members(&reference_group(policy), &parse_id("acme"));
+                Vec::from_iter((1..=2).filter(|&number| members.contains_prefix(build_address(number))))
+            })
+        };
+        assert_eq!(list_members(build_nic_spec(&["acme.web"], &[&["acme.db"]])), [vec![1], vec![2]]);
+        assert_eq!(list_members(build_nic_spec(&["acme.db"], &[&["acme.web"]])), [vec![2], vec![1]]);
+        assert_eq!(list_members(build_nic_spec(&["acme.web"], &[&["acme.web"]])), [vec![1, 2], vec![]]);
+        let spec = VmSpec { operator_policies: vec![parse_id("acme.db")], ..build_nic_spec(&[], &[&["acme.web"]]) };
+        assert_eq!(list_members(spec), [vec![2], vec![1, 2]]);
+    }
+}
+
+#[test]
+fn invalid_lists_change_nothing() {
+    let mut fixture = Fixture::new();
+    let names = Vec::from_iter((0..16).map(|index| format!("acme.p{index}")));
+    names.iter().for_each(|name| _ = fixture.accept(put_policy(name, [1])));
+    let (all, vm) = (Vec::from_iter(names.iter().map(String::as_str)), parse_id("vm"));
+    fixture.accept(put_spec(build_nic_spec(&all, &[&all[..]; 7])));
+    let refusal = fixture.refuse(put_spec(build_nic_spec(&all, &[&all[..]; 8])));
+    assert_eq!(refusal, Refusal::TooManyNicPolicies { vm: vm.clone(), count: 144 });
+    let repeated = Refusal::RepeatedPolicy { vm: vm.clone(), policy: parse_id("acme.db") };
+    assert_eq!(fixture.refuse(put_spec(build_nic_spec(&[], &[&["acme.db", "acme.db"]]))), repeated);
+    let spec = VmSpec { operator_policies: vec![parse_id("acme.db")], ..build_nic_spec(&[], &[&["acme.db"]]) };
+    assert_eq!(fixture.refuse(put_spec(spec)), repeated);
+    let mut spec = build_nic_spec(&[], &[&[], &[]]);
+    spec.identity.additional_nics[1].1.set_policies(None);
+    assert_eq!(fixture.refuse(put_spec(spec)), Refusal::MixedPolicyLists { vm, nic: parse_id("nic-1") });
+}
+
+#[test]
+fn snapshot_keeps_every_field_and_a_restore_ends_observe_mode() {
+    let (mut fixture, mut spec) = (Fixture::new(), build_nic_spec(&["acme.web"], &[&["acme.db"]]));
+    spec.identity.primary_nic.set_network(Some(parse_id("public")));
+    spec.identity.set_observed(true);
+    *spec.identity.drop_logging = Some(());
+    fixture.accept(put_spec(spec.clone()));
+    let reloaded = State::from(Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap());
+    let count_observed =
+        |state: &State| [state.count_observed_vms(), state.count_observed_policy_vms(&parse_id("acme.db"))];
+    for state in [&fixture.state, &reloaded] {
+        assert_eq!((&state.vms["vm"].spec, count_observed(state)), (&spec, [1, 1]));
+    }
+    let restored = State::from(reloaded.start_history(1_000_000));
+    spec.identity.set_observed(false);
+    assert_eq!((&restored.vms["vm"].spec, count_observed(&restored)), (&spec, [0, 0]));
+    fixture.accept(delete_vm("vm"));
+    assert_eq!(count_observed(&fixture.state), [0, 0]);
+}
+
+#[test]
+fn only_an_edit_that_uses_a_new_field_needs_level_4() {
+    let needs_level = |change: fn(&mut VmEdit)| {
+        let mut edit = VmEdit::default();
+        change(&mut edit);
+        let command = Command::EditVm { id: parse_id("vm"), edit: Box::new(edit), tenant: None };
+        let encoded = Request::from(command.clone()).encode_at_level(LEVEL_4);
+        assert_eq!(format!("{:?}", Request::decode(&encoded).unwrap().command), format!("{command:?}"));
+        command.has_level_4_vm_fields()
+    };
+    assert!(needs_level(|edit| *edit.is_observed = Some(true)));
+    assert!(needs_level(|edit| *edit.log_drops = Some(true)));
+    assert!(needs_level(|edit| *edit.network = Some(Some(parse_id("bond")))));
+    assert!(needs_level(|edit| *edit.nic_policies = Some(Box::new((parse_id("nic"), Vec::<Id>::new())))));
+    assert!(needs_level(|edit| edit.additional_nics = Some(build_nic_spec(&[], &[&[]]).identity.additional_nics)));
+    assert!(!needs_level(
+        |edit| (*edit.is_observed, *edit.log_drops, *edit.network) = (Some(false), Some(false), Some(None))
+    ));
+}
