@@ -1,5 +1,6 @@
 //! The local API: HTTP and JSON on a Unix socket that only the agent's user can open.
 
+mod adoption;
 mod flow_caches;
 mod gates;
 mod interfaces;

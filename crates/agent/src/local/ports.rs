@@ -13,18 +13,18 @@ use axum::http::StatusCode;
 use epochwall_agent_core::Agent;
 use epochwall_client::local::{FlowCacheStatus, Port, PortSpec};
 use epochwall_datapath::{
-    Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
+    AdoptionError, Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
 };
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::NodeState;
 use super::interfaces::is_deleted;
 use super::port_sides::{PortSides, is_same_socket};
 use super::port_states::PortFaults;
 use super::problem::{LocalError, Result};
+use super::{NodeState, adoption};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
 
@@ -163,7 +163,13 @@ impl PortRegistry {
     }
 
     /// Returns a warning if the guest could reach the host's network stack until now.
-    async fn attach_port(&self, datapath: &Datapath, id: &PortId, spec: PortSpec) -> anyhow::Result<Option<String>> {
+    async fn attach_port(
+        &self,
+        datapath: &Datapath,
+        id: &PortId,
+        mut spec: PortSpec,
+    ) -> anyhow::Result<Option<String>> {
+        let period = spec.adopt_connections_ms.take().map(adoption::parse_period).transpose()?;
         let (vm, option) = (&id.vm, id.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default());
         ensure!(
             find_gate_fault(datapath, id) != Some(DropReason::IdentityUndeclared),
@@ -177,8 +183,13 @@ impl PortRegistry {
         if let Some((other_id, other)) = other_ports.find(|(_, other)| other.shares_side_with(&record)) {
             bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
         }
+        let is_repeat = file.ports.get(id) == Some(&record) && datapath.get_port_status(id).is_some();
+        let has_adopted = || is_repeat && adoption::get_status(datapath, id).is_some();
+        if period.is_some() && file.ports.contains_key(id) && !has_adopted() {
+            return Err(adoption::describe_refusal(id, AdoptionError::NotFirstPort));
+        }
         match file.ports.get(id) {
-            Some(existing) if *existing == record && datapath.get_port_status(id).is_some() => return Ok(None),
+            Some(_) if is_repeat => return Ok(None),
             Some(existing) if *existing == record => {}
             // QEMU creates its TAP anew each time that it starts.
             Some(existing) if existing.spec == record.spec => {
@@ -189,16 +200,20 @@ impl PortRegistry {
             None => sides.require_no_host_traffic([None; 2]).await?,
         }
         let exposure = sides.describe_exposure().await?;
-        connect_sides(datapath, id, &sides).await?;
-        let result = self.write_record(&mut file, id, Some(record));
-        if result.is_err() {
-            detach_devices(datapath, id).await;
-        }
-        result.map(|()| exposure)
+        let attach = async {
+            connect_sides(datapath, id, &sides).await?;
+            let result = self.write_record(&mut file, id, Some(record));
+            if result.is_err() {
+                detach_devices(datapath, id).await;
+            }
+            result
+        };
+        adoption::attach_with_adoption(datapath, id, period, attach).await.map(|()| exposure)
     }
 
     async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
         self.write_record(file, id, None)?;
+        adoption::record_detachment(datapath, id);
         self.detached_ports.lock().extend(datapath.has_probe_port().then(|| id.clone()));
         detach_devices(datapath, id).await;
         Ok(())
@@ -300,6 +315,7 @@ fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Op
         discarded,
         drop_reason,
         flow_cache,
+        adoption: adoption::get_status(&node.datapath, id),
     }
 }
 

@@ -38,6 +38,10 @@ pub enum PortCommand {
         /// The vhost-user socket on which a user-space switch listens for this NIC, as a virtio-user front end
         #[arg(long, group = "network", value_name = "SOCKET")]
         uplink_vhost_user: Option<PathBuf>,
+        /// Keep the permitted connections of a running guest, if it sends on them within this time, of up to 24 hours. Only
+        /// for the NIC's first port, once the VM is placed on this host
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        adopt_connections: Option<Duration>,
     },
     /// Stop forwarding for a VM's NIC
     Detach {
@@ -118,13 +122,15 @@ impl<C: Subcommand> LocalGroup<C> {
 impl LocalGroup<PortCommand> {
     pub fn run(&self) -> Result<()> {
         match &self.command {
-            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user } => {
+            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user, adopt_connections } => {
                 let resolve_path = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
                 let spec = PortSpec {
                     tap: tap.clone(),
                     vhost_user: resolve_path(vhost_user)?,
                     uplink: uplink.clone(),
                     uplink_vhost_user: resolve_path(uplink_vhost_user)?,
+                    adopt_connections_ms: adopt_connections
+                        .map(|period| period.as_millis().try_into().unwrap_or(u64::MAX)),
                 };
                 let attach = async |agent: AgentClient| {
                     let port = agent.attach_port(vm, nic.as_ref(), &spec).await?;
@@ -192,7 +198,14 @@ fn format_ports(ports: &[Port]) -> String {
         let state = match (reason, port.warnings.first()) {
             (Some(reason), _) => format!("drops all: {reason}"),
             (None, Some(warning)) => format!("lossy: {warning}"),
-            (None, None) => "open".to_owned(),
+            (None, None) => match port.adoption.filter(|adoption| adoption.remaining_ms > 0) {
+                Some(adoption) => format!(
+                    "open; adopts for {} s more, {} so far",
+                    adoption.remaining_ms.div_ceil(1000),
+                    adoption.adopted_connections
+                ),
+                None => "open".to_owned(),
+            },
         };
         let flow_cache = match &port.flow_cache.reason {
             _ if port.flow_cache.is_used => format!("{} frames", port.flow_cache.forwarded),

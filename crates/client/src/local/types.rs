@@ -64,6 +64,20 @@ pub struct PortSpec {
     /// The absolute path of the socket on which a user-space switch listens.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_vhost_user: Option<PathBuf>,
+    /// Only in the request for a NIC's first port: for how long the connections of the running guest get entries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub adopt_connections_ms: Option<u64>,
+}
+
+/// The longest `adopt_connections_ms`.
+pub const MAX_ADOPTION_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// The adoption that a port has started in this agent process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AdoptionStatus {
+    /// 0 once it has ended.
+    pub remaining_ms: u64,
+    pub adopted_connections: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +106,8 @@ pub struct Port {
     pub drop_reason: Option<String>,
     #[serde(default)]
     pub flow_cache: FlowCacheStatus,
+    #[serde(default)]
+    pub adoption: Option<AdoptionStatus>,
 }
 
 /// Whether the kernel forwards the frames of a port's permitted connections.

@@ -17,6 +17,7 @@ pub(super) const ANSWERED: u8 = 0x02;
 /// TCP has completed its handshake. Any other protocol had a packet [`STREAM_DELAY`] or more after its first reply.
 pub(super) const ESTABLISHED: u8 = 0x04;
 pub(super) const LOCAL_FIN: u8 = 0x08;
+/// Alone, it marks an [unconfirmed](super::adopted) entry.
 pub(super) const REMOTE_FIN: u8 = 0x10;
 pub(super) const RESET: u8 = 0x20;
 /// Not for TCP: the originator has sent another packet after a reply.
@@ -290,7 +291,7 @@ impl Entry {
         let is_stream = self.key.get_protocol() != protocol::TCP && flags & ESTABLISHED != 0;
         self.flags = if is_stream { flags & !REPEATED } else { flags };
         let class = match (self.key.get_protocol(), self.get_eviction_class()) {
-            (protocol::TCP, _) if self.is_reset_disputed() => TimeoutClass::TcpEstablished,
+            (protocol::TCP, _) if self.is_reset_disputed() || self.is_unconfirmed() => TimeoutClass::TcpEstablished,
             (protocol::TCP, None) => TimeoutClass::TcpEstablished,
             (protocol::TCP, Some(EvictionClass::Transient)) => TimeoutClass::TcpHalfClosed,
             (protocol::TCP, Some(_)) => TimeoutClass::TcpHandshake,
@@ -316,6 +317,8 @@ impl Entry {
         if self.is_steady() & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
             self.advance_sequence(flow, direction);
             self.flags
+        } else if self.key.get_protocol() == protocol::TCP && self.is_unconfirmed() {
+            self.advance_unconfirmed_state(flow, direction, timeouts.get_idle_time(self, now)) | HAS_NIC
         } else if self.key.get_protocol() == protocol::TCP {
             self.advance_tcp_state(flow, direction, timeouts.get_idle_time(self, now)) | HAS_NIC
         } else {

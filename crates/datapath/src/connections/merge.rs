@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 
 use epochwall_policy::protocol;
 
+use super::adopted::UNCONFIRMED;
 use super::chunk::{ImportError, Presence, Record, TableContent};
 use super::entry::{
     ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, FORMER_TENANT, HAS_NIC, Origins, REPEATED, Stamp,
@@ -195,7 +196,9 @@ impl ConnectionStore {
             if imported.flags & ESTABLISHED != 0 && is_ahead {
                 (entry.next_sequence, entry.acknowledged) = (imported.next_sequence, imported.acknowledged);
             }
-            entry.set_flags(entry.flags | imported.flags & (ANSWERED | ESTABLISHED));
+            let is_confirmed = entry.is_unconfirmed() && imported.flags & ESTABLISHED != 0;
+            let own_flags = if is_confirmed { entry.flags & !UNCONFIRMED } else { entry.flags };
+            entry.set_flags(own_flags | imported.flags & (ANSWERED | ESTABLISHED));
         });
     }
 }

@@ -1,5 +1,6 @@
 //! The connection table of one VM.
 
+mod adopted;
 mod bitmap;
 mod bloom_filter;
 mod cached;
@@ -87,6 +88,10 @@ impl ConnectionTable {
     pub(crate) fn with_flow_queue(config: ConnectionConfig, flow_queue: Option<FlowQueue>) -> Self {
         let (state, file_path, binding, is_released, has_holder, import_count) = Default::default();
         Self { config, state, file_path, binding, is_released, has_holder, flow_queue, import_count }
+    }
+
+    pub(crate) fn create_unused_table(&self) -> Self {
+        Self::new(self.config)
     }
 
     #[inline]

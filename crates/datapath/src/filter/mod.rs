@@ -1,6 +1,7 @@
 //! Decides a batch of one VM's frames under one gate. It does no I/O, and takes the time as a parameter.
 
 mod addresses;
+mod adoption;
 mod caching;
 mod control;
 mod explain;
@@ -28,6 +29,8 @@ use std::path::Path;
 
 use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
+use adoption::Adoptions;
+pub use adoption::{AdoptionError, AdoptionStatus};
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
 use epochwall_policy::{Direction, NicIdentity, protocol};
@@ -117,6 +120,7 @@ pub(crate) struct VmState {
     /// `None` if the agent has no flow log, and for a replay.
     pub flow_recorder: Option<Box<FlowRecorder>>,
     fragments: FragmentTracker,
+    adoptions: Adoptions,
     /// By NIC, because each is on a link of its own. The primary NIC has the empty key.
     link_histories: BTreeMap<String, LinkHistory>,
     /// How many more entries the current batch may check for revocation.
@@ -133,6 +137,7 @@ impl VmState {
             drop_log: DropLog::default(),
             flow_recorder: None,
             fragments: FragmentTracker::default(),
+            adoptions: Adoptions::default(),
             link_histories: BTreeMap::new(),
             revocation_budget: 0,
             counters: Default::default(),

@@ -81,6 +81,9 @@ impl VmState {
                 verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::ConnectionRevoked);
             }
         }
+        if untracked != 0 && self.may_adopt(context.now) {
+            untracked = self.adopt_connections(context, packets, untracked, verdicts);
+        }
         if untracked | stateless != 0 {
             self.classify_packets(context, packets, untracked | stateless, stateless, verdicts);
         }

@@ -1,6 +1,7 @@
 //! The packet semantics, tested through the pipeline with a controlled clock.
 
 mod addresses;
+mod adoption;
 mod changes;
 mod control;
 mod crash;
