@@ -110,6 +110,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [What passes without a rule](control-exemptions.md)
 - [Flow logs](flow-logs.md)
 - [Several NICs per VM](several-nics.md)
+- [Observe mode and adoption](adoption.md)
 - [Making the agent the only path, and measuring it](real-ports.md)
 - [The kernel's flow cache](flow-cache.md)
 - [The state of ports](port-state.md)

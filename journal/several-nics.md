@@ -13,3 +13,12 @@ The address check is per NIC, so a guest cannot send from one NIC's address on a
 
 Two costs remain. NICs with the same address on different networks share their connections. Two NICs on different workers take the same
 table lock for each batch, so a second NIC does not double a VM's filtering rate.
+
+## Policies for each NIC
+
+Importers had to give every NIC the union of the lists, which opened a management NIC's ports on the public one. The gate now holds the lists one after another,
+and the tag in a connection's key selects the positions that apply. Versions, transfers and the flow cache's program are unchanged.
+
+NICs with one `network` share a tag, so a bond's failover keeps its connections. Changing a `network` changes tags, and an entry under the old tag no longer
+guards its flow. We considered refusing the change on a placed VM, and a revision in the VM that the store derives. Both put more into the store than the chosen
+rule: an entry of the same flow on another NIC counts as a [gap](table-gaps.md).

@@ -5,7 +5,6 @@ Needs root.
 """
 
 import argparse
-import json
 import os
 import socket
 import time
@@ -13,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
-from testbed.namespaces import CheckError, Namespace, check_condition, open_testbed, wait_until
+from testbed.namespaces import CheckError, Namespace, check_condition, open_testbed, wait_for_bridges
 
 APP_PORT, DATABASE_PORT = 8080, 5432
 # Shorter than TCP's first retransmission of a SYN, so a connection succeeds only if its first packet passes.
@@ -58,17 +57,6 @@ class Connection:
 
     def is_open(self) -> bool:
         return all(self.list_deliveries(DELIVERY_TIMEOUT_S))
-
-
-def wait_for_bridges(*namespaces: Namespace) -> None:
-    """The kernel may take a second to notice a new link, and until then its bridge port drops frames."""
-
-    def list_states() -> set[str]:
-        return {
-            port["state"] for item in namespaces for port in json.loads(item.run_command("bridge", "-json", "link"))
-        }
-
-    wait_until(lambda: list_states() == {"forwarding"}, "every bridge port forwards")
 
 
 class Application:

@@ -1,6 +1,7 @@
 """Network namespaces and the processes in them, all removed when the testbed closes."""
 
 import ctypes
+import json
 import os
 import signal
 import socket
@@ -93,6 +94,17 @@ class Namespace:
             with suppress(ProcessLookupError):
                 os.kill(int(process_id), signal.SIGKILL)
         subprocess.run(["ip", "netns", "delete", self.name], check=True)
+
+
+def wait_for_bridges(*namespaces: Namespace) -> None:
+    """The kernel may take a second to notice a new link, and until then its bridge port drops frames."""
+
+    def list_states() -> set[str]:
+        return {
+            port["state"] for item in namespaces for port in json.loads(item.run_command("bridge", "-json", "link"))
+        }
+
+    wait_until(lambda: list_states() == {"forwarding"}, "every bridge port forwards")
 
 
 @dataclass(frozen=True)
