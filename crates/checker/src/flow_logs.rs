@@ -18,6 +18,7 @@ use crate::packet::Packet;
 pub struct FlowLine {
     pub event: String,
     pub vm: Id,
+    pub nic: Option<Id>,
     pub direction: Direction,
     pub protocol: u8,
     pub source: IpAddr,
@@ -38,7 +39,15 @@ impl FlowLine {
     pub fn to_packet(&self) -> Packet {
         let Self { direction, protocol, source_port, destination_port, .. } = *self;
         let peer = if direction == Direction::Ingress { self.source } else { self.destination };
-        Packet { direction, protocol, peer, source_port, destination_port, is_reply: false }
+        Packet {
+            direction,
+            protocol,
+            peer,
+            source_port,
+            destination_port,
+            is_reply: false,
+            is_on_second_nic: self.nic.is_some(),
+        }
     }
 }
 

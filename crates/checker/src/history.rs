@@ -128,6 +128,11 @@ pub struct SecondNic {
 }
 
 impl VmSpecification {
+    /// The value of `log_drops` in a cluster that the check owns. It changes with the policies.
+    pub fn logs_drops(&self) -> bool {
+        self.policies.len().is_multiple_of(2)
+    }
+
     pub fn list_addresses(&self) -> Vec<IpAddr> {
         self.address.into_iter().chain(self.second_nic.as_ref().map(|nic| nic.address)).collect()
     }

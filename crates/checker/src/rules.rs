@@ -146,7 +146,10 @@ impl VmRules {
     pub fn list_deciding_rules(&self, packet: &Packet) -> Vec<Rule> {
         let find_decision =
             |policy| Some((policy, PolicyContent::find_action(Arc::as_ref(policy), &self.sets, packet)?));
-        let mut decisions = self.tiers.iter().filter_map(|tier| tier.iter().find_map(find_decision));
+        let [fleet, operator, primary] = &self.tiers;
+        let tenant = if packet.is_on_second_nic { self.second_nic_tier.as_ref() } else { Some(primary) };
+        let tiers = tenant.into_iter().flat_map(|tenant| [fleet, operator, tenant]);
+        let mut decisions = tiers.filter_map(|tier| tier.iter().find_map(find_decision));
         let Some((policy, action)) = decisions.find(|(_, action)| *action != Action::Pass) else { return Vec::new() };
         let mut rules = Vec::from_iter(policy.padding.find_rule(packet.peer));
         rules.extend(policy.rules.iter().map(|rule| Rule::clone(rule)));
@@ -180,6 +183,11 @@ impl VmRules {
             Some(Action::AllowStateless) => !packet.is_reply,
             Some(Action::Deny | Action::Pass) | None => false,
         }
+    }
+
+    /// Whether only observe mode permits `packet`.
+    pub fn would_drop(&self, packet: &Packet) -> bool {
+        self.is_permitted(packet) && !self.is_permitted_in_mode(packet, false)
     }
 
     /// Whether observe mode forwards `packet` if it is a reply without a connection. No rule of the load matches a reply.

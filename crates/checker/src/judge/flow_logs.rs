@@ -2,8 +2,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use epochwall_policy::Action;
-
 use super::Report;
 use super::availability::Outages;
 use super::model::VmModel;
@@ -50,13 +48,20 @@ pub fn check_flows(vm: &VmModel, flows: &[&FlowLine], probes: &[&Probe], outages
             report.add_violation(Promise::FlowLog, time, reason, flow);
         }
     }
-    for probe in unmatched_probes.into_values().flatten().filter(|probe| needs_record(vm, probe, outages)) {
-        report.add_violation(
-            Promise::FlowLog,
-            probe.received,
-            "a logged rule decided this, and there is no record",
-            probe,
-        );
+    // In observe mode, a reply that overtakes the first packet creates the entry.
+    let mut first_reply_times = HashMap::new();
+    for probe in
+        probes.iter().filter(|probe| probe.packet.is_reply && vm.states.iter().any(|state| state.rules.is_observed))
+    {
+        let time = first_reply_times.entry((probe.packet.peer, probe.packet.source_port)).or_insert(NEVER);
+        *time = probe.sent.min(*time);
+    }
+    let is_first = |probe: &&Probe| {
+        first_reply_times.get(&(probe.packet.peer, probe.packet.source_port)).is_none_or(|&time| time > probe.received)
+    };
+    let missing_probes = unmatched_probes.into_values().flatten().filter(is_first);
+    for probe in missing_probes.filter(|probe| needs_record(vm, probe, outages, !flows.is_empty())) {
+        report.add_violation(Promise::FlowLog, probe.received, "this verdict is logged, and there is no record", probe);
     }
 }
 
@@ -65,13 +70,21 @@ fn check_record(vm: &VmModel, flow: &FlowLine) -> Result<(), &'static str> {
     let grant = grant.ok_or("this host had no open gate at this epoch")?;
     let state = vm.find_state_index(flow.version).map(|index| &vm.states[index]);
     let state = state.filter(|state| state.incarnation == Some(grant.incarnation));
-    let rules =
-        state.ok_or("the VM of this epoch never had this version")?.rules.list_deciding_rules(&flow.to_packet());
-    let rule = rules.iter().find(|rule| rule.is_logged && Some(&rule.id) == flow.rule.as_ref());
-    let is_denied = rule.ok_or("this is no logged rule that decides the flow")?.action == Action::Deny;
+    let (state, packet) = (state.ok_or("the VM of this epoch never had this version")?, flow.to_packet());
+    let (rules, would_drop) = (state.rules.list_deciding_rules(&packet), state.rules.would_drop(&packet));
+    let is_logged = match rules.is_empty() {
+        true => flow.rule.is_none() && (would_drop || state.specification.logs_drops()),
+        // A rule without `log` is named from the agent's newest rules.
+        false => would_drop || rules.iter().any(|rule| rule.is_logged && Some(&rule.id) == flow.rule.as_ref()),
+    };
+    is_logged.then_some(()).ok_or("this is no logged rule that decides the flow")?;
+    let is_denied = !state.rules.is_permitted(&packet);
+    let denial_reason = if rules.is_empty() { "no_matching_rule" } else { "denied_by_rule" };
     let is_expected = match (flow.verdict.as_str(), flow.event.as_str(), flow.reason.as_deref()) {
-        ("allow", _, None) => !is_denied,
-        ("drop", "new", Some("denied_by_rule")) | ("drop", "existing", Some("connection_revoked")) => is_denied,
+        ("allow", _, None) => !is_denied && !would_drop,
+        ("would_drop", _, Some(reason)) => would_drop && reason == denial_reason,
+        ("drop", "new", Some(reason)) if reason == denial_reason => is_denied,
+        ("drop", "existing", Some("connection_revoked")) => is_denied,
         // The state of the table has stopped a permitted packet.
         ("drop", "new", Some("connection_revoked" | "origin_pinned")) => !is_denied,
         _ => false,
@@ -79,12 +92,17 @@ fn check_record(vm: &VmModel, flow: &FlowLine) -> Result<(), &'static str> {
     is_expected.then_some(()).ok_or("the rules of this version give another verdict")
 }
 
-/// The first packet of a connection is sent once, so no earlier record covers it.
-fn needs_record(vm: &VmModel, probe: &Probe, outages: &Outages) -> bool {
+/// The first packet of a connection is sent once, so no earlier record covers it. Without `has_flows`, the agents may
+/// have no flow log.
+fn needs_record(vm: &VmModel, probe: &Probe, outages: &Outages, has_flows: bool) -> bool {
     let index = probe.get_open_reply().and_then(|reply| vm.find_state_index(reply.version));
     probe.packet.opens_connection()
         && outages.has_only_graceful_restarts(&probe.host, probe.sent, probe.received + WRITE_DELAY)
         && index.is_some_and(|index| {
-            vm.states[index].rules.list_deciding_rules(&probe.packet).iter().any(|rule| rule.is_logged)
+            let (state, packet) = (&vm.states[index], &probe.packet);
+            let rules = state.rules.list_deciding_rules(packet);
+            let has_nic = !packet.is_on_second_nic || state.specification.second_nic.is_some();
+            let is_logged_drop = has_nic && rules.is_empty() && state.specification.logs_drops();
+            rules.iter().any(|rule| rule.is_logged) || has_flows && (is_logged_drop || state.rules.would_drop(packet))
         })
 }

@@ -161,6 +161,7 @@ impl Load {
             source_check: Some(false),
             additional_nics: Some(second_nic.iter().map(convert_nic).collect()),
             network: Some(network.clone()),
+            log_drops: self.settings.owns_cluster.then(|| specification.logs_drops()),
             mode: Some(if *is_observed { VmMode::Observe } else { VmMode::Enforce }),
             ..VmSpec::new(self.tenant.clone(), policies.to_vec())
         }

@@ -106,7 +106,12 @@ impl ConnectionTable {
         state
     }
 
-    /// Returns how many chunks and parts of files have been merged.
+    /// Says that the table has got entries without their first packets.
+    pub(crate) fn count_import(&self) {
+        self.import_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the number of calls of [`Self::count_import`].
     pub(crate) fn get_import_count(&self) -> u64 {
         self.import_count.load(Ordering::Relaxed)
     }
@@ -316,7 +321,7 @@ impl ConnectionTable {
         let result = connections.import_content(content, exporter, now);
         connections.keeps_expired_flows = false;
         policies.reserve_rows(connections);
-        self.import_count.fetch_add(1, Ordering::Relaxed);
+        self.count_import();
         MappedMutexGuard::unlock_fair(state);
         result
     }

@@ -229,6 +229,7 @@ impl VmState {
                     self.connections.widen_origins(entry_index, Origins::Both, now);
                 }
                 self.adoptions.list[position].adopted_count += 1;
+                gate.connections.count_import();
                 self.policies.count_hits(gate, &queries, &passes);
                 entry_index
             }

@@ -19,19 +19,6 @@ const REPEAT_INTERVAL: u64 = 10_000;
 /// With more such flows, the interval ends early.
 const MAX_RECENT_FLOWS: usize = 100_000;
 
-pub(super) fn is_observing(_gate: &Gate) -> bool {
-    false
-}
-
-pub(super) fn logs_drops(_gate: &Gate) -> bool {
-    false
-}
-
-/// Whether the resolved `query` passes only because of observe mode.
-pub(super) fn is_would_drop(_query: &Query<'_>) -> bool {
-    false
-}
-
 /// What one VM has logged.
 pub(crate) struct FlowRecorder {
     writer: FlowWriter,

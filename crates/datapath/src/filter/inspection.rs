@@ -4,12 +4,11 @@ use arrayvec::ArrayVec;
 use epochwall_policy::{Action, Id};
 
 use super::BATCH_SIZE;
-use super::flow_events::is_would_drop;
 use super::gaps::combine_actions;
 use super::policies::{PolicyTracker, Query};
 use crate::Gate;
 use crate::connections::EntryCopy;
-use crate::flow::{compute_nic_tag, reverse_direction};
+use crate::flow::{compute_connection_tag, reverse_direction};
 
 /// The rules of one gate.
 pub(super) struct Judge {
@@ -39,17 +38,18 @@ impl Judge {
             self.policies.classify(&self.gate, &mut reverse);
             let is_denied = combine_actions([action, reverse[0].get_entry_action()]) == Action::Deny;
             let has_one_origin = action == Action::Allow && entry.outdated_version == Some(self.gate.version);
-            if is_denied && !has_one_origin || is_would_drop(&reverse[0]) && !is_would_drop(query) {
+            if is_denied && !has_one_origin || reverse[0].is_observed() && !query.is_observed() {
                 *query = reverse[0];
             }
         }
         queries
     }
 
-    /// Returns `None` for the primary NIC, and for a NIC that the VM no longer has.
+    /// Returns the first NIC of the entry's network. That is `None` for the primary NIC, and if the VM no longer has one.
     pub fn find_nic(&self, entry: &EntryCopy) -> Option<Id> {
-        let mut nics = self.gate.identity.additional_nics.iter().map(|(nic, _)| nic);
-        nics.find(|nic| compute_nic_tag(Some(nic.as_str())) == entry.key.get_nic_tag()).cloned()
+        let (identity, tag) = (&self.gate.identity, Some(entry.key.get_nic_tag()).filter(|&tag| tag != 0)?);
+        let mut nics = identity.additional_nics.iter().map(|(nic, _)| nic);
+        nics.find(|nic| compute_connection_tag(identity, Some(nic.as_str())) == tag).cloned()
     }
 
     /// Whether the VM still has the entry's NIC. Otherwise no frame reaches the entry.

@@ -7,7 +7,6 @@ use epochwall_flow_log::{FlowEvent, FlowRecord, FlowVerdict, RuleName};
 use epochwall_policy::{Direction, Id};
 
 use super::BATCH_SIZE;
-use super::flow_events::{is_observing, is_would_drop, logs_drops};
 use super::policies::Query;
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
@@ -16,7 +15,9 @@ use crate::{DropReason, Gate};
 /// Whether any verdict under `gate` can be logged.
 #[inline]
 pub(crate) fn has_logging(gate: &Gate) -> bool {
-    logs_drops(gate) || is_observing(gate) || gate.policies.iter().any(|(_, index)| index.get_logged_rules().is_some())
+    gate.identity.logs_drops()
+        || gate.identity.is_observed()
+        || gate.policies.iter().any(|(_, index)| index.get_logged_rules().is_some())
 }
 
 /// A verdict that is logged. Equal values need only one record.
@@ -94,12 +95,12 @@ impl LogSelector {
         }
         for (index, (query, logged_rule)) in queries.iter().zip(logged_rules).enumerate() {
             let is_unmatched = query.outcome == Outcome::default();
-            if logged_rule.is_none() && !(is_unmatched && logs_drops(gate)) && !is_would_drop(query) {
+            if logged_rule.is_none() && !(is_unmatched && gate.identity.logs_drops()) && !query.is_observed() {
                 continue;
             }
             let (verdict, drop_reason) = match get_drop_reason(index) {
                 reason @ Some(_) => (FlowVerdict::Drop, reason),
-                None if !is_would_drop(query) => (FlowVerdict::Allow, None),
+                None if !query.is_observed() => (FlowVerdict::Allow, None),
                 None if is_unmatched => (FlowVerdict::WouldDrop, Some(DropReason::NoMatchingRule)),
                 None => (FlowVerdict::WouldDrop, Some(DropReason::DeniedByRule)),
             };

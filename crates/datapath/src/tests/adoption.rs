@@ -25,12 +25,12 @@ fn try_adoption(vm: &TestVm) -> Result<(), AdoptionError> {
     vm.gate.connections.start_adoption(&vm.gate, None, PERIOD)
 }
 
-fn start_adoption(vm: TestVm) -> TestVm {
+pub fn start_adoption(vm: TestVm) -> TestVm {
     try_adoption(&vm).unwrap();
     vm
 }
 
-fn set_observed(vm: &mut TestVm, is_observed: bool) {
+pub fn set_observed(vm: &mut TestVm, is_observed: bool) {
     let mut identity = VmIdentity::clone(&vm.gate.identity);
     identity.set_observed(is_observed);
     vm.gate.identity = Arc::new(identity);
@@ -45,7 +45,7 @@ fn create_segment(direction: Direction, ports: [u16; 2], [sequence, acknowledgem
 }
 
 /// Returns a segment of the guest, and the peer's acknowledgement.
-fn create_exchange(ports: [u16; 2]) -> [Packet; 2] {
+pub fn create_exchange(ports: [u16; 2]) -> [Packet; 2] {
     [create_segment(Egress, ports, [1000, 5000]), create_segment(Ingress, ports, [5000, 1000])]
 }
 

@@ -10,6 +10,7 @@ use epochwall_policy::testing::RuleGenerator;
 use epochwall_policy::{Action, Id, Rule, RuleSet, Tier, VmIdentity};
 use rand::Rng;
 
+use super::adoption::{create_exchange, set_observed, start_adoption};
 use super::fixture::{TestVm, allow_port, create_id, create_identity, create_rule};
 use super::frames::{FAMILIES, Packet};
 use crate::filter::has_logging;
@@ -156,6 +157,48 @@ fn moved_connection_is_not_new_on_its_target_even_if_its_table_is_late() {
     target.assert_forwarded(&segment);
     let [record] = &log.take_records(&target.gate)[..] else { panic!("expected one record") };
     assert_eq!((record.event, record.epoch), (FlowEvent::Existing, target.gate.epoch));
+}
+
+#[test]
+fn log_drops_reports_the_flows_and_the_connections_that_no_rule_matches() {
+    let mut log = TestLog::new(100);
+    let mut vm = log.create_vm(&[allow_port(Egress, 80), create_rule(Ingress, Action::Deny, 7)]);
+    vm.connect(FAMILIES[0], Egress, [9, 80]);
+    Arc::make_mut(&mut vm.gate.identity).drop_logging.replace(());
+    vm.publish_gate();
+    vm.assert_dropped(&Packet::create_udp(FAMILIES[0], Ingress, [9, 7], 0), DropReason::DeniedByRule);
+    vm.assert_dropped(&Packet::create_udp(FAMILIES[0], Ingress, [9, 8], 0), DropReason::NoMatchingRule);
+    assert_eq!(log.take_lines(&vm.gate), ["New 8 Drop -"]);
+    vm.set_rules(&[]);
+    assert_eq!(log.take_lines(&vm.gate), ["Existing 80 Drop -"]);
+}
+
+#[test]
+fn observe_mode_reports_each_new_or_idle_connection_that_enforcement_then_cuts() {
+    let mut log = TestLog::new(100);
+    let mut vm = log.create_vm(&[allow_port(Egress, 0)]);
+    let mut segments = Vec::from([80, 81].map(|port| vm.connect(FAMILIES[0], Egress, [9, port])));
+    set_observed(&mut vm, true);
+    vm.set_rules(&[allow_port(Egress, 80), create_rule(Egress, Action::Deny, 82)]);
+    assert_eq!(log.take_lines(&vm.gate), ["Existing 81 WouldDrop -"]);
+    segments.extend([82, 83].map(|port| vm.connect(FAMILIES[0], Egress, [9, port])));
+    let records = log.take_records(&vm.gate);
+    let rows = records.iter().map(|record| (record.header.destination_port, record.verdict, record.reason.unwrap()));
+    let expected = [(82, FlowVerdict::WouldDrop, "denied_by_rule"), (83, FlowVerdict::WouldDrop, "no_matching_rule")];
+    assert_eq!(rows.collect::<Vec<_>>(), expected);
+    set_observed(&mut vm, false);
+    vm.assert_forwarded(&segments[0][0]);
+    segments[1..].iter().for_each(|[segment, _]| vm.assert_dropped(segment, DropReason::ConnectionRevoked));
+}
+
+#[test]
+fn adopted_connection_is_reported_as_existing() {
+    let mut log = TestLog::new(100);
+    let mut vm = start_adoption(log.create_vm(&[set_log(allow_port(Egress, 443))]));
+    for local_port in [40_000, 40_001] {
+        create_exchange([local_port, 443]).iter().for_each(|segment| vm.assert_forwarded(segment));
+        assert_eq!(log.take_lines(&vm.gate), ["Existing 443 Allow egress-allow-443"]);
+    }
 }
 
 /// Gives the VM to another tenant just before the `remaining_count`th next read of its gate.

@@ -18,6 +18,7 @@ fn assert_logged(expected: &[Promise], doctor: impl FnOnce(&mut History, FlowLin
         let flow = FlowLine {
             event: "new".into(),
             vm: create_id("vm"),
+            nic: None,
             direction: packet.direction,
             protocol: packet.protocol,
             source,
@@ -46,7 +47,8 @@ fn a_logged_connection_needs_a_record_unless_its_host_fails() {
 
 #[test]
 fn a_record_must_be_true_of_its_version_and_epoch() {
-    let doctors: [fn(&mut FlowLine); 6] = [
+    let doctors: [fn(&mut FlowLine); 7] = [
+        |flow| (flow.verdict, flow.reason) = ("would_drop".into(), Some("no_matching_rule".into())),
         |flow| flow.version = 7,
         |flow| flow.version = 3,
         |flow| flow.epoch = 5,
