@@ -71,8 +71,8 @@ pub(super) struct Adoptions {
 enum Decision {
     /// That of any other packet without an entry.
     Ordinary,
-    /// Observe mode passes it, and the guest's answer will adopt its connection.
-    AwaitGuest,
+    /// Observe mode passes it, and the guest's answer will adopt its connection with these origins.
+    AwaitGuest(ArrayVec<Direction, 2>),
     /// An entry with these origins, if the rules allow each.
     Adopt(ArrayVec<Direction, 2>),
 }
@@ -146,7 +146,7 @@ impl VmState {
             let packet = &packets[index];
             verdicts[usize::from(packet.frame_index)] = match self.decide_adoption(context, position, packet) {
                 Decision::Ordinary => continue,
-                Decision::AwaitGuest => Verdict::Forward,
+                Decision::AwaitGuest(origins) => self.forward_without_entry(context, packet, &origins),
                 Decision::Adopt(origins) => self.adopt_connection(context, position, packet, &origins),
             };
             undecided &= !(1 << index);
@@ -186,8 +186,8 @@ impl VmState {
         }
         let may_be_reply = origins.contains(&reverse_direction(direction));
         if is_remote && !is_allowed(&direction) {
-            let is_kept = may_be_reply && gate.identity.is_observed() && origins.iter().all(is_allowed);
-            return if is_kept { Decision::AwaitGuest } else { Decision::Ordinary };
+            let is_kept = may_be_reply && gate.identity.is_observed();
+            return if is_kept { Decision::AwaitGuest(origins) } else { Decision::Ordinary };
         }
         if is_tcp {
             let is_pinned = origins.iter().any(|&origin| self.connections.is_origin_refused(key, *hash, origin));
@@ -202,6 +202,15 @@ impl VmState {
             origins.push(direction);
         }
         if may_be_reply { Decision::Adopt(origins) } else { Decision::Ordinary }
+    }
+
+    /// Logs the flow if one of its `origins` has lost its rule.
+    fn forward_without_entry(&mut self, context: &Context<'_>, packet: &Packet, origins: &[Direction]) -> Verdict {
+        let mut queries = ArrayVec::<_, 2>::from_iter(origins.iter().map(|&side| Query::new(&packet.flow.key, side)));
+        self.policies.classify(context.gate, &mut queries);
+        let observed = queries.into_iter().find(Query::is_observed);
+        self.log_decisions(context, observed.as_slice(), [Verdict::Forward]);
+        Verdict::Forward
     }
 
     fn adopt_connection(

@@ -173,28 +173,32 @@ fn an_adopted_connection_never_outlives_its_rule_and_passes_while_its_rules_stay
         let (mut vm, mut is_observed) = (TestVm::new(&list_rules(is_allowed)), random.random());
         set_observed(&mut vm, is_observed);
         let (mut vm, mut has_guest_sent, mut was_allowed) = (start_adoption(vm), false, is_allowed);
-        for step in 0..20 {
+        let mut history = vec![format!("seed {seed}, origin {origin:?}, observed {is_observed}, rules {is_allowed:?}")];
+        for _ in 0..20 {
             match random.random_range(0..8) {
                 0 => {
                     is_allowed[random.random_range(0..2)] ^= true;
                     was_allowed = [0, 1].map(|side| was_allowed[side] || is_allowed[side]);
                     vm.set_rules(&list_rules(is_allowed));
+                    history.push(format!("rules {is_allowed:?}"));
                 }
                 1 => {
                     is_observed ^= true;
                     set_observed(&mut vm, is_observed);
+                    history.push(format!("observed {is_observed}"));
                 }
                 _ => {
                     let packet = packets.choose(random).unwrap();
                     let is_forwarded = vm.send_packet(packet) == Verdict::Forward;
+                    history.push(format!("{:?} {} {is_forwarded}", packet.direction, packet.protocol));
                     let has_own_rule = is_allowed[packet.direction as usize];
                     if !is_observed && !is_allowed[origin as usize] && (has_guest_sent || !has_own_rule) {
-                        assert!(!is_forwarded, "seed {seed}, step {step}: a revoked connection passed");
+                        assert!(!is_forwarded, "a revoked connection passed: {history:?}");
                         cut_count += 1;
                     }
                     let may_pass = has_guest_sent || has_own_rule || packet.direction == Egress;
                     if is_observed || is_allowed == was_allowed && may_pass {
-                        assert!(is_forwarded, "seed {seed}, step {step}: a permitted connection was cut");
+                        assert!(is_forwarded, "a permitted connection was cut: {history:?}");
                         kept_count += 1;
                     }
                     has_guest_sent |= is_forwarded && packet.direction == Egress;
