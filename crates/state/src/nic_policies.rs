@@ -126,9 +126,11 @@ fn get_list<'a>(spec: &'a VmSpec, nic: Option<&str>) -> &'a [Id] {
     }
 }
 
-/// Whether the lists of the two specifications give each NIC the same policies in the same order.
+/// Whether the lists of the two specifications have one form, and give each NIC the same policies in the same order.
 pub(super) fn has_equal_lists(old: &VmSpec, new: &VmSpec) -> bool {
     old.operator_policies == new.operator_policies
+        && old.identity.has_nic_policies() == new.identity.has_nic_policies()
+        && old.iter_tenant_policies().eq(new.iter_tenant_policies())
         && iter_nic_ids(old).chain(iter_nic_ids(new)).all(|nic| get_list(old, nic) == get_list(new, nic))
 }
 

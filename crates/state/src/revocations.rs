@@ -93,7 +93,10 @@ impl Tables {
         } else if has_equal_lists(old, new) {
             self.get_expired_revision().map(|_| record)?
         } else {
-            self.record_list_change(record, old.list_policies().filter(|id| is_detached(old, new, id)))?
+            // A shared list has also covered the NICs that were removed, and that may return with another list.
+            let is_split = new.identity.has_nic_policies() && !old.identity.has_nic_policies();
+            let is_removed = |id: &&Id| is_detached(old, new, id) || is_split && old.policies.contains(id);
+            self.record_list_change(record, old.list_policies().filter(is_removed))?
         };
         if old.identity.is_observed() && !new.identity.is_observed() {
             // Until now, any flow may have been allowed.

@@ -63,17 +63,17 @@ fn each_nic_follows_its_own_list_and_no_write_leaves_one_open_unnoticed() {
 
 #[test]
 fn tenant_sets_the_list_of_each_nic_and_nothing_else() {
-    let (operator, tenant) = (create_vm("owner"), SHARED.create_tenant("owner"));
-    operator.send("PUT /v1/policies/owner-base", json!({"rules": [create_rule(80)]})).expect(200);
-    tenant.run("vm update owner-vm --nic mgmt --policies owner.web").expect(0, "enforced");
-    let nics = json!([{"id": "mgmt", "policies": ["owner.ssh", "owner.web"]}]);
-    tenant.send("PATCH /v1/vms/owner-vm", json!({"policies": [], "additional_nics": nics})).expect(200);
-    assert_eq!(list_open_ports("owner"), [vec![], vec![22, 80]]);
-    assert_eq!(operator.get("/v1/vms/owner-vm")["additional_nics"][0]["addresses"], json!(["10.1.0.5/32"]));
+    let (operator, tenant) = (create_vm("lister"), SHARED.create_tenant("lister"));
+    operator.send("PUT /v1/policies/lister-base", json!({"rules": [create_rule(80)]})).expect(200);
+    tenant.run("vm update lister-vm --nic mgmt --policies lister.web").expect(0, "enforced");
+    let nics = json!([{"id": "mgmt", "policies": ["lister.ssh", "lister.web"]}]);
+    tenant.send("PATCH /v1/vms/lister-vm", json!({"policies": [], "additional_nics": nics})).expect(200);
+    assert_eq!(list_open_ports("lister"), [vec![], vec![22, 80]]);
+    assert_eq!(operator.get("/v1/vms/lister-vm")["additional_nics"][0]["addresses"], json!(["10.1.0.5/32"]));
 
-    operator.run("vm update owner-vm --nic mgmt --policies owner-base").expect(0, "enforced");
-    let patch_nics = |body: Value| tenant.send("PATCH /v1/vms/owner-vm/nics", body);
-    patch_nics(json!({"policy_lists": "per-nic", "patch": {"policies": ["owner-base"]}}))
+    operator.run("vm update lister-vm --nic mgmt --policies lister-base").expect(0, "enforced");
+    let patch_nics = |body: Value| tenant.send("PATCH /v1/vms/lister-vm/nics", body);
+    patch_nics(json!({"policy_lists": "per-nic", "patch": {"policies": ["lister-base"]}}))
         .expect_problem(403, "cannot attach");
     patch_nics(json!({"remove": ["mgmt"]})).expect(403);
     patch_nics(json!({"nic": "new"})).expect(403);
@@ -83,13 +83,13 @@ fn tenant_sets_the_list_of_each_nic_and_nothing_else() {
         json!({"mode": "observe"}),
         json!({"additional_nics": [{"id": "new", "policies": []}]}),
     ] {
-        tenant.send("PATCH /v1/vms/owner-vm", patch).expect(403);
+        tenant.send("PATCH /v1/vms/lister-vm", patch).expect(403);
     }
-    let stranger = SHARED.create_tenant("stranger");
-    stranger.send("PATCH /v1/vms/owner-vm/nics", json!({"nic": "mgmt", "patch": {"policies": []}})).expect(404);
-    assert_eq!(list_open_ports("owner"), [vec![], vec![80]]);
-    tenant.run("vm update owner-vm --log-drops true").expect(0, "enforced");
-    assert_eq!(tenant.get("/v1/vms/owner-vm")["log_drops"], true);
+    let stranger = SHARED.create_tenant("other-lister");
+    stranger.send("PATCH /v1/vms/lister-vm/nics", json!({"nic": "mgmt", "patch": {"policies": []}})).expect(404);
+    assert_eq!(list_open_ports("lister"), [vec![], vec![80]]);
+    tenant.run("vm update lister-vm --log-drops true").expect(0, "enforced");
+    assert_eq!(tenant.get("/v1/vms/lister-vm")["log_drops"], true);
 }
 
 #[test]
