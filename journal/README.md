@@ -53,6 +53,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [What a wide change costs, and what it costs the others](wide-changes.md)
 - [Sets, groups and fleet policies as dependencies](set-dependencies.md)
 - [Batches of VM writes](group-batches.md)
+- [The bursts of a region](region-bursts.md)
 - [Repeated fetches collapsed the cold start](body-fetches.md)
 - [A fixed window served hosts one at a time](body-window.md)
 - [Fair fetches and builds on a host](build-scheduling.md)

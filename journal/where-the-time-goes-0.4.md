@@ -17,7 +17,7 @@ No step is within twice its limit.
 
 ## Bottlenecks, ranked
 
-These come from the hops and the cores below. No profile was taken at full size.
+These come from the hops and the cores below. No profile was taken at full size. [A later one](region-bursts.md) corrects items 1, 2 and 4.
 
 1. **The VM burst** accepts 1,400 to 1,760 of 3,400 operations per second. The leader uses under 3 cores and the wait is in `commit`, while the swarm is saturated. Which causes which is unknown.
 2. **A refresh of the block list** stalls `commit` for 0.5 to 1.3 s, for every tenant, and operations fail.
