@@ -51,6 +51,15 @@ impl AgentNode {
                 let sample = status.and_then(|status| self.sample_traffic(&mut core, &vm, status.is_open));
                 Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
             }
+            HostQuery::Connections { gate, cursor, limit } => {
+                let (node, gate) = (self.clone(), self.select_gate(&core, &gate));
+                Box::new(move || encode(&gate.and_then(|gate| node.list_connections(gate, cursor, limit as usize))))
+            }
+            HostQuery::RuleHits { gate, after, limit } => {
+                let (node, since, gate) =
+                    (self.clone(), core.traffic.get_start_time(&gate.vm), self.select_gate(&core, &gate));
+                Box::new(move || encode(&gate.and_then(|gate| node.list_rule_hits(gate, after, limit as usize, since))))
+            }
             HostQuery::Retired(never) => match never {},
             HostQuery::RevokedSerials(summary) => {
                 let endpoint = self.endpoint.clone();

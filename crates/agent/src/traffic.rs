@@ -95,6 +95,11 @@ impl TrafficHistories {
         self.vms.insert(vm, TrafficHistory { created_unix_time_ms: Some(read_unix_time_ms()), ..Default::default() });
     }
 
+    /// Returns since when the table of `vm` has counted for its tenant in this process, in Unix milliseconds.
+    pub fn get_start_time(&self, vm: &Id) -> u64 {
+        self.vms.get(vm).and_then(|history| history.created_unix_time_ms).unwrap_or(self.start_unix_time_ms)
+    }
+
     pub fn remove_history(&mut self, vm: &Id) {
         self.vms.remove(vm);
     }
@@ -150,11 +155,10 @@ impl AgentNode {
         let drops = table.get_drop_log();
         let policy_ids: BTreeSet<_> = drops.iter().flat_map(|drop| &drop.policy).collect();
         let policies = policy_ids.into_iter().filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?)));
-        let created_unix_time_ms = history.and_then(|history| history.created_unix_time_ms);
         let mut sample = TrafficSample {
             host: self.endpoint.get_identity().id,
             is_forwarding,
-            since_unix_time_ms: created_unix_time_ms.unwrap_or(core.traffic.start_unix_time_ms),
+            since_unix_time_ms: core.traffic.get_start_time(vm),
             counters: table.get_counters(),
             policies: policies.collect(),
             drops,
@@ -176,7 +180,7 @@ impl TrafficSample {
             ingress: convert_counters(self.counters.ingress),
             egress: convert_counters(self.counters.egress),
             connections: self.counters.connections - self.counters.former_tenant_connections,
-            drops: describe_drops(self.drops, &self.policies),
+            drops: describe_drops(&self.drops, &self.policies),
             ports: None,
         };
         if let Some(inherited) = self.inherited {

@@ -31,6 +31,7 @@ const TENANT_BURST: Duration = Duration::from_secs(1);
 pub enum QueryKind {
     Traffic,
     Ports,
+    LiveState,
 }
 
 /// Says what `host` did. A tenant must not learn its address.

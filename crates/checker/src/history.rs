@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::fleet_list::FleetList;
 use crate::flow_logs::FlowLine;
+use crate::listings::Listing;
 use crate::packet::Packet;
 use crate::rules::{Padding, SetContent};
 
@@ -36,6 +37,7 @@ pub enum Record {
     Read(Read),
     Probe(Probe),
     Flow(FlowLine),
+    Listing(Listing),
     Release(Release),
     Fault(Fault),
     Restore(Restore),
@@ -378,6 +380,7 @@ pub enum Promise {
     Progress,
     Recovery,
     FlowLog,
+    LiveState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -394,6 +397,7 @@ pub struct History {
     pub reads: Vec<Read>,
     pub probes: Vec<Probe>,
     pub flows: Vec<FlowLine>,
+    pub listings: Vec<Listing>,
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
     pub restores: Vec<Restore>,
@@ -421,6 +425,7 @@ impl History {
                 Record::Read(read) => history.reads.push(read),
                 Record::Probe(probe) => history.probes.push(probe),
                 Record::Flow(flow) => history.flows.push(flow),
+                Record::Listing(listing) => history.listings.push(listing),
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
                 Record::Restore(restore) => history.restores.push(restore),

@@ -10,6 +10,7 @@ mod fleet_list;
 mod flow_logs;
 mod history;
 mod judge;
+mod listings;
 mod load;
 mod packet;
 mod rules;

@@ -1,11 +1,11 @@
-//! The audit trail, drops, ports, and reconciliation after a restore.
+//! The audit trail, a VM's live state, and reconciliation after a restore.
 
 use epochwall_policy::Id;
 use http::Method;
 
 use crate::types::{
-    AuditPage, AuditQuery, Change, LostChangeAcceptance, Reconciliation, ReconciliationPlan, ReconciliationQuery,
-    ReconciliationResult, VmPorts, VmTraffic,
+    AuditPage, AuditQuery, Change, ConnectionPage, LostChangeAcceptance, PageQuery, Reconciliation, ReconciliationPlan,
+    ReconciliationQuery, ReconciliationResult, RuleHitPage, VmPorts, VmTraffic,
 };
 use crate::{Client, ClientError, WriteOptions};
 
@@ -20,6 +20,14 @@ impl Client {
 
     pub async fn get_vm_ports(&self, vm: &Id) -> Result<VmPorts, ClientError> {
         self.read(&format!("/v1/vms/{vm}/ports"), &()).await
+    }
+
+    pub async fn list_vm_connections(&self, vm: &Id, page: &PageQuery) -> Result<ConnectionPage, ClientError> {
+        self.read(&format!("/v1/vms/{vm}/connections"), page).await
+    }
+
+    pub async fn list_vm_rule_hits(&self, vm: &Id, page: &PageQuery) -> Result<RuleHitPage, ClientError> {
+        self.read(&format!("/v1/vms/{vm}/rule-hits"), page).await
     }
 
     pub async fn plan_reconciliation(&self, query: &ReconciliationQuery) -> Result<ReconciliationPlan, ClientError> {

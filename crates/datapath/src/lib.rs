@@ -31,15 +31,15 @@ mod worker;
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig, FlowCacheMode};
 pub use connections::{
-    ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk,
+    ConnectionState, ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk,
     decode_released_notice, encode_released_notice,
 };
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use epochwall_flow_cache_program::AGENT_MARK;
 pub use filter::{
-    AdoptionError, AdoptionStatus, Decision, FlowScanner, OpenGates, Prediction, SavedFilterState, ScanKey,
-    is_configuration_message, is_identity_declared, predict_verdict,
+    AdoptionError, AdoptionStatus, CopyRange, Decision, FlowScanner, JudgedConnection, OpenGates, Prediction,
+    SavedFilterState, ScanKey, TableCopy, is_configuration_message, is_identity_declared, predict_verdict,
 };
 pub use flow::{compute_stable_hash, has_distinct_tag};
 pub use flow_cache::FlowCache;

@@ -7,7 +7,6 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
-use epochwall_classifier::iter_fingerprints;
 use epochwall_client::local::{DroppedPacket, FrameVerdict, PacketCounts, ReplayQuery, RuleHits, VmCounters};
 use epochwall_datapath::{ConnectionTable, DropRecord, PacketCounters, read_capture};
 use epochwall_policy::{Direction, Id, RuleSet};
@@ -16,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::NodeState;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
+use crate::rule_names::RuleIds;
 
 type Policies = Vec<(Id, RuleSet)>;
 
@@ -62,33 +62,29 @@ pub(crate) fn convert_counters(PacketCounters { forwarded, dropped }: PacketCoun
 
 pub(super) async fn list_drops(State(node): NodeState, Path(vm): Path<Id>) -> Result<Json<Vec<DroppedPacket>>> {
     let (table, policies) = node.copy_vm_state(&vm)?;
-    Ok(Json(spawn_blocking(move || describe_drops(table.get_drop_log(), &policies)).await?))
+    Ok(Json(spawn_blocking(move || describe_drops(&table.get_drop_log(), &policies)).await?))
 }
 
-pub(crate) fn describe_drops(records: Vec<DropRecord>, policies: &Policies) -> Vec<DroppedPacket> {
-    let get_key = |record: &DropRecord| record.policy.clone().zip(record.rule_fingerprint);
-    let mut rule_ids: HashMap<_, Option<Id>> = records.iter().filter_map(get_key).map(|key| (key, None)).collect();
-    let is_named = |id: &Id| records.iter().any(|record| record.policy.as_ref() == Some(id));
-    for (policy, rules) in policies.iter().filter(|(id, _)| is_named(id)) {
-        for rule in rules.iter() {
-            for fingerprint in iter_fingerprints(&rule) {
-                if let Some(rule_id @ None) = rule_ids.get_mut(&(policy.clone(), fingerprint)) {
-                    *rule_id = Some(rule.id.clone());
-                }
-            }
-        }
-    }
-    let describe_drop = |record: DropRecord| DroppedPacket {
-        rule: get_key(&record).and_then(|key| rule_ids[&key].clone()),
+pub(crate) fn describe_drops(records: &[DropRecord], policies: &Policies) -> Vec<DroppedPacket> {
+    let rule_ids = RuleIds::find(
+        records.iter().filter_map(|record| record.policy.as_ref().zip(record.rule_fingerprint)),
+        policies,
+    );
+    let describe_drop = |record: &DropRecord| DroppedPacket {
+        rule: record
+            .policy
+            .as_ref()
+            .zip(record.rule_fingerprint)
+            .and_then(|(policy, key)| rule_ids.get_id(policy, key)),
         sequence: record.sequence,
         unix_time_ms: record.unix_time_ms,
         version: record.version,
         direction: record.direction,
         reason: record.reason.to_string(),
         header: record.header,
-        policy: record.policy,
+        policy: record.policy.clone(),
     };
-    records.into_iter().map(describe_drop).collect()
+    records.iter().map(describe_drop).collect()
 }
 
 pub(super) async fn replay_capture(

@@ -12,6 +12,7 @@ mod fleet_policies;
 mod health;
 mod hosts;
 mod leases;
+mod live_state;
 mod migrations;
 mod policies;
 mod ports;
@@ -59,6 +60,8 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
         .routes(routes!(traffic::get_vm_drops))
+        .routes(routes!(live_state::list_vm_connections))
+        .routes(routes!(live_state::list_vm_rule_hits))
         .routes(routes!(ports::get_vm_ports))
         .routes(routes!(migrations::place_vm))
         .routes(routes!(migrations::prepare_migration))

@@ -7,6 +7,7 @@ mod exclusion;
 mod floods;
 mod flow_logs;
 mod grants;
+mod listings;
 mod maximum;
 mod model;
 mod reads;
@@ -45,6 +46,7 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     let horizon = history.writes.iter().filter(|write| is_unresolved(write)).map(|write| write.sent).min();
     history.probes.retain(|probe| probe.received < horizon.unwrap_or(NEVER));
     history.reads.retain(|read| read.received < horizon.unwrap_or(NEVER));
+    history.listings.retain(|listing| listing.received < horizon.unwrap_or(NEVER));
     history.flows.retain(|_| horizon.is_none());
 
     exclusion::check_history(&history, &mut report);
@@ -56,6 +58,11 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     for flow in &history.flows {
         flows_by_vm.entry(&flow.vm).or_default().push(flow);
         probes_by_vm.entry(&flow.vm).or_default();
+    }
+    let mut listings_by_vm = HashMap::<_, Vec<_>>::new();
+    for listing in &history.listings {
+        listings_by_vm.entry(&listing.vm).or_default().push(listing);
+        probes_by_vm.entry(&listing.vm).or_default();
     }
     // Every shard replays every write, so several may reject the same one.
     let (mut observations, mut rejections) = (Observations::default(), BTreeMap::new());
@@ -73,6 +80,7 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
             safety::check_probes(vm, probes, &history.faults, report);
             availability::check_probes(vm, probes, &outages, report);
             connections::check_probes(vm, probes, &outages, report);
+            listings::check_listings(vm, listings_by_vm.get(vm_id).map_or(&[], Vec::as_slice), probes, report);
             if horizon.is_none() {
                 flow_logs::check_flows(vm, flows_by_vm.get(vm_id).map_or(&[], Vec::as_slice), probes, &outages, report);
             }

@@ -58,6 +58,10 @@ pub struct Counts {
     pub revoked_connection_replies: u64,
     pub flow_records: u64,
     pub existing_flow_records: u64,
+    pub connection_lists: u64,
+    pub incomplete_connection_lists: u64,
+    /// Connections that a complete list had to have, because a later reply passed.
+    pub required_listed_connections: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -223,6 +227,12 @@ impl fmt::Display for Report {
         writeln!(output, "Connections: {}", format_counts(replies))?;
         let flows = [("records", counts.flow_records), ("of existing connections", counts.existing_flow_records)];
         writeln!(output, "Flow logs:   {}", format_counts(flows))?;
+        let lists = [
+            ("answers", counts.connection_lists),
+            ("incomplete", counts.incomplete_connection_lists),
+            ("connections that had to be listed", counts.required_listed_connections),
+        ];
+        writeln!(output, "Live state:  {}", format_counts(lists))?;
         let (healthy_count, drop_count) = (counts.healthy_host_probes, counts.excused_drops);
         match settings.are_faults_known {
             true => {

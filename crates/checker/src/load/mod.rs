@@ -3,6 +3,7 @@
 mod fleet;
 mod floods;
 mod late_attempts;
+mod listings;
 mod policies;
 mod probation;
 mod probes;
@@ -216,6 +217,7 @@ impl Load {
             }
             writers.spawn(vms::start_bursts(self.clone()));
             writers.spawn(late_attempts::send_late_attempts(self.clone()));
+            observers.spawn(listings::list_continuously(self.clone()));
             observers.spawn(probation::record_probations(self.clone()));
             observers.spawn(self.clone().record_timer_delays());
             writers.join_all().await;

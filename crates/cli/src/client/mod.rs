@@ -12,6 +12,7 @@ mod fleet_policies;
 mod hook;
 mod host;
 mod import;
+mod live_state;
 mod local;
 mod migrate;
 mod migrate_hook;

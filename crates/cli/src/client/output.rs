@@ -23,10 +23,14 @@ impl Context {
         format_row: impl Fn(&T) -> [String; N],
     ) -> Result<()> {
         self.print(page, |page| format_table(header, page.items.iter().map(format_row)))?;
-        if let Some(next) = page.next.as_ref().filter(|_| !self.is_json) {
+        self.print_next_page_hint(page.next.as_ref());
+        Ok(())
+    }
+
+    pub fn print_next_page_hint(&self, next: Option<&String>) {
+        if let Some(next) = next.filter(|_| !self.is_json) {
             print_diagnostic(&format!("There are more items: use --after {next} or --all."));
         }
-        Ok(())
     }
 }
 

@@ -41,7 +41,7 @@ pub fn format_drops(drops: &[DroppedPacket]) -> String {
     format_table(["TIME", "DIRECTION", "PACKET", "REASON", "POLICY", "RULE"], rows)
 }
 
-fn format_header(header: &PacketHeader) -> String {
+pub fn format_header(header: &PacketHeader) -> String {
     let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
     let (from, to) = (SocketAddr::new(source, source_port), SocketAddr::new(destination, destination_port));
     match protocol {

@@ -85,6 +85,18 @@ pub enum VmCommand {
     Drops { vm: Id },
     /// Show whether the port of each of a VM's NICs passes frames, and why not
     Ports { vm: Id },
+    /// List a VM's tracked connections, each with the rule that decides it
+    Connections {
+        vm: Id,
+        #[command(flatten)]
+        page: PageArgs,
+    },
+    /// Show how often each rule has decided for a VM on its present host
+    RuleHits {
+        vm: Id,
+        #[command(flatten)]
+        page: PageArgs,
+    },
 }
 
 #[derive(Args)]
@@ -201,6 +213,8 @@ impl VmCommand {
                 let change = write.submit(context, async |options| client.delete_vm(&vm, options).await).await?;
                 context.print(&change, |change| format!("{vm}: deleted; {}", format_change(change)))
             }
+            Self::Connections { vm, page } => super::live_state::list_connections(context, &vm, &page).await,
+            Self::RuleHits { vm, page } => super::live_state::list_rule_hits(context, &vm, &page).await,
             Self::Drops { vm } => context.print(&client.get_vm_drops(&vm).await?, super::traffic::format_traffic),
             Self::Explain(arguments) => {
                 let packet = PacketQuery {

@@ -57,8 +57,13 @@ impl ConnectionStore {
     /// Whether [`Self::find_gap`] can find one for any flow with `nic_tag`.
     #[inline]
     pub fn has_gap(&self, nic_tag: u32, now: u64) -> bool {
+        self.has_table_gap(now) | self.may_span_nics(nic_tag)
+    }
+
+    #[inline]
+    pub(super) fn has_table_gap(&self, now: u64) -> bool {
         let GapExpiries { loss, eviction } = self.entries.get_header().gap_expiries;
-        self.late_gap.is_some() | (now < loss[0].max(loss[1]).max(eviction)) | self.may_span_nics(nic_tag)
+        self.late_gap.is_some() | (now < loss[0].max(loss[1]).max(eviction))
     }
 
     /// A NIC's tag changes with its network, and its flows continue without their entries. Only those entries show it.

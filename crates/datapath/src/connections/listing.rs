@@ -1,14 +1,24 @@
 //! Copies a table's live entries in short parts, for work that must not hold its lock.
 
-use epochwall_policy::Direction;
+use epochwall_policy::{Direction, protocol};
 
 use super::ConnectionTable;
+use super::entry::{ANSWERED, ESTABLISHED, Entry, LOCAL_FIN, REMOTE_FIN};
 use super::store::ConnectionStore;
 use crate::clock::read_table_time;
 use crate::flow::FlowKey;
 
 /// Copying so many entries takes about 5 µs.
 const PART_LENGTH: u32 = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionState {
+    /// TCP in its handshake, or another protocol without a reply.
+    Opening,
+    Established,
+    /// One side of a TCP connection has sent a FIN.
+    HalfClosed,
+}
 
 /// An entry that has neither expired nor closed.
 #[derive(Clone, Copy)]
@@ -20,6 +30,8 @@ pub(crate) struct EntryCopy {
     /// The version under which a denial of the reverse direction gives an outdated entry its one origin back.
     pub outdated_version: Option<u64>,
     pub has_former_tenant: bool,
+    pub state: ConnectionState,
+    pub idle_time_ms: u64,
 }
 
 impl ConnectionStore {
@@ -32,11 +44,33 @@ impl ConnectionStore {
             has_both_origins: entry.has_both_origins(),
             outdated_version: self.outdated_version.filter(|_| entry.is_outdated()),
             has_former_tenant: entry.has_former_tenant(),
+            state: get_state(entry),
+            idle_time_ms: self.timeouts.get_idle_time(entry, now),
         })
     }
 }
 
+fn get_state(entry: &Entry) -> ConnectionState {
+    match entry.key.get_protocol() {
+        protocol::TCP if entry.flags & (LOCAL_FIN | REMOTE_FIN) != 0 => ConnectionState::HalfClosed,
+        protocol::TCP if entry.flags & ESTABLISHED == 0 => ConnectionState::Opening,
+        protocol::TCP => ConnectionState::Established,
+        _ if entry.flags & ANSWERED == 0 => ConnectionState::Opening,
+        _ => ConnectionState::Established,
+    }
+}
+
 impl ConnectionTable {
+    /// Returns a random number, which tells this table's indexes from another's.
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    /// Whether a connection may exist without an entry, because the table is late, or has lost or evicted entries.
+    pub(crate) fn has_gap(&self) -> bool {
+        self.access_state(|state| state.connections.has_table_gap(read_table_time())).unwrap_or(false)
+    }
+
     /// Applies the packets that the flow caches have forwarded to the entries.
     pub(crate) fn collect_cached_activity(&self, now: u64) {
         let mut cursor = 0;

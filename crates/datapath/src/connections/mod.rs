@@ -38,6 +38,7 @@ use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
 pub use file::TABLE_FILE_VERSION;
 pub(crate) use gaps::Gap;
 pub use gaps::LateGap;
+pub use listing::ConnectionState;
 pub(crate) use listing::EntryCopy;
 use merge::Exporter;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -66,6 +67,7 @@ struct Binding {
 ///
 /// A worker takes the lock once per batch. The other methods hold it for at most one chunk.
 pub struct ConnectionTable {
+    id: u64,
     config: ConnectionConfig,
     /// Absent until the first packet or import.
     state: Mutex<Option<Box<VmState>>>,
@@ -87,7 +89,17 @@ impl ConnectionTable {
 
     pub(crate) fn with_flow_queue(config: ConnectionConfig, flow_queue: Option<FlowQueue>) -> Self {
         let (state, file_path, binding, is_released, has_holder, import_count) = Default::default();
-        Self { config, state, file_path, binding, is_released, has_holder, flow_queue, import_count }
+        Self {
+            id: rand::random(),
+            config,
+            state,
+            file_path,
+            binding,
+            is_released,
+            has_holder,
+            flow_queue,
+            import_count,
+        }
     }
 
     pub(crate) fn create_unused_table(&self) -> Self {
@@ -169,7 +181,10 @@ impl ConnectionTable {
 
     /// Call this when the VM changes its tenant. The present entries then count in [`VmCounters::former_tenant_connections`].
     pub fn mark_former_tenant(&self) {
-        self.access_state(|state| state.connections.mark_former_tenant());
+        self.access_state(|state| {
+            state.connections.mark_former_tenant();
+            state.policies.clear_hits();
+        });
     }
 
     /// Call this if an earlier process has shared the entries with `holder`, which must then learn of their removal.

@@ -24,6 +24,14 @@ pub trait OpenGates {
     fn list_logging_gates(&self) -> Vec<(Id, ScanKey)>;
 
     fn get_open_gate(&self, vm: &str) -> Option<Gate>;
+
+    /// Returns the open gate of the VM of `previous`, if it has the same table, tenant and epoch.
+    fn get_continued_gate(&self, previous: &Gate) -> Option<Gate> {
+        self.get_open_gate(previous.vm.as_str()).filter(|gate| {
+            (&gate.tenant, gate.epoch) == (&previous.tenant, previous.epoch)
+                && Arc::ptr_eq(&gate.connections, &previous.connections)
+        })
+    }
 }
 
 /// A table needs another pass whenever this changes.
@@ -57,13 +65,8 @@ impl Pass {
     fn scan_part(mut self, gates: &impl OpenGates, records: &mut Vec<FlowRecord>) -> Result<Option<Self>, ()> {
         let (mut entries, next_index) = self.judge.gate.connections.copy_part(self.next_index);
         // The gate is read after the copy, so it is at least as new as the one under which any entry was created.
-        let (gate, previous) = (gates.get_open_gate(self.judge.gate.vm.as_str()).ok_or(())?, &self.judge.gate);
-        if (&gate.tenant, gate.epoch) != (&previous.tenant, previous.epoch)
-            || !Arc::ptr_eq(&gate.connections, &previous.connections)
-        {
-            return Err(());
-        }
-        if gate.version != previous.version {
+        let gate = gates.get_continued_gate(&self.judge.gate).ok_or(())?;
+        if gate.version != self.judge.gate.version {
             self = Self::new(gate, self.next_index).ok_or(())?;
         }
         let (gate, mut verdicts) = (&self.judge.gate, Vec::with_capacity(entries.len()));

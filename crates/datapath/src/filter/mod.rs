@@ -3,6 +3,7 @@
 mod addresses;
 mod adoption;
 mod caching;
+mod connection_lists;
 mod control;
 mod explain;
 mod extensions;
@@ -32,6 +33,7 @@ pub use addresses::is_identity_declared;
 use adoption::Adoptions;
 pub use adoption::{AdoptionError, AdoptionStatus};
 use arrayvec::ArrayVec;
+pub use connection_lists::{CopyRange, JudgedConnection, TableCopy};
 use control::{ControlCheck, may_be_control_message};
 use epochwall_policy::{Direction, NicIdentity, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};

@@ -480,6 +480,10 @@ impl PolicyTracker {
         self.first_packets.reserve_rows(connections.get_used_count());
     }
 
+    pub fn clear_hits(&mut self) {
+        self.policies.iter_mut().for_each(|state| state.hits = RuleHits::default());
+    }
+
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
         self.policies.iter().filter(|state| state.id == *policy).map(|state| state.hits.clone()).reduce(RuleHits::merge)
     }

@@ -3,6 +3,7 @@
 mod addresses;
 mod adoption;
 mod changes;
+mod connection_lists;
 mod control;
 mod crash;
 mod deltas;

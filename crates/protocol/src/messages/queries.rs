@@ -39,7 +39,46 @@ pub enum HostQuery {
     Ports { vm: Id, epoch: Epoch, additional_nics: Vec<Id> },
     /// A `Vec<String>`: the result of [`SerialSummary::select_differing`] for the serials that the host knows as revoked.
     RevokedSerials(Box<SerialSummary>),
+    /// A `Result` of the API's `ConnectionPage` or [`StaleCursor`], if the host has `gate`.
+    Connections { gate: GateSelector, cursor: Option<ConnectionCursor>, limit: u32 },
+    /// The API's `RuleHitPage`, if the host has `gate`. `after` is a policy and one of its rules.
+    RuleHits { gate: GateSelector, after: Option<(Id, Id)>, limit: u32 },
 }
+
+/// An open gate under a valid lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GateSelector {
+    pub vm: Id,
+    pub epoch: Epoch,
+    pub tenant: Id,
+    pub min_version: Revision,
+    /// Whether the answer must have only the rules and the connections of `tenant`.
+    pub is_for_tenant: bool,
+}
+
+/// An index in one connection table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConnectionCursor {
+    pub table_id: u64,
+    pub index: u32,
+}
+
+impl ConnectionCursor {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (table_id, index) = text.split_once('-')?;
+        Some(Self { table_id: u64::from_str_radix(table_id, 16).ok()?, index: index.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for ConnectionCursor {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:x}-{}", self.table_id, self.index)
+    }
+}
+
+/// The gate has another table than the cursor's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StaleCursor;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Never {}

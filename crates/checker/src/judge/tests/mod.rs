@@ -5,6 +5,7 @@ mod faults;
 mod fixture;
 mod flow_logs;
 mod gates;
+mod listings;
 mod nics;
 mod restores;
 mod store;

@@ -77,10 +77,12 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "GET /v1/vms/owner-vm 404",
             "PATCH /v1/vms/owner-vm 404",
             "PUT /v1/vms/owner-vm 404",
+            "GET /v1/vms/owner-vm/connections 404",
             "GET /v1/vms/owner-vm/drops 404",
             "GET /v1/vms/owner-vm/explain 404",
             "PATCH /v1/vms/owner-vm/nics 400",
             "GET /v1/vms/owner-vm/ports 404",
+            "GET /v1/vms/owner-vm/rule-hits 404",
         ]
     );
     assert_eq!(

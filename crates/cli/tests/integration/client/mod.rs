@@ -19,6 +19,7 @@ mod fleet_rollouts;
 mod handovers;
 mod host_states;
 mod large_policies;
+mod live_state;
 mod migration_repeats;
 mod nics;
 mod operations;

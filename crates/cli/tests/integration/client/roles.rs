@@ -59,6 +59,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms", "get", BOTH),
     ("/vms/{id}", "get put patch", BOTH),
     ("/vms/{id}", "delete", ORCHESTRATOR),
+    ("/vms/{id}/connections", "get", TENANT),
     ("/vms/{id}/drops", "get", TENANT),
     ("/vms/{id}/explain", "get", TENANT),
     ("/vms/{id}/migration", "post", ORCHESTRATOR),
@@ -67,6 +68,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/nics", "patch", BOTH),
     ("/vms/{id}/place", "post", ORCHESTRATOR),
     ("/vms/{id}/ports", "get", BOTH),
+    ("/vms/{id}/rule-hits", "get", TENANT),
 ];
 
 fn list_keys(object: &Value) -> BTreeSet<String> {
