@@ -110,6 +110,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Revocation records](revocation-records.md)
 - [What passes without a rule](control-exemptions.md)
 - [Flow logs](flow-logs.md)
+- [Lists of connections, and previews](previews.md)
 - [Several NICs per VM](several-nics.md)
 - [Observe mode and adoption](adoption.md)
 - [Making the agent the only path, and measuring it](real-ports.md)

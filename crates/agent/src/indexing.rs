@@ -86,7 +86,10 @@ fn get_nice_increment(priority: BuildPriority, rule_count: usize) -> i32 {
 
 /// Returns `None` if the system refuses another thread. Each job has a new thread, because only a privileged process
 /// can raise a thread's priority again.
-async fn run_on_thread<T: Send + 'static>(nice_increment: i32, job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+pub(crate) async fn run_on_thread<T: Send + 'static>(
+    nice_increment: i32,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let (sender, result) = oneshot::channel();
     let run_build = move || {
         // On Linux this applies to the calling thread alone.

@@ -17,6 +17,7 @@ mod logging;
 mod memory_tests;
 mod position_file;
 mod position_record;
+mod previews;
 mod queries;
 mod relay_links;
 mod release_file;

@@ -32,6 +32,10 @@ impl AgentNode {
     async fn answer_queries(self: &Arc<Self>, link: &mut Link) -> anyhow::Result<Infallible> {
         loop {
             let query = timeout(IDLE_TIMEOUT, link.receiver.receive()).await??;
+            if let HostQuery::Preview { change, gates, timeout } = query {
+                link.sender.send_bulk_encoded(encode(&Some(self.preview_change(change, gates, timeout).await)));
+                continue;
+            }
             let _permit = ANSWER_PERMIT.acquire().await?;
             link.sender.send_bulk_encoded(spawn_blocking(self.prepare_answer(query)).await?);
         }
@@ -60,6 +64,7 @@ impl AgentNode {
                     (self.clone(), core.traffic.get_start_time(&gate.vm), self.select_gate(&core, &gate));
                 Box::new(move || encode(&gate.and_then(|gate| node.list_rule_hits(gate, after, limit as usize, since))))
             }
+            HostQuery::Preview { .. } => unreachable!("a preview has its own permit"),
             HostQuery::Retired(never) => match never {},
             HostQuery::RevokedSerials(summary) => {
                 let endpoint = self.endpoint.clone();

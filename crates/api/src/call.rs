@@ -40,6 +40,8 @@ pub struct Call {
     pub parameters: CommonParameters,
     pub deadline: Instant,
     pub method: Method,
+    /// Whether the operation changes nothing.
+    pub is_read: bool,
     pub uri: Uri,
     pub body: Bytes,
     pub body_digest: tokio::sync::OnceCell<[u8; 32]>,

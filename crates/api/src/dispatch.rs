@@ -130,7 +130,7 @@ fn describe_outage(call: &Call, failure: ApiError, now: Instant) -> Response {
 
 /// Describes an attempt that may have reached the leader, and that was not answered.
 pub fn describe_lost_attempt(call: &Call) -> ApiError {
-    if call.method.is_safe() { ApiError::no_leader() } else { ApiError::no_leader().with_unknown_state() }
+    if call.is_read { ApiError::no_leader() } else { ApiError::no_leader().with_unknown_state() }
 }
 
 fn describe_connect_error(leader_url: &str, error: anyhow::Error) -> ApiError {

@@ -64,10 +64,10 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     // A read-only token without a tenant has a tenant's share of the connections, so that it cannot lock writers out.
     let share = caller.get_tenant().or(caller.token.is_read_only.then_some(&caller.token.id));
     request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.protect_from_eviction(share));
-    if !request.method.is_safe() {
+    if !operation.is_read {
         caller.require_write_access()?;
     }
-    let admit = |tenant| api.limits.admit(tenant, quota, !request.method.is_safe());
+    let admit = |tenant| api.limits.admit(tenant, quota, !operation.is_read);
     let mut admission = caller.get_tenant().map(admit).transpose()?;
     let (mut token_permits, mut reserved_bytes) = (Vec::new(), MIN_REQUEST_BYTES);
     let reserve_body = |size_bytes: usize| {
@@ -81,7 +81,7 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         Ok(())
     };
     let body = if request.method.is_safe() {
-        // No read has a body.
+        // No GET has a body.
         discard_body(std::mem::take(body));
         Bytes::new()
     } else {
@@ -96,6 +96,7 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         parameters,
         deadline,
         method,
+        is_read: operation.is_read,
         uri,
         body,
         body_digest: Default::default(),

@@ -24,6 +24,7 @@ pub const RETRY_DELAYS: [Duration; 3] =
 /// A link is kept so that repeated queries cost the host no handshake.
 const IDLE_LINK_LIMIT: usize = 256;
 const TENANT_QUERIES_PER_SECOND: u32 = 20;
+const TENANT_PREVIEWS_PER_SECOND: u32 = 4;
 const TENANT_BURST: Duration = Duration::from_secs(1);
 
 /// A tenant has a rate limit for each, because most explanations ask for the ports.
@@ -32,6 +33,13 @@ pub enum QueryKind {
     Traffic,
     Ports,
     LiveState,
+    Preview,
+}
+
+impl QueryKind {
+    fn get_tenant_rate(self) -> u32 {
+        if self == Self::Preview { TENANT_PREVIEWS_PER_SECOND } else { TENANT_QUERIES_PER_SECOND }
+    }
 }
 
 /// Says what `host` did. A tenant must not learn its address.
@@ -56,18 +64,27 @@ impl HostQueries {
 
     pub fn admit_caller(&self, caller: &Caller, kind: QueryKind) -> Result<()> {
         let Some(tenant) = caller.get_tenant() else { return Ok(()) };
-        let (cost, now) = (Duration::from_secs(1) / TENANT_QUERIES_PER_SECOND, read_authority_clock());
+        let rate = kind.get_tenant_rate();
+        let (cost, now) = (Duration::from_secs(1) / rate, read_authority_clock());
         let mut limiters = self.tenant_limiters.lock();
         let limiter = limiters.entry((tenant.clone(), kind)).or_default();
         limiter.acquire(cost, TENANT_BURST, now).map_err(|delay| {
-            let detail =
-                format!("tenant {tenant} is limited to {TENANT_QUERIES_PER_SECOND} queries of hosts per second");
+            let detail = format!("tenant {tenant} is limited to {rate} queries of hosts per second");
             ApiError::too_many_requests("rate-limited", delay, detail)
         })
     }
 
     /// Fails within [`QUERY_TIMEOUT`] if the host does not answer. `T` is the type that `query` names.
     pub async fn query_host<T: DeserializeOwned>(&self, host: &Host, query: &HostQuery) -> anyhow::Result<Option<T>> {
+        self.query_host_within(host, query, QUERY_TIMEOUT).await
+    }
+
+    pub async fn query_host_within<T: DeserializeOwned>(
+        &self,
+        host: &Host,
+        query: &HostQuery,
+        duration: Duration,
+    ) -> anyhow::Result<Option<T>> {
         let exchange = async {
             // The agent may have closed an idle link.
             if let Some(link) = self.take_idle_link(&host.id)
@@ -79,8 +96,8 @@ impl HostQueries {
             let link = self.endpoint.connect(&host.handoff_address, services::HOST_QUERY, expected).await?;
             self.exchange_messages(link, query).await
         };
-        let result = timeout(QUERY_TIMEOUT, exchange).await;
-        result.ok().with_context(|| format!("no answer within {QUERY_TIMEOUT:?}"))?
+        let result = timeout(duration, exchange).await;
+        result.ok().with_context(|| format!("no answer within {duration:.0?}"))?
     }
 
     fn take_idle_link(&self, host: &Id) -> Option<Link> {

@@ -173,7 +173,7 @@ impl Call {
     }
 
     async fn acquire_job_permits(&self) -> Vec<OwnedSemaphorePermit> {
-        let is_write = !self.method.is_safe();
+        let is_write = !self.is_read;
         match &self.admission {
             Some(admission) => vec![admission.tenant.jobs.permits.acquire_permit(is_write).await],
             None => self.api.operator_jobs.acquire_permits(&self.caller.token, is_write).await,

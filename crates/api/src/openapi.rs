@@ -54,14 +54,20 @@ pub fn generate_openapi_json() -> String {
     build_document().to_pretty_json().expect("the document has no unserializable field")
 }
 
+/// A preview is a POST only because it has a body.
+fn is_read(method: &Method, operation: &openapi::path::Operation) -> bool {
+    method.is_safe() || operation.operation_id.as_deref() == Some("preview_policy_patch")
+}
+
 /// Adds to each operation what the gateway does for all of them.
 pub fn build_document() -> openapi::OpenApi {
     let mut document = BaseDocument::openapi().merge_from(routes::create_api_routes().into_openapi());
     for (method, operation) in document.paths.paths.values_mut().flat_map(list_operations) {
+        let is_read = is_read(&method, operation);
         let is_conditional = list_parameters(operation).any(is_version_condition);
         let parameters = operation.parameters.get_or_insert_default();
         parameters.extend(TimeoutQuery::into_params(|| None).into_iter().map(Into::into));
-        if !method.is_safe() {
+        if !is_read {
             parameters.extend(IdempotencyKey::into_params(|| None).into_iter().map(Into::into));
         }
         if is_conditional {
@@ -105,6 +111,8 @@ pub struct Operation {
     /// Whether it takes `If-Match` and `Epochwall-After`.
     pub is_conditional: bool,
     pub takes_body: bool,
+    /// Whether it changes nothing.
+    pub is_read: bool,
 }
 
 /// The operations of each route.
@@ -115,6 +123,7 @@ impl Operations {
         let describe_operation = |(method, operation): (Method, &mut openapi::path::Operation)| {
             let queries = list_parameters(operation).filter(|parameter| parameter.parameter_in == ParameterIn::Query);
             Operation {
+                is_read: is_read(&method, operation),
                 method,
                 name: Arc::new(operation.operation_id.clone().unwrap_or_default()),
                 query_names: queries.map(|parameter| parameter.name.clone()).collect(),

@@ -117,7 +117,7 @@ impl CommonParameters {
             return Err(ApiError::invalid(format!("timeout_ms {timeout_ms}: the limit is {MAX_TIMEOUT_MS}")));
         }
         let (mut expected_version, mut idempotency_key, mut predecessor_key) = (None, None, None);
-        if !request.method.is_safe() {
+        if !operation.is_read {
             expected_version = parse_expected_version(&request.headers)?;
             let key = parse_key(&request.headers, IDEMPOTENCY_KEY_HEADER)?.unwrap_or_else(generate_key);
             idempotency_key = Some(IdempotencyKey(key));

@@ -13,7 +13,7 @@ impl Call {
     pub async fn finalize_refusal(&self, mut error: ApiError) -> ApiError {
         // The caller repeats the write with the same key after these.
         let is_transient = matches!(error.0.status, 424 | 429 | 500..) || error.0.get_code() == "fence-pending";
-        if self.method.is_safe() || is_transient || error.0.state.is_some() || error.0.is_final {
+        if self.is_read || is_transient || error.0.state.is_some() || error.0.is_final {
             return error;
         }
         self.record_refusal(&mut error).await.err().unwrap_or(error)

@@ -34,7 +34,7 @@ pub struct Streamed;
 
 /// Makes a large response to a read hold the request's admission, and its own size, until it is sent.
 pub fn charge_response(call: Arc<Call>, mut response: Response) -> Result<Response> {
-    if !call.method.is_safe() {
+    if !call.is_read {
         return Ok(response);
     }
     let length = response.body().size_hint().exact();

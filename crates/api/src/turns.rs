@@ -29,7 +29,7 @@ fn classify_path(path: &str) -> WriteClass {
 impl Call {
     /// Runs `handler`, which must not have been polled.
     pub async fn run_in_turn<T>(&self, handler: impl Future<Output = T>) -> Result<T> {
-        let mut turn = if self.method.is_safe() { None } else { Some(self.wait_for_turn().await?) };
+        let mut turn = if self.is_read { None } else { Some(self.wait_for_turn().await?) };
         let mut handler = pin!(handler);
         // After its first poll, a handler has submitted its write, which the store counts itself. Or it waits for hosts, a
         // job or another write, and must not hold up others meanwhile.

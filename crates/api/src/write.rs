@@ -362,7 +362,7 @@ impl Call {
         Request { author: Some(self.build_author()), origin: Some(origin), required_level, ..command.into() }
     }
 
-    fn build_author(&self) -> Author {
+    pub fn build_author(&self) -> Author {
         let (name, is_tenant) = (self.caller.token.id.clone(), self.caller.get_tenant().is_some());
         Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }
     }

@@ -1,11 +1,13 @@
 //! What the API has said about a VM's tracked connections.
 
 use epochwall_client::types::{Connection, ConnectionVerdict};
-use epochwall_policy::{Direction, Id};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, Direction, Id, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Time;
-use crate::packet::{CONNECTION_PORT, Packet};
+use crate::packet::{CONNECTION_PORT, Packet, get_member_address};
+use crate::rules::create_id;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listing {
@@ -18,6 +20,16 @@ pub struct Listing {
     /// Whether the answer claims to lack no connection.
     pub is_complete: bool,
     pub connections: Vec<(Packet, ConnectionVerdict)>,
+    /// For a preview, the policy that would get [`create_previewed_rule`]. `connections` then has the cut ones.
+    pub previewed_policy: Option<Id>,
+}
+
+/// It denies the connections to half of the peers, before any other rule of its policy.
+pub fn create_previewed_rule() -> Rule {
+    Rule {
+        destination: IpNet::new(get_member_address(0), 29).ok().map(|prefix| prefix.trunc()),
+        ..Rule::new(create_id("previewed"), 0, Direction::Egress, Action::Deny)
+    }
 }
 
 /// Returns the first packet and the verdict of each connection that a VM has opened to [`CONNECTION_PORT`].

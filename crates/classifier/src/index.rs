@@ -28,6 +28,7 @@ pub struct PolicyIndex {
     pub(crate) ipv6: PartPair<8>,
     pub(crate) set_rules: SetRules,
     pass_count: usize,
+    stateless_count: usize,
     extension_rule_count: usize,
     allowed_ports: PortBitmap,
     lineage: Lineage<RuleDelta>,
@@ -41,6 +42,7 @@ struct SplitRules {
     ipv6: [Vec<Entry<8>>; 2],
     set_rules: [Vec<RuleFields>; 2],
     pass_count: usize,
+    stateless_count: usize,
     extension_rule_count: usize,
     allowed_ports: PortBitmap,
 }
@@ -51,6 +53,7 @@ impl SplitRules {
         // The selected instruction set has single instructions for variable shifts and bit counts.
         dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
             split.pass_count += usize::from(rule.action == Action::Pass);
+            split.stateless_count += usize::from(rule.action == Action::AllowStateless);
             split.allowed_ports.add_allow_rule(rule);
             if rule.protocol.is_some_and(protocol::is_ipv6_extension) {
                 std::hint::cold_path();
@@ -85,6 +88,7 @@ impl PolicyIndex {
             ipv6: split.ipv6.map(|entries| build_part(entries).map(Arc::new)),
             set_rules: SetRules::build(rules.get_references().clone(), split.set_rules),
             pass_count: split.pass_count,
+            stateless_count: split.stateless_count,
             extension_rule_count: split.extension_rule_count,
             allowed_ports: split.allowed_ports,
             lineage: Lineage::start(),
@@ -114,6 +118,7 @@ impl PolicyIndex {
             ipv6: patch_parts(&self.ipv6, &removed.ipv6, &added.ipv6)?,
             set_rules: self.set_rules.apply_delta(delta)?,
             pass_count: (self.pass_count + added.pass_count).checked_sub(removed.pass_count)?,
+            stateless_count: (self.stateless_count + added.stateless_count).checked_sub(removed.stateless_count)?,
             extension_rule_count: (self.extension_rule_count + added.extension_rule_count)
                 .checked_sub(removed.extension_rule_count)?,
             allowed_ports: self.allowed_ports.merge_bitmap(&added.allowed_ports),
@@ -152,6 +157,11 @@ impl PolicyIndex {
     /// Whether a rule has the action `pass`.
     pub fn has_pass(&self) -> bool {
         self.pass_count > 0
+    }
+
+    /// Whether a rule has the action `allow-stateless`.
+    pub fn has_stateless_rule(&self) -> bool {
+        self.stateless_count > 0
     }
 
     /// Returns the ports of the `allow` rules, and of those that were removed since the last build.

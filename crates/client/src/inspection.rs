@@ -4,8 +4,8 @@ use epochwall_policy::Id;
 use http::Method;
 
 use crate::types::{
-    AuditPage, AuditQuery, Change, ConnectionPage, LostChangeAcceptance, PageQuery, Reconciliation, ReconciliationPlan,
-    ReconciliationQuery, ReconciliationResult, RuleHitPage, VmPorts, VmTraffic,
+    AuditPage, AuditQuery, Change, ConnectionPage, LostChangeAcceptance, PageQuery, PolicyPatch, Preview, PreviewQuery,
+    Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, RuleHitPage, VmPorts, VmTraffic,
 };
 use crate::{Client, ClientError, WriteOptions};
 
@@ -28,6 +28,16 @@ impl Client {
 
     pub async fn list_vm_rule_hits(&self, vm: &Id, page: &PageQuery) -> Result<RuleHitPage, ClientError> {
         self.read(&format!("/v1/vms/{vm}/rule-hits"), page).await
+    }
+
+    /// Returns the tracked connections that `patch` would cut.
+    pub async fn preview_policy_patch(
+        &self,
+        policy: &Id,
+        patch: &PolicyPatch,
+        query: &PreviewQuery,
+    ) -> Result<Preview, ClientError> {
+        self.read_with_body(&format!("/v1/policies/{policy}/preview"), query, patch).await
     }
 
     pub async fn plan_reconciliation(&self, query: &ReconciliationQuery) -> Result<ReconciliationPlan, ClientError> {

@@ -95,6 +95,11 @@ pub struct Client {
     reports_suspensions: bool,
 }
 
+fn format_target(path: &str, query: &impl Serialize) -> Result<String, ClientError> {
+    let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
+    Ok(if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") })
+}
+
 struct Call {
     method: Method,
     /// The path and query, ending in `?` or `&`.
@@ -180,9 +185,20 @@ impl Client {
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, ClientError> {
-        let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
-        let target = if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") };
-        self.send(Call::new(Method::GET, target, self.timeout)).await?.decode_json()
+        self.send(Call::new(Method::GET, format_target(path, query)?, self.timeout)).await?.decode_json()
+    }
+
+    /// Sends a POST that changes nothing.
+    pub(crate) async fn read_with_body<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]);
+        let body = serde_json::to_vec(body).map_err(describe_configuration_error)?.into();
+        let call = Call::new(Method::POST, format_target(path, query)?, self.timeout);
+        self.send(Call { headers, body, ..call }).await?.decode_json()
     }
 
     /// Starts one attempt on each node, if there are several. An attempt that fails returns `None`.
@@ -299,7 +315,7 @@ impl Client {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
-            if call.method != Method::GET && was_sent && !error.is_definite_refusal() {
+            if call.headers.contains_key(IDEMPOTENCY_KEY_HEADER) && was_sent && !error.is_definite_refusal() {
                 effect.record_attempt(&error);
             }
             // One node's certificate may have expired. Only if no node is trusted is the CA file at fault.

@@ -38,8 +38,8 @@ pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;
 pub use epochwall_flow_cache_program::AGENT_MARK;
 pub use filter::{
-    AdoptionError, AdoptionStatus, CopyRange, Decision, FlowScanner, JudgedConnection, OpenGates, Prediction,
-    SavedFilterState, ScanKey, TableCopy, is_configuration_message, is_identity_declared, predict_verdict,
+    AdoptionError, AdoptionStatus, CopyRange, CutConnections, Decision, FlowScanner, JudgedConnection, OpenGates,
+    Prediction, SavedFilterState, ScanKey, TableCopy, is_configuration_message, is_identity_declared, predict_verdict,
 };
 pub use flow::{compute_stable_hash, has_distinct_tag};
 pub use flow_cache::FlowCache;

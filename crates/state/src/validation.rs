@@ -46,6 +46,12 @@ pub fn may_reference(policy: &Id, reference: &Reference, is_tenant_author: bool)
 }
 
 impl State {
+    /// Refuses the preview of a patch of `policy` that `author` may not write, or whose `added_rules` name what it may not.
+    pub fn check_previewed_rules(&self, policy: &Id, added_rules: &RuleSet, author: &Author) -> Result<(), Refusal> {
+        self.check_author(&DependencyId::Policy(policy.clone()), Some(author))?;
+        self.check_proposal(&Proposal::of_rules(policy, added_rules), Some(author))
+    }
+
     pub(super) fn check_proposal(&self, proposal: &Proposal<'_>, author: Option<&Author>) -> Result<(), Refusal> {
         let mut new_groups = BTreeSet::new();
         for (&policy, rules) in &proposal.policies {

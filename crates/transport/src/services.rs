@@ -47,7 +47,8 @@ pub const STORE: Service = Service {
 pub const HOST_QUERY: Service = Service {
     name: "epochwall/host-query/1",
     client_roles: &[Role::Store],
-    max_client_message_bytes: 4 << 10,
+    // A preview has up to 8 MiB of rules and sets.
+    max_client_message_bytes: 9 << 20,
     max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 

@@ -1,6 +1,6 @@
 //! A VM's counters, rule hits and recent drops, and the replay of captured frames against its rules.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::Json;

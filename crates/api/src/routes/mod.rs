@@ -16,6 +16,7 @@ mod live_state;
 mod migrations;
 mod policies;
 mod ports;
+mod previews;
 mod reconciliation;
 mod restore_review;
 mod suspension;
@@ -46,6 +47,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(policies::get_policy, policies::put_policy, policies::patch_policy, policies::delete_policy))
         .routes(routes!(policies::get_policy_history))
         .routes(routes!(policies::roll_back_policy))
+        .routes(routes!(previews::preview_policy_patch))
         .routes(routes!(fleet_policies::get_fleet_policies, fleet_policies::put_fleet_policies))
         .routes(routes!(fleet_policies::confirm_fleet_policies))
         .routes(routes!(fleet_policies::preview_fleet_policies))

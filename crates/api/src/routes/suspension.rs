@@ -122,7 +122,7 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
             sleep(POLL_INTERVAL).await;
         }
     }
-    let is_write = request.method() != Method::GET;
+    let is_write = !call.is_read;
     let response = next.run(request).await;
     // A read barrier or a proposal can outlast a recovery. The repeat of the request waits for the verification.
     // Even a write's timeout can name a revision.

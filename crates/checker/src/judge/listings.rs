@@ -1,15 +1,17 @@
-//! Lists of connections: each is from a current gate, has its verdicts, and is whole if it says so. No fault excuses any of it.
+//! Lists of connections, and previews: each is from a current gate, has its verdicts, and is whole if it says so. No fault excuses any of it.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use epochwall_client::types::ConnectionVerdict;
-use epochwall_policy::protocol;
+use epochwall_policy::{Id, protocol};
 
 use super::Report;
 use super::model::{VmModel, VmState};
 use crate::history::{Probe, Promise, Time};
-use crate::listings::Listing;
+use crate::listings::{Listing, create_previewed_rule};
 use crate::packet::Packet;
+use crate::rules::VmRules;
 
 /// What the probes prove about one connection of the primary NIC.
 #[derive(Default)]
@@ -79,15 +81,42 @@ fn find_state<'a>(vm: &'a VmModel, listing: &Listing) -> Result<&'a VmState, &'s
     state.ok_or("the VM did not have this version during the query")
 }
 
+/// `policy` is no fleet policy.
+fn add_previewed_rule(state: &VmState, policy: &Id) -> VmRules {
+    let (specification, mut rules) = (&state.specification, state.rules.clone());
+    let nic_ids = specification.second_nic.iter().flat_map(|nic| nic.policies.iter().flatten());
+    let mut named_policies = (specification.policies.iter().zip(state.rules.tiers[1..].iter().flatten()))
+        .chain(nic_ids.zip(state.rules.second_nic_tier.iter().flatten()));
+    let Some((_, old_content)) = named_policies.find(|(id, _)| *id == policy) else { return rules };
+    for content in rules.tiers.iter_mut().chain(&mut rules.second_nic_tier).flatten() {
+        if Arc::ptr_eq(content, old_content) {
+            Arc::make_mut(content).replace_rules(&[create_previewed_rule()]);
+        }
+    }
+    rules
+}
+
 /// `required` has the connections that a complete answer must have considered.
 fn check_connections(
     state: &VmState,
     listing: &Listing,
-    required: Vec<Packet>,
+    mut required: Vec<Packet>,
     has_one_origin: impl Fn(&Packet) -> bool,
     report: &mut Report,
 ) -> Result<(), &'static str> {
-    let rules = &state.rules;
+    let previewed_rules = listing.previewed_policy.as_ref().map(|policy| add_previewed_rule(state, policy));
+    if let Some(rules) = &previewed_rules {
+        let is_cut = |packet: &Packet| state.rules.is_permitted(packet) && !rules.is_permitted(packet);
+        listing
+            .connections
+            .iter()
+            .all(|(packet, _)| is_cut(packet))
+            .then_some(())
+            .ok_or("the change would not cut a sample")?;
+        required.retain(is_cut);
+        report.counts.previewed_cuts += listing.connections.len() as u64;
+    }
+    let rules = previewed_rules.as_ref().unwrap_or(&state.rules);
     let has_true_verdict = |(packet, verdict): &(Packet, _)| match verdict {
         ConnectionVerdict::Allow => rules.is_permitted_in_mode(packet, false),
         ConnectionVerdict::WouldDrop if !has_one_origin(packet) => rules.is_observed && rules.is_permitted(packet),

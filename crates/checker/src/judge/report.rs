@@ -62,6 +62,7 @@ pub struct Counts {
     pub incomplete_connection_lists: u64,
     /// Connections that a complete list had to have, because a later reply passed.
     pub required_listed_connections: u64,
+    pub previewed_cuts: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -231,6 +232,7 @@ impl fmt::Display for Report {
             ("answers", counts.connection_lists),
             ("incomplete", counts.incomplete_connection_lists),
             ("connections that had to be listed", counts.required_listed_connections),
+            ("previewed as cut", counts.previewed_cuts),
         ];
         writeln!(output, "Live state:  {}", format_counts(lists))?;
         let (healthy_count, drop_count) = (counts.healthy_host_probes, counts.excused_drops);

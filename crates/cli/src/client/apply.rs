@@ -168,6 +168,22 @@ impl ApplyArgs {
         self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await.map(drop)
     }
 
+    pub fn print_plan<C: Content>(&self, context: &Context, id: &Id, plan: &C::Plan) -> Result<()> {
+        if !context.is_json {
+            let limit = if self.full_diff { usize::MAX } else { DIFF_LINE_LIMIT };
+            let (mut lines, line_count) = C::format_diff(plan, limit);
+            if line_count > limit {
+                lines.push(format!(
+                    "... {}; use --full-diff to see all",
+                    format_quantity(line_count - limit, "more line")
+                ));
+            }
+            lines.push(format!("{id}: {}", C::format_summary(plan)));
+            print_line(&lines.join("\n"))?;
+        }
+        Ok(())
+    }
+
     /// `plan` leads from `version` to what `write` writes. Returns the revision if it is known to be enforced.
     async fn apply_plan<C: Content>(
         &self,
@@ -178,18 +194,7 @@ impl ApplyArgs {
         write: impl AsyncFn(&C::Plan, &WriteOptions) -> Result<Change, ClientError>,
     ) -> Result<Option<u64>> {
         let mut report = Report { plan, previous_version: version, change: None };
-        if !context.is_json {
-            let limit = if self.full_diff { usize::MAX } else { DIFF_LINE_LIMIT };
-            let (mut lines, line_count) = C::format_diff(&report.plan, limit);
-            if line_count > limit {
-                lines.push(format!(
-                    "... {}; use --full-diff to see all",
-                    format_quantity(line_count - limit, "more line")
-                ));
-            }
-            lines.push(format!("{id}: {}", C::format_summary(&report.plan)));
-            print_line(&lines.join("\n"))?;
-        }
+        self.print_plan::<C>(context, id, &report.plan)?;
         if !self.dry_run {
             let write = async |options: &WriteOptions| write(&report.plan, options).await;
             // The condition refuses the write if the content changed after the difference was computed.

@@ -48,6 +48,11 @@ pub struct NoLeaderError;
 #[error("{0}")]
 pub struct SuspensionError(pub String);
 
+/// An answer that is incomplete, because a host has not given its state.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UnknownStateError(pub String);
+
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
     print_diagnostic(&format!("error: {}", lines.join("\n")));
@@ -55,7 +60,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         _ if is_unconfirmed(error) => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
-        None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
+        None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() || error.is::<UnknownStateError>() => 7,
         None if error.is::<RefusalError>() => 4,
         None if error.is::<UsageError>() => 2,
         _ => 1,

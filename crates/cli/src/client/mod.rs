@@ -19,6 +19,7 @@ mod migrate_hook;
 mod migrate_qemu;
 mod output;
 mod policy;
+mod preview;
 mod progress;
 mod reconcile;
 mod rollback_record;

@@ -13,6 +13,7 @@ use super::apply::{ApplyArgs, VersionRow, format_history};
 use super::connection::ContextArgs;
 use super::import::import_policies;
 use super::output::{format_list, format_quantity};
+use super::preview::PreviewArgs;
 use super::progress::{WaitArgs, format_change};
 use super::rules::{fetch_policy, format_rule_table};
 use super::{Context, PageArgs};
@@ -35,6 +36,8 @@ pub enum RemoteCommand {
         file: PathBuf,
         #[command(flatten)]
         apply: ApplyArgs,
+        #[command(flatten)]
+        preview: PreviewArgs,
     },
     /// Apply each address set and policy in the output of `policy convert`
     Import {
@@ -110,7 +113,10 @@ impl RemoteCommand {
     async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Apply { policy, file, apply } => apply.apply_file::<RuleSet>(context, &policy, file).await,
+            Self::Apply { policy, file, apply, preview } if preview.connections => {
+                preview.preview_file(context, &apply, &policy, file).await
+            }
+            Self::Apply { policy, file, apply, .. } => apply.apply_file::<RuleSet>(context, &policy, file).await,
             Self::Import { file, apply } => import_policies(context, &file, &apply).await,
             Self::Patch { policy, add, remove, wait } => {
                 let add = add.as_deref().map(files::read_policy_file).transpose()?.unwrap_or_default();

@@ -75,6 +75,12 @@ pub struct PolicyPlan {
     delta: RuleDelta,
 }
 
+impl PolicyPlan {
+    pub fn to_patch(&self) -> PolicyPatch {
+        PolicyPatch { add: self.delta.added.clone(), remove: [&self.changed[..], &self.removed].concat() }
+    }
+}
+
 impl Content for RuleSet {
     const NAME: &str = "policy";
     type Plan = PolicyPlan;
@@ -139,8 +145,7 @@ impl Content for RuleSet {
         if !exists || plan.delta.added.len() >= self.len() {
             return client.put_policy(&plan.policy, self, options).await;
         }
-        let patch = PolicyPatch { add: plan.delta.added.clone(), remove: [&plan.changed[..], &plan.removed].concat() };
-        client.patch_policy(&plan.policy, &patch, options).await
+        client.patch_policy(&plan.policy, &plan.to_patch(), options).await
     }
 
     async fn roll_back(client: &Client, id: &Id, version: u64, options: &WriteOptions) -> Result<Change, ClientError> {

@@ -19,6 +19,7 @@ mod log_selection;
 mod marking;
 mod named_denials;
 mod policies;
+mod preview;
 mod revocations;
 mod saved_state;
 mod set_indexing;
@@ -44,6 +45,7 @@ use link_history::LinkHistory;
 pub(crate) use log_selection::has_logging;
 pub use named_denials::is_configuration_message;
 use policies::{PolicyTracker, Query};
+pub use preview::CutConnections;
 pub use saved_state::SavedFilterState;
 use tracking::Packet;
 

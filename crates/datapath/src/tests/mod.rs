@@ -23,6 +23,7 @@ mod offloads;
 mod outdated;
 mod parsing;
 mod pins;
+mod preview;
 mod reference;
 mod sets;
 mod statistics;

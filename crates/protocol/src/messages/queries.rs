@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use epochwall_address_set::AddressSet;
 use epochwall_encoding::{Extension, tags};
-use epochwall_policy::{Direction, Id, PacketHeader};
+use epochwall_policy::{Direction, Id, PacketHeader, Reference, RuleDelta};
 use serde::{Deserialize, Serialize};
 
 use crate::content::DependencyId;
@@ -43,6 +45,21 @@ pub enum HostQuery {
     Connections { gate: GateSelector, cursor: Option<ConnectionCursor>, limit: u32 },
     /// The API's `RuleHitPage`, if the host has `gate`. `after` is a policy and one of its rules.
     RuleHits { gate: GateSelector, after: Option<(Id, Id)>, limit: u32 },
+    /// The API's `Vec<VmPreview>`, for those of `gates` that the host has and judges within `timeout`. `change` is an encoded
+    /// [`PreviewedChange`].
+    Preview { change: Bytes, gates: Vec<GateSelector>, timeout: Duration },
+}
+
+/// Of an encoded [`PreviewedChange`].
+pub const MAX_PREVIEWED_CHANGE_BYTES: usize = 8 << 20;
+
+/// A change of one policy that is not committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PreviewedChange {
+    pub policy: Id,
+    pub delta: RuleDelta,
+    /// The sets and groups that only the added rules name. A group comes with the tenant of its members.
+    pub new_sets: Vec<(Option<Id>, Reference, AddressSet)>,
 }
 
 /// An open gate under a valid lease.

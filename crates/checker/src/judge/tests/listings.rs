@@ -19,6 +19,7 @@ fn assert_listed(expected: &[Promise], doctor: impl FnOnce(&mut Listing)) {
             version: 4,
             is_complete: true,
             connections: vec![(Packet::create_connection(0), ConnectionVerdict::Allow)],
+            previewed_policy: None,
         };
         doctor(&mut listing);
         history.listings.push(listing);
@@ -41,4 +42,17 @@ fn a_list_must_be_true_of_a_current_gate() {
     assert_listed(&[LiveState], |listing| {
         listing.connections.push((Packet::create_connection(2), ConnectionVerdict::Allow))
     });
+}
+
+#[test]
+fn a_complete_preview_has_exactly_the_connections_that_the_change_would_cut() {
+    for (policy, is_sampled, expected) in
+        [("web", true, &[][..]), ("web", false, &[LiveState]), ("other", true, &[LiveState]), ("other", false, &[])]
+    {
+        assert_listed(expected, |listing| {
+            listing.previewed_policy = Some(create_id(policy));
+            listing.connections[0].1 = ConnectionVerdict::Drop;
+            listing.connections.truncate(is_sampled.into());
+        });
+    }
 }

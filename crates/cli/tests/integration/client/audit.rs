@@ -79,6 +79,8 @@ fn each_documented_write_leaves_a_record() {
         let methods = item.as_object().unwrap().keys().filter(|method| *method != "get");
         untested_operations.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
     }
+    // It is a read.
+    untested_operations.remove("POST /v1/policies/{id}/preview");
     // The last segment of `resources` replaces `{id}`. `filter` is a query that must select the record.
     let mut check_write = |operation: &str, resources: &str, filter: &str, body: Value| {
         untested_operations.remove(operation);

@@ -25,6 +25,7 @@ mod nics;
 mod operations;
 mod pipelining;
 mod placements;
+mod previews;
 mod readiness;
 mod reconciliation;
 mod released_data;

@@ -35,6 +35,8 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/cluster/witness-slots/{id}/replace", "post", NOBODY),
     ("/cluster/zones/{id}/fence", "post", NOBODY),
     ("/fleet-policies", "get put", NOBODY),
+    ("/fleet-policies/confirm", "post", NOBODY),
+    ("/fleet-policies/preview", "post", NOBODY),
     ("/hosts", "get", ORCHESTRATOR),
     ("/hosts/{id}", "get", ORCHESTRATOR),
     ("/hosts/{id}", "delete", NOBODY),
@@ -44,6 +46,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/policies", "get", TENANT),
     ("/policies/{id}", "get put patch delete", TENANT),
     ("/policies/{id}/history", "get", TENANT),
+    ("/policies/{id}/preview", "post", TENANT),
     ("/policies/{id}/rollback", "post", TENANT),
     ("/quotas", "get", NOBODY),
     ("/quotas/{id}", "get", TENANT),
@@ -98,7 +101,7 @@ fn every_operation_follows_the_table_of_roles() {
         let target = path.replace("{id}", id).replace("{revision}", "1");
         let request = format!("{} /v1{target}", method.to_uppercase());
         for (role, is_read_only, user) in &users {
-            let is_read = method == "get" && path != "/cluster/backup";
+            let is_read = method == "get" && path != "/cluster/backup" || path == "/policies/{id}/preview";
             let is_permitted = (*role == "operator" || roles.contains(role)) && (is_read || !is_read_only);
             // The body is invalid, so no permitted request changes anything.
             let reply = user.send(&request, json!({"unknown": 0}));

@@ -42,7 +42,8 @@ fn read_only_token_reads_everything_but_backups_and_writes_nothing() {
     SHARED.create_vm("viewed", "host-0");
     let reader = create_user("dashboard --role read-only");
     for request in list_requests(&reader) {
-        let is_permitted = request.starts_with("GET") && !request.ends_with("/backup");
+        let is_preview = request == "POST /v1/policies/owner.web/preview";
+        let is_permitted = request.starts_with("GET") && !request.ends_with("/backup") || is_preview;
         assert_eq!(reader.send(&request, Null).status != 403, is_permitted, "{request}");
     }
     reader.run("policy get viewed.web").expect(0, "port-80");
