@@ -5,7 +5,8 @@ use http::Method;
 
 use crate::types::{
     AuditPage, AuditQuery, Change, ConnectionPage, LostChangeAcceptance, PageQuery, PolicyPatch, Preview, PreviewQuery,
-    Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, RuleHitPage, VmPorts, VmTraffic,
+    ReachQuery, Reachability, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult,
+    RuleHitPage, VmPorts, VmTraffic,
 };
 use crate::{Client, ClientError, WriteOptions};
 
@@ -38,6 +39,10 @@ impl Client {
         query: &PreviewQuery,
     ) -> Result<Preview, ClientError> {
         self.read_with_body(&format!("/v1/policies/{policy}/preview"), query, patch).await
+    }
+
+    pub async fn check_reachability(&self, source_vm: &Id, query: &ReachQuery) -> Result<Reachability, ClientError> {
+        self.read(&format!("/v1/vms/{source_vm}/reach"), query).await
     }
 
     pub async fn plan_reconciliation(&self, query: &ReconciliationQuery) -> Result<ReconciliationPlan, ClientError> {

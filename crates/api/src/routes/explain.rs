@@ -1,6 +1,7 @@
 //! The verdict of a VM's port for one packet, under the committed rules, the host's connection table and the port's state.
 
 mod matches;
+pub mod reach;
 
 use std::time::Duration;
 

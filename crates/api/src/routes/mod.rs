@@ -61,6 +61,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(vms::patch_nics))
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
+        .routes(routes!(explain::reach::check_reachability))
         .routes(routes!(traffic::get_vm_drops))
         .routes(routes!(live_state::list_vm_connections))
         .routes(routes!(live_state::list_vm_rule_hits))

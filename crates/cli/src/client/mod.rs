@@ -21,6 +21,7 @@ mod output;
 mod policy;
 mod preview;
 mod progress;
+mod reach;
 mod reconcile;
 mod rollback_record;
 mod rules;

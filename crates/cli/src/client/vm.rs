@@ -81,6 +81,9 @@ pub enum VmCommand {
     #[command(after_help = "Example:\n  epochwall vm explain web-1 --source 203.0.113.9 --destination 10.0.0.5 \
         --destination-port 22")]
     Explain(ExplainArgs),
+    /// Check whether one VM can open a connection to another, and name the first obstacle
+    #[command(after_help = "Example:\n  epochwall vm reach web-1 db-1 --port 5432")]
+    Reach(super::reach::ReachArgs),
     /// Show a VM's packet counters, and why its recent packets were dropped
     Drops { vm: Id },
     /// Show whether the port of each of a VM's NICs passes frames, and why not
@@ -215,6 +218,7 @@ impl VmCommand {
             }
             Self::Connections { vm, page } => super::live_state::list_connections(context, &vm, &page).await,
             Self::RuleHits { vm, page } => super::live_state::list_rule_hits(context, &vm, &page).await,
+            Self::Reach(arguments) => arguments.run(context).await,
             Self::Drops { vm } => context.print(&client.get_vm_drops(&vm).await?, super::traffic::format_traffic),
             Self::Explain(arguments) => {
                 let packet = PacketQuery {

@@ -19,6 +19,7 @@ pub fn list_requests(user: &User) -> Vec<String> {
         };
         let query = "/explain?direction=ingress&protocol=47&source=10.0.0.1&destination=10.0.0.2";
         let path = path.replace("{id}", id).replace("{revision}", "1").replace("/explain", query);
+        let path = path.replace("/reach", "/reach?destination_vm=other&port=1");
         item.as_object().unwrap().keys().map(move |method| format!("{} {path}", method.to_uppercase()))
     });
     requests.collect()
@@ -82,6 +83,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "GET /v1/vms/owner-vm/explain 404",
             "PATCH /v1/vms/owner-vm/nics 400",
             "GET /v1/vms/owner-vm/ports 404",
+            "GET /v1/vms/owner-vm/reach 404",
             "GET /v1/vms/owner-vm/rule-hits 404",
         ]
     );

@@ -26,6 +26,7 @@ mod operations;
 mod pipelining;
 mod placements;
 mod previews;
+mod reach;
 mod readiness;
 mod reconciliation;
 mod released_data;

@@ -71,6 +71,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/nics", "patch", BOTH),
     ("/vms/{id}/place", "post", ORCHESTRATOR),
     ("/vms/{id}/ports", "get", BOTH),
+    ("/vms/{id}/reach", "get", TENANT),
     ("/vms/{id}/rule-hits", "get", TENANT),
 ];
 
