@@ -12,10 +12,13 @@ use super::workload::{VM_COUNT, Workload};
 use super::{PipelineBenchmark, summarize};
 use crate::DatapathConfig;
 
-const FLOWS_PER_SECOND: u32 = 10_000;
+/// A tenth of them find the entry of the previous pass, which leaves 10,000 new connections.
+const FLOWS_PER_SECOND: u32 = 11_200;
+/// A busy worker visits a port less often than [`FLOWS_PER_SECOND`].
+const FLOWS_PER_BATCH: usize = 4;
 
 impl PipelineBenchmark {
-    /// On both hosts the first VM opens connections at a fixed rate, one in each batch, and the others have steady traffic.
+    /// On both hosts the first VM opens connections at a fixed rate, and the others have steady traffic.
     pub(super) fn measure_flow_logging(&self, config: &DatapathConfig) -> anyhow::Result<Value> {
         let directory = tempfile::tempdir()?;
         let log_config = FlowLogConfig { flow_log_file: Some(directory.path().join("flows")), ..Default::default() };
@@ -54,7 +57,7 @@ impl PipelineBenchmark {
         config.connections.max_connections = u32::try_from(2 * flow_count)?;
         let host =
             Host::start_with_flow_queue(&config, workload, self.seed, flow_queue, |number, vm, random| match number {
-                0 => workload.generate_opening_trace(vm, flow_count, 1, random),
+                0 => workload.generate_opening_trace(vm, 4 * flow_count, FLOWS_PER_BATCH, random),
                 _ => workload.generate_established_trace(vm, flow_count, random),
             })?;
         host.set_frame_interval(0, Duration::from_secs(1) / FLOWS_PER_SECOND);

@@ -8,7 +8,7 @@ use az::WrappingAs;
 use epochwall_flow_log::{FlowEvent, FlowRecord, FlowWriter};
 use epochwall_policy::{Action, Id};
 
-use super::log_selection::{LogSelector, LoggedVerdict, has_logging};
+use super::log_selection::{LogSelector, LoggedVerdict, may_be_logged};
 use super::policies::Query;
 use super::{BATCH_SIZE, Context, VmState};
 use crate::verdict::Verdict;
@@ -107,7 +107,7 @@ impl VmState {
         queries: &[Query<'_>],
         verdicts: impl IntoIterator<Item = Verdict>,
     ) {
-        if self.flow_recorder.is_some() && has_logging(context.gate) {
+        if self.flow_recorder.is_some() && queries.iter().any(|query| may_be_logged(context.gate, query)) {
             self.record_decisions(context, queries, &ArrayVec::<_, BATCH_SIZE>::from_iter(verdicts));
         }
     }

@@ -20,6 +20,13 @@ pub(crate) fn has_logging(gate: &Gate) -> bool {
         || gate.policies.iter().any(|(_, index)| index.get_logged_rules().is_some())
 }
 
+/// False for most of the resolved queries that [`LogSelector::select_verdicts`] would skip.
+#[inline(always)]
+pub(super) fn may_be_logged(gate: &Gate, query: &Query<'_>) -> bool {
+    let policy = gate.policies.get(usize::from(query.policy_position));
+    query.is_observed() || policy.map_or(gate.identity.logs_drops(), |(_, index)| index.get_logged_rules().is_some())
+}
+
 /// A verdict that is logged. Equal values need only one record.
 #[derive(Clone, Copy, Hash)]
 pub(super) struct LoggedVerdict<'a> {
