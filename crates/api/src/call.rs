@@ -132,7 +132,7 @@ impl Call {
     }
 }
 
-fn parse_json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub fn parse_json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     // Serde would also fill a struct from an array, by position.
     if !body.trim_ascii_start().starts_with(b"{") {

@@ -86,6 +86,16 @@ impl IndexWork {
     }
 }
 
+impl std::iter::Sum for IndexWork {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut rule_counts = HashMap::new();
+        for (account, rule_count) in parts.flat_map(|work| work.rule_counts) {
+            *rule_counts.entry(account).or_default() += rule_count;
+        }
+        Self { rule_counts: rule_counts.into_iter().collect() }
+    }
+}
+
 #[derive(Default)]
 pub struct IndexBudget(HashMap<Account, RateLimiter>);
 

@@ -128,6 +128,13 @@ impl TenantPermit {
         Ok(())
     }
 
+    /// Charges a request that makes `change_count` changes beyond the one for which it was admitted. They may exceed the burst,
+    /// and then delay the tenant's next writes.
+    pub fn charge_further_changes(&self, change_count: usize) {
+        let cost = Duration::from_secs(change_count as u64) / self.quota.changes_per_second.max(1);
+        self.tenant.writes.lock().charge(cost, read_authority_clock());
+    }
+
     /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
     pub fn charge_rewrite(&self, size_bytes: usize) -> Result<()> {
         let cost = Duration::from_secs(size_bytes.saturating_sub(self.charged_bytes) as u64) / UPLOAD_BYTES_PER_SECOND;

@@ -1,5 +1,6 @@
 //! Commits a change of a policy or an address set: as one entry if that is quick to apply, and otherwise as an upload.
 
+use std::fmt::Display;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,8 +20,14 @@ use crate::index_work::IndexWork;
 use crate::write::{Attempt, LogResult};
 
 impl Call {
-    pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
+    pub async fn commit_write<C: Uploadable>(
+        &self,
+        id: &Id,
+        write: Write<C>,
+        is_shared: Option<bool>,
+    ) -> Result<Outcome> {
         let mut attempt = self.begin_attempt().await?;
+        attempt.is_shared = is_shared;
         attempt.is_rollback = matches!(write, Write::Rollback(_));
         let is_whole = matches!(write, Write::Put(_)) || self.parameters.is_replacement;
         // `submit_write` finds a repeat too, in at most one read of the state.
@@ -173,7 +180,7 @@ impl Call {
     /// A patch that is refused for a missing or duplicate rule id, or a missing prefix, tells its caller that it is already removed or
     /// added, as after an earlier attempt without a key. That must not be said before it is true on the hosts,
     /// even with `wait=false`: a refusal has no revision for which the caller could wait afterwards.
-    async fn await_last_edit(&self, id: &DependencyId, refusal: &Refusal) -> Result<()> {
+    pub async fn await_last_edit(&self, id: &DependencyId, refusal: &(dyn Display + Sync)) -> Result<()> {
         let version = self.read_local_state(|state| Ok(state.get_version(id)))?;
         if self.wait_for(Condition::Acknowledged(version)).await? == Some(true) {
             return Ok(());

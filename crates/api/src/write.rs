@@ -51,6 +51,7 @@ pub struct Attempt<'a> {
     predecessor: Option<u128>,
     slot: Option<Slot<'a>>,
     pub is_rollback: bool,
+    pub is_shared: Option<bool>,
 }
 
 impl Attempt<'_> {
@@ -121,6 +122,7 @@ impl Attempt<'_> {
             idempotency: self.idempotency,
             predecessor: self.predecessor,
             is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
+            is_shared: Extension(self.is_shared),
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0).map(Revision),
             expected_spec_version: Extension(self.call.parameters.expected_spec_version.map(Revision)),
@@ -291,7 +293,8 @@ impl Call {
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false };
+        let mut attempt =
+            Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false, is_shared: None };
         if self.api.store.is_key_table_full()
             && self.read_local_state(|state| Ok(state.is_out_of_keys(&self.build_author(), self.read_clock())))?
             && attempt.find_repeated_result()?.is_none()

@@ -89,6 +89,8 @@ pub enum Operation {
         remove: Vec<IpNet>,
     },
     PutFleetPolicies(FleetList),
+    /// Patches of these policies and sets.
+    Transaction(Vec<(Id, Operation)>),
     PutVm(VmSpecification),
     DeleteVm,
     Place {

@@ -1,4 +1,4 @@
-//! The operations on address sets and the fleet policies.
+//! The operations on address sets and the fleet policies, and transactions.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -19,7 +19,7 @@ impl Client {
         addresses: &AddressSet,
         options: &WriteOptions,
     ) -> Result<Change> {
-        let body = AddressSetMembers { addresses: addresses.clone() };
+        let body = AddressSetMembers { addresses: addresses.clone(), is_shared: None };
         self.write(Method::PUT, &format_path(COLLECTION, id)?, Some(&body), options).await
     }
 
@@ -59,6 +59,15 @@ impl Client {
 
     pub async fn list_address_sets(&self, filter: &PolicyFilter, page: &PageQuery) -> Result<Page<AddressSetSummary>> {
         self.read_page("/v1/address-sets", filter, page).await
+    }
+
+    pub async fn list_shared_address_sets(&self, page: &PageQuery) -> Result<Page<AddressSetSummary>> {
+        self.read_page("/v1/address-sets", &SharingFilter { is_shared: Some(true) }, page).await
+    }
+
+    /// Writes several policies and address sets at one revision, or none.
+    pub async fn submit_transaction(&self, transaction: &Transaction, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::POST, "/v1/transactions", Some(transaction), options).await
     }
 
     pub async fn get_fleet_policies(&self) -> Result<FleetPolicies> {

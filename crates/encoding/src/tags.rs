@@ -88,4 +88,5 @@ define_tags! {
 
     // Fleet policies, transactions and shared sets, from 230.
     FLEET_SCOPES = 230,
+    IS_SHARED = 231,
 }

@@ -54,10 +54,28 @@ impl State {
     pub(super) fn delete_address_set(&mut self, id: Id, author: Option<&Author>) -> Result<Outcome, Refusal> {
         self.require_address_set(&id)?;
         self.check_unreferenced(&Reference::Set(id.clone()), author)?;
-        self.remove_record::<AddressSet>(&id)
+        self.remove_address_set(&id)
     }
 
-    fn require_address_set(&self, id: &Id) -> Result<&Arc<Versioned<AddressSet>>, Refusal> {
+    pub(super) fn remove_address_set(&mut self, id: &Id) -> Result<Outcome, Refusal> {
+        self.tables.shared_sets.remove(id);
+        self.remove_record::<AddressSet>(id)
+    }
+
+    /// Follows the write of the set `id` that had `outcome`. Sharing decides no packet, so it makes no version.
+    pub(super) fn share_address_set(&mut self, id: &Id, is_shared: bool, outcome: Outcome) -> Outcome {
+        if is_shared == self.shared_sets.contains(id) {
+            return outcome;
+        }
+        match is_shared {
+            true => self.tables.shared_sets.insert(id.clone()),
+            false => self.tables.shared_sets.remove(id),
+        };
+        self.effects.prerequisites.push(outcome.revision);
+        Outcome { revision: self.revision, ..outcome }
+    }
+
+    pub(super) fn require_address_set(&self, id: &Id) -> Result<&Arc<Versioned<AddressSet>>, Refusal> {
         self.address_sets.get(id).ok_or_else(|| Refusal::AddressSetNotFound(id.clone()))
     }
 }

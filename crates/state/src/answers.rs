@@ -176,6 +176,7 @@ impl State {
             | Command::DeletePolicy { .. }
             | Command::PutAddressSet { .. }
             | Command::DeleteAddressSet { .. } => Vec::from_iter(command.get_dependency_id().map(Subject::Dependency)),
+            Command::Transact(writes) => writes.iter().flat_map(|write| self.list_subjects(&write.command)).collect(),
             Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => vec![Subject::Fleet],
             _ => Vec::new(),
         }

@@ -265,11 +265,14 @@ impl State {
         let mut items: BTreeMap<TrailKey, AuditResources> = BTreeMap::new();
         if let AuditScope::Tenant(tenant) = &note.scope {
             items.entry(Some(tenant.clone())).or_default();
-        } else {
+        }
+        // A transaction's path names none of its resources.
+        let is_transaction = self.effects.is_transaction;
+        if items.is_empty() || is_transaction {
             for (tenant, vm) in std::mem::take(&mut self.effects.tenant_vms) {
                 items.entry(Some(tenant)).or_default().vms.push(vm);
             }
-            for id in self.effects.changed.iter().filter(|id| self.get_version(id) == self.revision) {
+            for id in self.effects.changed.iter().filter(|id| is_transaction || self.get_version(id) == self.revision) {
                 let tenant = id.get_owner().and_then(|tenant| tenant.parse().ok());
                 match id {
                     DependencyId::Policy(policy) => items.entry(tenant).or_default().policies.push(policy.clone()),

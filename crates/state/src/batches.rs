@@ -58,6 +58,7 @@ impl BatchItem {
             origin,
             required_level: Extension(None),
             is_rollback: Extension(None),
+            is_shared: Extension(None),
             expected_spec_version: Extension(expected_spec_version),
         } = request
         else {

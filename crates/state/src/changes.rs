@@ -6,6 +6,7 @@ use epochwall_encoding::Extension;
 use epochwall_policy::Id;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::GrantState;
 use epochwall_protocol::{HostIndex, Revision};
 
@@ -140,13 +141,17 @@ impl State {
         if list_revisions().all(|revision| *revision == last_detachment) {
             return Some(last_detachment);
         }
-        let covers_detachments = |change: &Change| {
-            change.holders.is_empty()
-                && revisions.iter().all(|item| change.prerequisites.binary_search(item).is_ok())
+        let covers_detachments = |(revision, change): &(&Revision, &Arc<Change>)| {
+            revisions.iter().all(|item| item == *revision || change.prerequisites.binary_search(item).is_ok())
                 && host_revisions.iter().all(|item| change.get_host_prerequisites().binary_search(item).is_ok())
         };
-        let mut changes = self.unacknowledged.range(last_detachment..);
-        changes.find(|(_, change)| covers_detachments(change)).map(|(&revision, _)| revision)
+        let list_changes = || self.unacknowledged.range(last_detachment..).filter(covers_detachments);
+        let is_deletion_alone = |(revision, change): &(&Revision, &Arc<Change>)| {
+            change.holders.is_empty() && revisions.binary_search(revision).is_err()
+        };
+        // A deletion in a transaction shares its change with other writes.
+        let find_transaction = || list_changes().next().filter(|_| self.feature_level >= LEVEL_4);
+        list_changes().find(is_deletion_alone).or_else(find_transaction).map(|(&revision, _)| revision)
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {

@@ -57,6 +57,8 @@ pub struct Request {
     pub is_rollback: Extension<bool, { tags::IS_ROLLBACK }>,
     /// The request is refused unless the VM that it names has this [`spec_version`](crate::Vm::spec_version).
     pub expected_spec_version: Extension<Revision, { tags::EXPECTED_SPEC_VERSION }>,
+    /// Whether tenants may read and name the address set that the request puts or patches.
+    pub is_shared: Extension<bool, { tags::IS_SHARED }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -79,7 +81,11 @@ impl Request {
     /// Returns whether a store node of release 0.3 could not decode the request, or would drop a part of it.
     pub fn needs_level_4(&self) -> bool {
         self.expected_spec_version.is_some()
-            || matches!(self.command, Command::WriteFleetPolicies(_) | Command::ConfirmFleetPolicies { .. })
+            || self.is_shared.is_some()
+            || matches!(
+                self.command,
+                Command::WriteFleetPolicies(_) | Command::ConfirmFleetPolicies { .. } | Command::Transact(_)
+            )
     }
 
     pub fn encode(&self) -> Bytes {
@@ -133,6 +139,7 @@ impl From<Command> for Request {
             required_level: Extension::NONE,
             is_rollback: Extension::NONE,
             expected_spec_version: Extension::NONE,
+            is_shared: Extension::NONE,
         }
     }
 }
@@ -454,6 +461,8 @@ pub enum Command {
         zone: String,
         command: crate::ZoneCommand,
     },
+    /// Takes all of its writes, or none.
+    Transact(Vec<crate::TransactionWrite>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ mod placement;
 mod placement_outcomes;
 mod policies;
 mod preparations;
+mod quotas;
 pub mod reconciliation;
 mod records;
 mod references;
@@ -51,6 +52,7 @@ mod sessions;
 mod skipped_revisions;
 mod snapshot;
 mod term_strides;
+mod transactions;
 mod uploads;
 mod validation;
 mod versions;
@@ -92,6 +94,7 @@ use self::requests::AcceptedRequest;
 pub use self::restore::{Restore, RestoreSource};
 use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
+pub use self::transactions::TransactionWrite;
 pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
 pub use self::validation::may_reference;
 pub use self::versions::{HISTORY_LIMIT, Policy, PolicyEdit, PolicyVersion, Version, Versioned};
@@ -123,6 +126,9 @@ pub struct Tables {
     pub policies: Table<RuleSet>,
     #[serde(skip)]
     pub address_sets: Table<AddressSet>,
+    /// The operator's address sets that tenants may read and name.
+    #[serde(skip)]
+    pub shared_sets: OrdSet<Id>,
     pub fleet: FleetPolicies,
     #[serde(skip)]
     pub fleet_rollout: FleetRollout,
@@ -224,6 +230,7 @@ impl Tables {
             leases: LeaseTable::new(history, lease),
             policies: OrdMap::new(),
             address_sets: OrdMap::new(),
+            shared_sets: OrdSet::new(),
             fleet: FleetPolicies::default(),
             fleet_rollout: FleetRollout::default(),
             expired_revision: Extension::NONE,
@@ -326,6 +333,7 @@ pub struct Effects {
     pub prepared_at: Option<Revision>,
     /// Empty unless the entry is a batch.
     pub item_results: ItemResults,
+    is_transaction: bool,
     /// The revision of a batch's first item.
     batch_start: Option<Revision>,
     detachments: Vec<Detachment>,
@@ -462,6 +470,7 @@ impl State {
             Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
             Command::EditNics { id, edit } => self.edit_nics(id, *edit),
+            Command::Transact(writes) => self.apply_transaction(writes, author),
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             Command::Lease(command) => self.apply_lease_command(&command),
@@ -531,6 +540,10 @@ impl State {
             Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
+        let outcome = match (&written_id, *request.is_shared) {
+            (Some(DependencyId::Set(id)), Some(is_shared)) => self.share_address_set(id, is_shared, outcome),
+            _ => outcome,
+        };
         self.record_answers(subjects);
         self.track_placement(placed_vm, outcome);
         if let Some(id) = written_id {

@@ -72,24 +72,35 @@ impl State {
     }
 
     pub(super) fn delete_policy(&mut self, id: Id, author: Option<&Author>) -> Result<Outcome, Refusal> {
-        let removed = self.require_policy(&id)?.content.clone();
-        let vm_count = self.count_policy_vms(id.as_str());
-        if vm_count > 0 {
-            return Err(Refusal::PolicyAttached { policy: id, vm_count });
-        }
-        if self.fleet.policies.contains(&id) {
-            return Err(Refusal::FleetPolicy(id));
-        }
-        if self.is_pinned_by_revert(&id) {
-            return Err(Refusal::PinnedByRevert(id));
-        }
+        self.check_policy_unused(&id)?;
         self.check_unreferenced(&Reference::Group(id.clone()), author)?;
-        self.index_rules(&id, &RuleDelta { removed, added: RuleSet::default() }, &RuleSet::default());
-        self.stop_tracking_groups(&id);
-        self.remove_record::<RuleSet>(&id)
+        self.remove_policy(&id)
     }
 
-    fn require_policy(&self, id: &Id) -> Result<&Arc<Policy>, Refusal> {
+    /// Refuses a policy that does not exist, or that a VM or the fleet lists.
+    pub(super) fn check_policy_unused(&self, id: &Id) -> Result<(), Refusal> {
+        self.require_policy(id)?;
+        let vm_count = self.count_policy_vms(id.as_str());
+        if vm_count > 0 {
+            return Err(Refusal::PolicyAttached { policy: id.clone(), vm_count });
+        }
+        if self.fleet.policies.contains(id) {
+            return Err(Refusal::FleetPolicy(id.clone()));
+        }
+        if self.is_pinned_by_revert(id) {
+            return Err(Refusal::PinnedByRevert(id.clone()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_policy(&mut self, id: &Id) -> Result<Outcome, Refusal> {
+        let removed = self.policies[id].content.clone();
+        self.index_rules(id, &RuleDelta { removed, added: RuleSet::default() }, &RuleSet::default());
+        self.stop_tracking_groups(id);
+        self.remove_record::<RuleSet>(id)
+    }
+
+    pub(super) fn require_policy(&self, id: &Id) -> Result<&Arc<Policy>, Refusal> {
         self.policies.get(id).ok_or_else(|| Refusal::PolicyNotFound(id.clone()))
     }
 }

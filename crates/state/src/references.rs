@@ -1,6 +1,7 @@
 //! Which VMs and hosts depend on a policy, an address set or a group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
@@ -95,6 +96,18 @@ impl State {
     /// Returns the policies whose rules have `reference`, in id order.
     pub fn list_referrers<'a>(&'a self, reference: &Reference) -> impl Iterator<Item = &'a Id> + use<'a> {
         self.indexes.referrers.get(reference).into_iter().flatten()
+    }
+
+    /// Like [`Self::list_referrers`], and visits only the policies of `tenant`.
+    pub fn list_tenant_referrers<'a>(
+        &'a self,
+        reference: &Reference,
+        tenant: &Id,
+    ) -> impl Iterator<Item = &'a Id> + use<'a> {
+        let prefix = format!("{tenant}.");
+        let range = (Bound::Included(prefix.as_str()), Bound::Unbounded);
+        let policies = self.indexes.referrers.get(reference).map(|policies| policies.range::<str, _>(range));
+        policies.into_iter().flatten().take_while(move |policy| policy.as_str().starts_with(&prefix))
     }
 
     pub(super) fn is_referrer(&self, policy: &Id, reference: &Reference) -> bool {

@@ -20,6 +20,9 @@ impl Refusal {
         use Refusal::*;
         let (status, name) = match self {
             Recorded(code) => return code.clone(),
+            InTransaction { refusal, .. } => return refusal.get_code(),
+            RepeatedWrite => (400, "invalid-request"),
+            TransactionTooLarge { .. } => (413, "body-too-large"),
             ResultEvicted => (409, "result-evicted"),
             TokenInvalid => (401, "unauthorized"),
             PolicyNotFound(_) | AddressSetNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {

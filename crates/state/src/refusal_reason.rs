@@ -188,4 +188,10 @@ pub enum Refusal {
     UnequalNetworkPolicies { vm: Id, network: Id },
     #[error("the lists of the NICs of VM {vm} have {count} policies together; the limit is {MAX_NIC_POLICIES_PER_VM}")]
     TooManyNicPolicies { vm: Id, count: usize },
+    #[error("the write of {id} is refused, and so is the transaction: {refusal}")]
+    InTransaction { id: DependencyId, refusal: Box<Refusal> },
+    #[error("the transaction has an earlier write of it")]
+    RepeatedWrite,
+    #[error("a transaction removes and adds at most {limit} {resource}; make the large write by itself")]
+    TransactionTooLarge { resource: &'static str, limit: usize },
 }

@@ -53,6 +53,7 @@ impl Tables {
                     || bulk.policies.iter().any(|(id, _)| has_policy(id))
                     || bulk.vms.iter().any(|(id, edit, _)| is_relevant_edit(id, edit))
             }
+            Command::Transact(writes) => writes.iter().any(|write| self.may_change_vm_version(id, &write.command)),
             Command::BeginUpload { .. } => false,
             _ => match command.get_dependency_id() {
                 Some(DependencyId::Policy(policy)) => has_policy(&policy),

@@ -76,6 +76,7 @@ pub(crate) enum Record {
     LastRollbacks(DependencyId, imbl::OrdMap<Id, Vec<Revision>>),
     RollbackTrackingStart(Revision),
     FleetRollout(Box<super::FleetRollout>),
+    SharedSet(Id),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -137,6 +138,7 @@ impl Tables {
             .chain(self.last_rollbacks.iter().map(|(id, versions)| Record::LastRollbacks(id.clone(), versions.clone())))
             .chain(self.rollback_tracking_start.map(Record::RollbackTrackingStart))
             .chain(rollout.map(|rollout| Record::FleetRollout(Box::new(rollout.clone()))))
+            .chain(self.shared_sets.iter().cloned().map(Record::SharedSet))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -231,6 +233,7 @@ impl Tables {
                 Record::LastRollbacks(id, versions) => _ = self.last_rollbacks.insert(id, versions),
                 Record::RollbackTrackingStart(revision) => self.rollback_tracking_start = Some(revision),
                 Record::FleetRollout(rollout) => self.fleet_rollout = *rollout,
+                Record::SharedSet(id) => _ = self.shared_sets.insert(id),
                 Record::Header(_) | Record::End => {}
             }
         }

@@ -99,6 +99,7 @@ impl Request {
             (_, Command::WriteVms(items)) => SINGLE_WRITE_WEIGHT.saturating_mul(items.len().max(1).saturating_as()),
             (None | Some(AuditScope::Tenant(_)), _) => 1,
             (Some(_), Command::EditBulk(bulk)) => count_audit_trails(bulk).saturating_as(),
+            (Some(_), Command::Transact(writes)) => crate::transactions::count_audit_trails(writes).saturating_as(),
             (Some(_), _) => SINGLE_WRITE_WEIGHT,
         }
     }

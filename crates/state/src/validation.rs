@@ -4,16 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::{Id, Reference, RuleSet};
 use epochwall_protocol::content::{DependencyId, get_policy_owner};
-use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::messages::VmSpec;
 
 use super::groups::GroupSize;
-use super::{Collection, Quota, State, Vm};
+use super::{State, Vm};
 use crate::command::{Author, Refusal};
 use crate::released;
-
-/// The average that a quota allows. A description alone can have 1,024 bytes.
-const QUOTA_BYTES_PER_RULE: u64 = 256;
 
 /// The items of one entry. They are checked together, because they may name each other.
 #[derive(Default)]
@@ -33,7 +29,7 @@ impl<'a> Proposal<'a> {
     }
 }
 
-fn is_tenant(author: Option<&Author>) -> bool {
+pub(super) fn is_tenant(author: Option<&Author>) -> bool {
     author.is_some_and(|author| author.is_tenant)
 }
 
@@ -43,6 +39,17 @@ pub fn may_reference(policy: &Id, reference: &Reference, is_tenant_author: bool)
         (Some(owner), Some(other)) => owner == other,
         _ => !is_tenant_author,
     }
+}
+
+/// Refuses the deletion of `reference` while it has any of `referrers`.
+pub(super) fn check_no_referrer<'a>(
+    reference: &Reference,
+    mut referrers: impl Iterator<Item = &'a Id>,
+    author: Option<&Author>,
+) -> Result<(), Refusal> {
+    let Some(policy) = referrers.next() else { return Ok(()) };
+    let is_visible = !is_tenant(author) || may_reference(policy, reference, true);
+    Err(Refusal::Referenced { reference: reference.clone(), policy: is_visible.then(|| policy.clone()) })
 }
 
 impl State {
@@ -61,8 +68,9 @@ impl State {
                     Reference::Set(id) => self.address_sets.contains_key(id) || proposal.sets.contains(id),
                     Reference::Group(id) => self.policies.contains_key(id) || proposal.policies.contains_key(id),
                 };
+                let is_shared = matches!(reference, Reference::Set(id) if self.shared_sets.contains(id));
                 // One refusal for both, so that a tenant cannot probe for another's ids.
-                if !exists || !may_reference(policy, reference, is_tenant(author)) {
+                if !exists || !(is_shared || may_reference(policy, reference, is_tenant(author))) {
                     return Err(Refusal::UnknownReference { policy: policy.clone(), reference: reference.clone() });
                 }
                 if let Reference::Group(id) = reference {
@@ -121,9 +129,7 @@ impl State {
     /// A policy that only its own rules name can be deleted.
     pub(super) fn check_unreferenced(&self, reference: &Reference, author: Option<&Author>) -> Result<(), Refusal> {
         let is_other = |policy: &&Id| !matches!(reference, Reference::Group(id) if id == *policy);
-        let Some(policy) = self.list_referrers(reference).find(is_other) else { return Ok(()) };
-        let is_visible = !is_tenant(author) || may_reference(policy, reference, true);
-        Err(Refusal::Referenced { reference: reference.clone(), policy: is_visible.then(|| policy.clone()) })
+        check_no_referrer(reference, self.list_referrers(reference).filter(is_other), author)
     }
 
     /// Refuses a tenant's write of anything that restricts a VM on the operator's behalf, whatever its name.
@@ -140,81 +146,5 @@ impl State {
             }
             _ => Ok(()),
         }
-    }
-
-    pub(super) fn check_replacement_quota<C: Collection>(
-        &self,
-        id: &Id,
-        item_count: u64,
-        author: Option<&Author>,
-    ) -> Result<(), Refusal> {
-        let old_count = C::get_table(self).get(id).map_or(0, |record| record.content.count_items());
-        self.check_quota::<C>(id, item_count.saturating_sub(old_count as u64), author)
-    }
-
-    /// Refuses a tenant's write that grows the policy `id` beyond the bytes of its quota. `get_new_bytes` is called only if
-    /// `added_bytes`, an upper bound of the growth, might not fit.
-    pub(super) fn check_byte_quota(
-        &self,
-        id: &Id,
-        added_bytes: usize,
-        get_new_bytes: impl FnOnce() -> Result<usize, Refusal>,
-        author: Option<&Author>,
-    ) -> Result<(), Refusal> {
-        let owner = get_policy_owner(id).filter(|_| is_tenant(author) && self.feature_level >= LEVEL_3);
-        let Some(tenant) = owner.and_then(|tenant| tenant.parse::<Id>().ok()) else { return Ok(()) };
-        let max_rules = self.get_quota(tenant.as_str()).max_rules.max(Quota::default().max_rules);
-        let (used, limit) =
-            (self.get_usage(tenant.as_str()).rule_bytes, max_rules.saturating_mul(QUOTA_BYTES_PER_RULE));
-        if used + added_bytes as u64 <= limit {
-            return Ok(());
-        }
-        let old_bytes = self.policies.get(id).map_or(0, |policy| policy.content.get_encoded_size());
-        let count = used + get_new_bytes()?.saturating_sub(old_bytes) as u64;
-        match count > used.max(limit) {
-            true => Err(Refusal::QuotaExceeded { tenant, resource: "bytes of rules and set addresses", count, limit }),
-            false => Ok(()),
-        }
-    }
-
-    /// Like [`Self::check_byte_quota`], for a write that replaces all rules.
-    pub(super) fn check_replacement_bytes(
-        &self,
-        id: &Id,
-        rules: &RuleSet,
-        author: Option<&Author>,
-    ) -> Result<(), Refusal> {
-        self.check_byte_quota(id, rules.get_encoded_size(), || Ok(rules.get_encoded_size()), author)
-    }
-
-    /// Refuses only growth, so that a tenant above a lowered quota can still revoke rules.
-    pub(super) fn check_quota<C: Collection>(
-        &self,
-        id: &Id,
-        added_count: u64,
-        author: Option<&Author>,
-    ) -> Result<(), Refusal> {
-        let owner = get_policy_owner(id).filter(|_| is_tenant(author));
-        let Some(tenant) = owner.and_then(|tenant| tenant.parse::<Id>().ok()) else { return Ok(()) };
-        let old = C::get_table(self).get(id).map(|record| record.get_usage()).unwrap_or_default();
-        let (usage, quota) = (self.get_usage(tenant.as_str()), self.get_quota(tenant.as_str()));
-        // Without this bound, filling and emptying one policy after another would use unlimited memory. The edit replaces
-        // the last edit of its own policy.
-        let dropped_rule_count = usage.dropped_rule_count - old.dropped_rule_count;
-        for (resource, used, added, limit) in [
-            ("policies and address sets", usage.policy_count, 1 - old.policy_count, quota.max_policies),
-            ("rules and set addresses", usage.rule_count, added_count, quota.max_rules),
-            (
-                "rules including those kept for rollback (edit or delete the policies that shrank)",
-                usage.rule_count + dropped_rule_count,
-                added_count,
-                quota.max_rules.saturating_mul(2),
-            ),
-        ] {
-            if added > 0 && used + added > limit {
-                return Err(Refusal::QuotaExceeded { tenant, resource, count: used + added, limit });
-            }
-        }
-        Ok(())
     }
 }

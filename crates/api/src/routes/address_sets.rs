@@ -4,19 +4,19 @@ use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{
     AddressSetHistory, AddressSetMembers, AddressSetPatch, AddressSetSummary, AddressSetVersion, NamedAddressSet, Page,
-    PageQuery, PolicyFilter, PolicyQuery, Rollback,
+    PageQuery, PolicyFilter, PolicyQuery, Rollback, SharingFilter,
 };
 use epochwall_policy::{AddressDelta, AddressSet, Id, Reference};
 use epochwall_protocol::Revision;
-use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::content::get_policy_owner;
 use epochwall_state::command::Command;
-use epochwall_state::{AddressSetWrite, State, Versioned};
+use epochwall_state::{AddressSetWrite, HostSet, State, Tables, Versioned};
 
 use super::collections::{delete_record, list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
-use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
+use crate::parameters::{ExpectedVersion, PathId, WaitQuery, parse_query};
 use crate::responses::encode_with_items;
 use crate::write::Completion;
 
@@ -25,8 +25,8 @@ use crate::write::Completion;
     request_body = AddressSetMembers, responses(ChangeResponses))]
 pub async fn put_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let AddressSetMembers { addresses } = call.parse_body().await?;
-    write_set(&call, &id, AddressSetWrite::Put(addresses)).await
+    let AddressSetMembers { addresses, is_shared } = call.parse_body().await?;
+    write_set(&call, &id, AddressSetWrite::Put(addresses), is_shared).await
 }
 
 /// Removes and then adds addresses, atomically.
@@ -34,8 +34,8 @@ pub async fn put_address_set(Extension(call): CallExtension, PathId(id): PathId)
     request_body = AddressSetPatch, responses(ChangeResponses))]
 pub async fn patch_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let AddressSetPatch { add, remove } = call.parse_body().await?;
-    write_set(&call, &id, AddressSetWrite::Patch(AddressDelta { removed: remove, added: add })).await
+    let AddressSetPatch { add, remove, is_shared } = call.parse_body().await?;
+    write_set(&call, &id, AddressSetWrite::Patch(AddressDelta { removed: remove, added: add }), is_shared).await
 }
 
 /// Deletes an address set that no rule names.
@@ -56,21 +56,45 @@ pub async fn delete_address_set(Extension(call): CallExtension, PathId(id): Path
 pub async fn roll_back_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let Rollback { version } = call.parse_body().await?;
-    write_set(&call, &id, AddressSetWrite::Rollback(Revision(version))).await
+    write_set(&call, &id, AddressSetWrite::Rollback(Revision(version)), None).await
 }
 
-async fn write_set(call: &Call, id: &Id, write: AddressSetWrite) -> Result<Response> {
-    call.await_completion(call.commit_write(id, write).await?, Completion::Acknowledged).await
+async fn write_set(call: &Call, id: &Id, write: AddressSetWrite, is_shared: Option<bool>) -> Result<Response> {
+    let is_shared = match get_policy_owner(id) {
+        Some(tenant) if is_shared == Some(true) => {
+            let detail =
+                format!("is_shared: {id} belongs to tenant {tenant}; only a set without a dot in its id can be shared");
+            return Err(ApiError::invalid(detail));
+        }
+        Some(_) => None,
+        None => is_shared,
+    };
+    call.await_completion(call.commit_write(id, write, is_shared).await?, Completion::Acknowledged).await
 }
 
 /// Returns an address set with its addresses.
 #[utoipa::path(get, path = "/v1/address-sets/{id}", tag = "address-sets", params(PathId, PolicyQuery),
     responses((status = 200, description = "The address set.", body = NamedAddressSet)))]
 pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let count_users =
-        |state: &State| (count_referrers(state, &id), state.list_hosts(&DependencyId::Set(id.clone())).len());
-    let (version, addresses, (policy_count, host_count)) = read_version(&call, &id, count_users).await?;
-    let create_body = move |addresses| NamedAddressSet { id, version: version.0, policy_count, host_count, addresses };
+    call.caller.require_operator_or_tenant()?;
+    let access = call.caller.require_policy_access(&id);
+    let PolicyQuery { version } = parse_query(call.get_query())?;
+    let describe_use = |state: &State| {
+        // An earlier version may predate the sharing.
+        let is_shared = state.shared_sets.contains(&id);
+        if !is_shared || version.is_some_and(|version| version != state.address_sets[&id].get_version().0) {
+            access?;
+        }
+        let (mut policy_count, mut hosts) = (0, HostSet::default());
+        for policy in list_referrers(&call, state, &id) {
+            policy_count += 1;
+            *hosts |= &**state.get_policy_hosts(policy.as_str());
+        }
+        Ok((is_shared, policy_count, hosts.len()))
+    };
+    let (version, addresses, (is_shared, policy_count, host_count)) = read_version(&call, &id, describe_use).await?;
+    let create_body =
+        move |addresses| NamedAddressSet { id, version: version.0, is_shared, policy_count, host_count, addresses };
     encode_with_items(call, version.0, addresses, create_body).await
 }
 
@@ -94,18 +118,31 @@ pub async fn get_address_set_history(Extension(call): CallExtension, PathId(id):
 }
 
 /// Lists address sets in id order, without their addresses.
-#[utoipa::path(get, path = "/v1/address-sets", tag = "address-sets", params(PolicyFilter, PageQuery),
+#[utoipa::path(get, path = "/v1/address-sets", tag = "address-sets", params(PolicyFilter, SharingFilter, PageQuery),
     responses((status = 200, description = "One page.", body = Page<AddressSetSummary>)))]
 pub async fn list_address_sets(Extension(call): CallExtension) -> Result<Response> {
-    let summarize = |id, set: &Versioned<AddressSet>, policy_count| AddressSetSummary {
+    let select_ids: Option<fn(&Tables) -> &_> = match parse_query::<SharingFilter>(call.get_query())?.is_shared {
+        None => None,
+        Some(true) if parse_query::<PolicyFilter>(call.get_query())?.tenant.is_none() => {
+            Some(|tables| &tables.shared_sets)
+        }
+        Some(_) => return Err(ApiError::invalid("is_shared takes only true, and without tenant")),
+    };
+    let summarize = |tables: &Tables, id, set: &Versioned<AddressSet>, policy_count| AddressSetSummary {
+        is_shared: tables.shared_sets.contains(&id),
         id,
         version: set.get_version().0,
         address_count: set.content.len(),
         policy_count,
     };
-    list_records(&call, |_, _| None, count_referrers, summarize).await
+    list_records(&call, select_ids, |_, _| None, |state, id| list_referrers(&call, state, id).count(), summarize).await
 }
 
-fn count_referrers(state: &State, id: &Id) -> usize {
-    state.list_referrers(&Reference::Set(id.clone())).count()
+/// A tenant learns nothing of the other users of a shared set.
+fn list_referrers<'a>(call: &Call, state: &'a State, id: &Id) -> Box<dyn Iterator<Item = &'a Id> + 'a> {
+    let reference = Reference::Set(id.clone());
+    match call.caller.get_tenant().filter(|_| !call.caller.can_access_policy(id)) {
+        Some(tenant) => Box::new(state.list_tenant_referrers(&reference, tenant)),
+        None => Box::new(state.list_referrers(&reference)),
+    }
 }

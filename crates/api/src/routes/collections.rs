@@ -10,6 +10,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::content::{DependencyId, Difference};
 use epochwall_state::command::{Author, Command, Refusal};
 use epochwall_state::{Collection, HISTORY_LIMIT, State, Tables, Versioned};
+use imbl::OrdSet;
 use serde::Serialize;
 
 use super::ROWS_PER_LOCK;
@@ -32,15 +33,15 @@ pub async fn delete_record(call: &Call, id: &Id, command: Command) -> Result<Res
     call.write_deletion(command).await
 }
 
-/// Returns the version that the query asks for, its content, and what `describe_use` reads from the same state.
+/// Returns the version that the query asks for, its content, and what `describe_use` reads from the same state. The
+/// caller checks the access, at the latest in `describe_use`.
 pub async fn read_version<C: Collection, T>(
     call: &Call,
     id: &Id,
-    describe_use: impl FnOnce(&State) -> T,
+    describe_use: impl FnOnce(&State) -> Result<T>,
 ) -> Result<(Revision, C, T)> {
-    call.caller.require_policy_access(id)?;
     let query: PolicyQuery = parse_query(call.get_query())?;
-    let (record, usage) = call.read_state(|state| Ok((find_record::<C>(state, id)?, describe_use(state)))).await?;
+    let (usage, record) = call.read_state(|state| Ok((describe_use(state)?, find_record::<C>(state, id)?))).await?;
     let (id, version) = (id.clone(), query.version.map_or(record.get_version(), Revision));
     if version == record.get_version() {
         return Ok((version, record.content.clone(), usage));
@@ -76,13 +77,14 @@ pub async fn list_versions<C: Collection>(call: &Call, id: &Id) -> Result<(Vec<V
     Ok((rows, rollbacks))
 }
 
-/// Answers with one page of the records that the caller reaches. The last argument of `summarize` is the result of
+/// Answers with one page of the records that the caller reaches, or of those in the result of `select_ids`. The last argument of `summarize` is the result of
 /// `count_in_job`, which may be slow, or else of `count_users`, which runs under the apply lock.
 pub async fn list_records<C: Collection, T: Serialize + 'static>(
     call: &Call,
+    select_ids: Option<fn(&Tables) -> &OrdSet<Id>>,
     count_in_job: fn(&Tables, &Id) -> Option<usize>,
     count_users: impl Fn(&State, &Id) -> usize,
-    summarize: fn(Id, &Versioned<C>, usize) -> T,
+    summarize: fn(&Tables, Id, &Versioned<C>, usize) -> T,
 ) -> Result<Response> {
     call.caller.require_operator_or_tenant()?;
     let PolicyFilter { tenant } = parse_query(call.get_query())?;
@@ -91,13 +93,19 @@ pub async fn list_records<C: Collection, T: Serialize + 'static>(
     let paging = Paging::parse(call.get_query())?;
     let tables = call.read_tables().await?;
     let collect_page = move || {
-        let rows =
-            list_by_prefix::<C>(&tables, &prefix, &paging.after).map(|(id, record)| (id.clone(), record.clone(), None));
+        let records: Box<dyn Iterator<Item = _>> = match select_ids {
+            Some(select_ids) => {
+                let ids = select_ids(&tables).range::<_, str>(paging.get_range());
+                Box::new(ids.map(|id| (id, &C::get_table(&tables)[id])))
+            }
+            None => Box::new(list_by_prefix::<C>(&tables, &prefix, &paging.after)),
+        };
+        let rows = records.map(|(id, record)| (id.clone(), record.clone(), None));
         let mut page = paging.collect_page(rows, |(id, ..)| id.to_string());
         page.items.iter_mut().for_each(|(id, _, user_count)| *user_count = count_in_job(&tables, id));
-        Ok(page)
+        Ok((page, tables))
     };
-    let mut page = call.run_blocking(collect_page).await?;
+    let (mut page, tables) = call.run_blocking(collect_page).await?;
     // A tenant's job may have a low priority, so it must not take the apply lock.
     for rows in page.items.chunks_mut(ROWS_PER_LOCK) {
         call.api.store.read_state(|state| {
@@ -106,8 +114,10 @@ pub async fn list_records<C: Collection, T: Serialize + 'static>(
         tokio::task::yield_now().await;
     }
     call.run_blocking(move || {
-        let items =
-            page.items.into_iter().map(|(id, record, user_count)| summarize(id, &record, user_count.unwrap_or(0)));
+        let items = page
+            .items
+            .into_iter()
+            .map(|(id, record, user_count)| summarize(&tables, id, &record, user_count.unwrap_or(0)));
         Ok(encode_json(&epochwall_client::types::Page { items: items.collect(), next: page.next }))
     })
     .await

@@ -21,6 +21,7 @@ mod reconciliation;
 mod restore_review;
 mod suspension;
 mod traffic;
+mod transactions;
 mod vms;
 mod witness_slots;
 mod zones;
@@ -56,6 +57,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(address_sets::patch_address_set, address_sets::delete_address_set))
         .routes(routes!(address_sets::get_address_set_history))
         .routes(routes!(address_sets::roll_back_address_set))
+        .routes(routes!(transactions::submit_transaction))
         .routes(routes!(vms::list_vms))
         .routes(routes!(vms::get_vm, vms::put_vm, vms::patch_vm, vms::delete_vm))
         .routes(routes!(vms::patch_nics))

@@ -59,18 +59,20 @@ pub async fn roll_back_policy(Extension(call): CallExtension, PathId(id): PathId
 }
 
 async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Response> {
-    call.await_completion(call.commit_write(id, write).await?, Completion::Acknowledged).await
+    call.await_completion(call.commit_write(id, write, None).await?, Completion::Acknowledged).await
 }
 
 /// Returns a policy with its rules.
 #[utoipa::path(get, path = "/v1/policies/{id}", tag = "policies", params(PathId, PolicyQuery),
     responses((status = 200, description = "The policy.", body = Policy)))]
 pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_policy_access(&id)?;
     let count_users = |state: &State| {
         let scoped_tables = state.fleet.get_scope(&id).map(|_| Tables::clone(state));
         (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count(), scoped_tables)
     };
-    let (version, rules, (mut vm_count, host_count, scoped_tables)) = read_version(&call, &id, count_users).await?;
+    let (version, rules, (mut vm_count, host_count, scoped_tables)) =
+        read_version(&call, &id, |state| Ok(count_users(state))).await?;
     if let Some(tables) = scoped_tables {
         let id = id.clone();
         vm_count = call.run_blocking(move || Ok(tables.count_scoped_vms(&id))).await?.unwrap_or(vm_count);
@@ -108,13 +110,13 @@ pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): Path
 #[utoipa::path(get, path = "/v1/policies", tag = "policies", params(PolicyFilter, PageQuery),
     responses((status = 200, description = "One page.", body = Page<PolicySummary>)))]
 pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
-    let summarize = |id, policy: &Versioned<RuleSet>, vm_count| PolicySummary {
+    let summarize = |_: &Tables, id, policy: &Versioned<RuleSet>, vm_count| PolicySummary {
         id,
         version: policy.get_version().0,
         rule_count: policy.content.len(),
         vm_count,
     };
-    list_records(&call, Tables::count_scoped_vms, count_affected_vms, summarize).await
+    list_records(&call, None, Tables::count_scoped_vms, count_affected_vms, summarize).await
 }
 
 fn count_affected_vms(state: &State, policy: &Id) -> usize {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 
 use super::model::{Content, Model, ObjectState, Rejection, VmState, WriteResult};
-use crate::history::{Commit, FLEET_POLICIES_ID, NEVER, Promise, VmSpecification, Write};
+use crate::history::{Commit, FLEET_POLICIES_ID, NEVER, Operation, Promise, VmSpecification, Write};
 use crate::rules::{PolicyContent, SetContent, VmRules, create_id};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -41,15 +41,51 @@ impl Model {
         }
     }
 
-    pub(super) fn add_object_state(&mut self, write: &Write, commit: Commit, content: Content) -> WriteResult {
-        let cause = match content {
-            Content::Policy(_) => "policy",
-            Content::Set(_) => "set",
-            Content::FleetPolicies(_) => "fleet_policies",
-        };
-        let state = ObjectState { revision: commit.revision, version: commit.revision, sent: write.sent, content };
-        self.objects.entry(write.object.clone()).or_default().push(state);
-        self.update_dependents(&Dependency::Object(write.object.clone()), write, commit, cause)
+    /// A VM gets one state, which has all of `operations`.
+    pub(super) fn write_objects<'a>(
+        &mut self,
+        write: &Write,
+        commit: Commit,
+        operations: impl IntoIterator<Item = (&'a Id, &'a Operation)>,
+    ) -> WriteResult {
+        let mut causes = Vec::new();
+        for (id, operation) in operations {
+            let content = self.derive_content(id, operation)?;
+            let cause = match content {
+                Content::Policy(_) => "policy",
+                Content::Set(_) => "set",
+                Content::FleetPolicies(_) => "fleet_policies",
+            };
+            let state = ObjectState { revision: commit.revision, version: commit.revision, sent: write.sent, content };
+            self.objects.entry(id.clone()).or_default().push(state);
+            causes.push((Dependency::Object(id.clone()), cause));
+        }
+        causes.iter().try_for_each(|(dependency, cause)| self.update_dependents(dependency, write, commit, cause))
+    }
+
+    fn derive_content(&self, id: &Id, operation: &Operation) -> Result<Content, Rejection> {
+        Ok(match operation {
+            Operation::PutPolicy { rules, padding } => {
+                let rules = rules.iter().cloned().map(Arc::new).collect();
+                Content::Policy(Arc::new(PolicyContent { rules, padding: *padding }))
+            }
+            Operation::PatchPolicy { rules } => {
+                let mut content = self.find_policy(id)?;
+                Arc::make_mut(&mut content).replace_rules(rules);
+                Content::Policy(content)
+            }
+            Operation::PutSet(content) => Content::Set(Arc::new(content.clone())),
+            Operation::PatchSet { add, remove } => {
+                let (_, mut content) = self.find_set(id)?;
+                if !remove.iter().all(|prefix| content.prefixes.contains(prefix)) {
+                    return Err((Promise::Linearizability, "a removed prefix was not in the set"));
+                }
+                Arc::make_mut(&mut content).apply_patch(add, remove);
+                Content::Set(content)
+            }
+            Operation::PutFleetPolicies(list) => Content::FleetPolicies(Arc::new(list.clone())),
+            _ => return Err((Promise::Linearizability, "a transaction wrote neither a policy nor a set")),
+        })
     }
 
     /// Creates, edits or, with `incarnation` of `None`, deletes the VM. Its groups change in the same revision.

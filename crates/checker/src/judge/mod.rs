@@ -138,7 +138,10 @@ fn check_completion(history: &History, report: &mut Report) {
         let is_rule_write = write.operation.is_policy_write()
             || matches!(
                 write.operation,
-                Operation::PutSet(_) | Operation::PatchSet { .. } | Operation::PutFleetPolicies(_)
+                Operation::PutSet(_)
+                    | Operation::PatchSet { .. }
+                    | Operation::PutFleetPolicies(_)
+                    | Operation::Transaction(_)
             );
         // A placement may wait for a dead host, so the load gives up on it and places the VM elsewhere.
         let must_be_acknowledged =

@@ -168,32 +168,13 @@ impl Model {
 
     fn apply_write(&mut self, write: &Write, commit: Commit, release_times: &HashMap<u64, Time>) -> WriteResult {
         match &write.operation {
-            Operation::PutPolicy { rules, padding } => {
-                let rules = rules.iter().cloned().map(Arc::new).collect();
-                self.add_object_state(
-                    write,
-                    commit,
-                    Content::Policy(Arc::new(PolicyContent { rules, padding: *padding })),
-                )?;
-            }
-            Operation::PatchPolicy { rules } => {
-                let mut content = self.find_policy(&write.object)?;
-                Arc::make_mut(&mut content).replace_rules(rules);
-                self.add_object_state(write, commit, Content::Policy(content))?;
-            }
-            Operation::PutSet(content) => {
-                self.add_object_state(write, commit, Content::Set(Arc::new(content.clone())))?
-            }
-            Operation::PatchSet { add, remove } => {
-                let (_, mut content) = self.find_set(&write.object)?;
-                if !remove.iter().all(|prefix| content.prefixes.contains(prefix)) {
-                    return Err((Promise::Linearizability, "a removed prefix was not in the set"));
-                }
-                Arc::make_mut(&mut content).apply_patch(add, remove);
-                self.add_object_state(write, commit, Content::Set(content))?;
-            }
-            Operation::PutFleetPolicies(list) => {
-                self.add_object_state(write, commit, Content::FleetPolicies(Arc::new(list.clone())))?
+            operation @ (Operation::PutPolicy { .. }
+            | Operation::PatchPolicy { .. }
+            | Operation::PutSet(_)
+            | Operation::PatchSet { .. }
+            | Operation::PutFleetPolicies(_)) => self.write_objects(write, commit, [(&write.object, operation)])?,
+            Operation::Transaction(writes) => {
+                self.write_objects(write, commit, writes.iter().map(|(id, operation)| (id, operation)))?;
             }
             Operation::PutVm(specification) => {
                 let incarnation = self.vms.get(&write.object).and_then(VmModel::get_incarnation);

@@ -156,6 +156,7 @@ fn get_operation_name(operation: &Operation) -> &'static str {
         Operation::PutSet(_) => "put_set",
         Operation::PatchSet { .. } => "patch_set",
         Operation::PutFleetPolicies(_) => "put_fleet_policies",
+        Operation::Transaction(_) => "transaction",
         Operation::PutVm(_) => "put_vm",
         Operation::DeleteVm => "delete_vm",
         Operation::Place { .. } => "place",

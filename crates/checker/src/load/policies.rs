@@ -1,5 +1,6 @@
 //! Changes policies, and probes their VMs at the moment of each acknowledgement.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -67,6 +68,11 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
             true => create_put(&load, index, generation, &mut random),
             false => create_patch(&load, index, generation, &mut random),
         };
+        if index != WIDE_POLICY_INDEX && matches!(operation, Operation::PatchPolicy { .. }) && random.random_bool(0.05)
+        {
+            commit_transaction(&load, (index, generation, operation), &mut random).await;
+            continue;
+        }
         let mut pending = load.commit_write(&policy.id, operation, random.random()).await;
         if index != WIDE_POLICY_INDEX && pending.write.acknowledged.is_none() && random.random_bool(0.2) {
             load.repeat_with_new_key(&mut pending).await;
@@ -77,6 +83,30 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
         }
     }
     confirmations.join_all().await;
+}
+
+/// Combines `patch`, of the policy at `index`, with one of the wide policy and one of a set.
+async fn commit_transaction(
+    load: &Arc<Load>,
+    (index, generation, patch): (usize, u32, Operation),
+    random: &mut StdRng,
+) {
+    let (policy, wide_policy) = (&load.policies[index], &load.policies[WIDE_POLICY_INDEX]);
+    let wide_generation = wide_policy.generation.fetch_add(1, Ordering::Relaxed) + 1;
+    // No other write has this member, so the set changes whatever its own writer does.
+    let member = Ipv4Addr::from_bits(Ipv4Addr::new(10, 192, 0, 0).to_bits() + wide_generation);
+    let writes = vec![
+        (policy.id.clone(), patch),
+        (wide_policy.id.clone(), create_patch(load, WIDE_POLICY_INDEX, wide_generation, random)),
+        (
+            load.sets[index % load.sets.len()].clone(),
+            Operation::PatchSet { add: vec![IpAddr::from(member).into()], remove: Vec::new() },
+        ),
+    ];
+    let pending = load.commit_write(&policy.id, Operation::Transaction(writes), random.random()).await;
+    if confirm_change(load.clone(), pending, index, generation, StdRng::from_rng(random)).await {
+        wide_policy.acknowledged_generation.fetch_max(wide_generation, Ordering::Relaxed);
+    }
 }
 
 fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
@@ -116,15 +146,24 @@ fn create_patch(load: &Load, index: usize, generation: u32, random: &mut StdRng)
     Operation::PatchPolicy { rules: select_logged_rules(load, generation, rules) }
 }
 
-async fn confirm_change(load: Arc<Load>, pending: PendingWrite, index: usize, generation: u32, mut random: StdRng) {
+/// Returns whether the change was acknowledged.
+async fn confirm_change(
+    load: Arc<Load>,
+    pending: PendingWrite,
+    index: usize,
+    generation: u32,
+    mut random: StdRng,
+) -> bool {
     let method = if random.random() { Confirmation::RepeatWrite } else { Confirmation::GetChange };
     // The VMs are chosen first, so that the probes follow the acknowledgement at once.
     let vms = load.choose_probed_vms(|view| view.policy_indexes.contains(&index), &mut random);
-    if load.finish_write(pending, method, Duration::MAX).await.acknowledged.is_some() {
+    let is_acknowledged = load.finish_write(pending, method, Duration::MAX).await.acknowledged.is_some();
+    if is_acknowledged {
         load.policies[index].acknowledged_generation.fetch_max(generation, Ordering::Relaxed);
     }
     for vm in vms {
         let packet = traffic::create_marker_packet(index, generation - random.random_range(0..2), &mut random);
         load.probe_recent_hosts(vm, packet, 2);
     }
+    is_acknowledged
 }

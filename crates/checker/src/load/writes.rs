@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use epochwall_client::types::{
-    AddressSetPatch, Change, ChangeState, FleetPolicyList, Nic, Placement, PolicyPatch, VmMode, VmSpec,
+    AddressSetPatch, Change, ChangeState, FleetPolicyList, Nic, Placement, PolicyPatch, Transaction, TransactionWrite,
+    VmMode, VmSpec, WriteMethod,
 };
 use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Id, NicIdentity, Rule, RuleSet};
@@ -106,14 +107,29 @@ impl Load {
             &WriteOptions { wait, idempotency_key: Some(pending.idempotency_key.clone()), ..Default::default() };
         let (client, id) = (&self.client, &pending.write.object);
         let create_rule_set = |rules: Vec<Rule>| RuleSet::from_rules(rules).expect("generated rules are valid");
+        let create_patch = |rules: &[Rule]| PolicyPatch {
+            add: create_rule_set(rules.to_vec()),
+            remove: rules.iter().map(|rule| rule.id.clone()).collect(),
+        };
         match &pending.write.operation {
             Operation::PutPolicy { rules, padding } => {
                 let rules = create_rule_set(rules.iter().cloned().chain(padding.iter_rules()).collect());
                 client.put_policy(id, &rules, options).await
             }
-            Operation::PatchPolicy { rules } => {
-                let remove = rules.iter().map(|rule| rule.id.clone()).collect();
-                client.patch_policy(id, &PolicyPatch { add: create_rule_set(rules.clone()), remove }, options).await
+            Operation::PatchPolicy { rules } => client.patch_policy(id, &create_patch(rules), options).await,
+            Operation::Transaction(writes) => {
+                let create_write = |(id, operation): &(Id, Operation)| match operation.clone() {
+                    Operation::PatchPolicy { rules } => {
+                        TransactionWrite::new(WriteMethod::Patch, format!("/v1/policies/{id}"), &create_patch(&rules))
+                    }
+                    Operation::PatchSet { add, remove } => {
+                        let patch = AddressSetPatch { add, remove, is_shared: None };
+                        TransactionWrite::new(WriteMethod::Patch, format!("/v1/address-sets/{id}"), &patch)
+                    }
+                    _ => unreachable!("the load's transactions have only patches"),
+                };
+                let writes = writes.iter().map(|write| create_write(write).expect("a patch is serializable")).collect();
+                client.submit_transaction(&Transaction { writes }, options).await
             }
             Operation::PutSet(content) => {
                 let addresses = content.prefixes.iter().copied().chain(content.iter_padding()).collect();
@@ -121,7 +137,11 @@ impl Load {
             }
             Operation::PatchSet { add, remove } => {
                 client
-                    .patch_address_set(id, &AddressSetPatch { add: add.clone(), remove: remove.clone() }, options)
+                    .patch_address_set(
+                        id,
+                        &AddressSetPatch { add: add.clone(), remove: remove.clone(), is_shared: None },
+                        options,
+                    )
                     .await
             }
             Operation::PutFleetPolicies(list) => {

@@ -48,8 +48,20 @@ pub enum AddressSetCommand {
     List {
         #[arg(long)]
         tenant: Option<Id>,
+        /// List the operator's sets that tenants may name
+        #[arg(long, conflicts_with = "tenant")]
+        shared: bool,
         #[command(flatten)]
         page: PageArgs,
+    },
+    /// Let every tenant read an operator's set, and name it in rules
+    Share {
+        set: Id,
+        /// Stop sharing it. The rules that name it keep working
+        #[arg(long)]
+        off: bool,
+        #[command(flatten)]
+        wait: WaitArgs,
     },
     /// Delete a set that no rule names
     Delete {
@@ -76,15 +88,25 @@ impl AddressSetCommand {
         match self {
             Self::Apply { set, file, apply } => apply.apply_file::<AddressSet>(context, &set, file).await,
             Self::Patch { set, add, remove, wait } => {
-                let patch = AddressSetPatch { add, remove };
+                let patch = AddressSetPatch { add, remove, is_shared: None };
                 let change =
                     wait.submit(context, None, async |options| client.patch_address_set(&set, &patch, options).await);
                 context.print(&change.await?, |change| format!("{set}: {}", format_change(change)))
             }
             Self::Get { set, version } => context.print(&client.get_address_set(set, version).await?, format_set),
-            Self::List { tenant, page } => {
+            Self::Share { set, off, wait } => {
+                let patch = AddressSetPatch { is_shared: Some(!off), ..AddressSetPatch::default() };
+                let change =
+                    wait.submit(context, None, async |options| client.patch_address_set(&set, &patch, options).await);
+                context.print(&change.await?, |_| format!("{set}: {}", if off { "not shared" } else { "shared" }))
+            }
+            Self::List { tenant, shared, page } => {
                 let filter = PolicyFilter { tenant };
-                let page = page.fetch(async |query| client.list_address_sets(&filter, query).await).await?;
+                let list_page = async |query: &_| match shared {
+                    true => client.list_shared_address_sets(query).await,
+                    false => client.list_address_sets(&filter, query).await,
+                };
+                let page = page.fetch(list_page).await?;
                 context.print_page(&page, ["ID", "VERSION", "ADDRESSES", "POLICIES"], |set| {
                     [
                         set.id.to_string(),
@@ -109,11 +131,12 @@ impl AddressSetCommand {
 /// The result is an address file that `apply` reads.
 fn format_set(set: &NamedAddressSet) -> String {
     let heading = format!(
-        "# {} at version {}: {}, named by {}",
+        "# {} at version {}: {}, named by {}{}",
         set.id,
         set.version,
         format_quantity(set.addresses.len(), "address"),
         format_quantity(set.policy_count, "policy"),
+        if set.is_shared { ", shared with tenants" } else { "" },
     );
     if set.addresses.is_empty() {
         return heading + "\n[]";
@@ -193,7 +216,7 @@ impl Content for AddressSet {
         if !exists || plan.added.len() + plan.removed.len() >= self.len() {
             return client.put_address_set(&plan.address_set, self, options).await;
         }
-        let patch = AddressSetPatch { add: plan.added.clone(), remove: plan.removed.clone() };
+        let patch = AddressSetPatch { add: plan.added.clone(), remove: plan.removed.clone(), is_shared: None };
         client.patch_address_set(&plan.address_set, &patch, options).await
     }
 

@@ -28,6 +28,7 @@ mod rules;
 mod status;
 mod temporary_file;
 mod traffic;
+mod transaction;
 mod vm;
 mod vm_ports;
 mod vm_spec;
@@ -50,6 +51,8 @@ pub enum ClientCommand {
     Policy(Group<policy::PolicyCommand>),
     /// Apply, inspect and roll back the address sets that rules name
     AddressSet(Group<address_set::AddressSetCommand>),
+    /// Write several policies and address sets atomically
+    Transaction(Group<transaction::TransactionCommand>),
     /// Show and set the policies that every VM tries first
     FleetPolicies(Group<fleet_policies::FleetPoliciesCommand>),
     /// Create, place, migrate and inspect VMs
@@ -87,6 +90,7 @@ impl ClientCommand {
             Self::Policy(Group { command, context }) => command.run(&context),
             Self::AddressSet(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::FleetPolicies(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Transaction(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Vm(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Zone(Group { command, context }) => context.run(async |context| command.run(context).await),

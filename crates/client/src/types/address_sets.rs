@@ -3,7 +3,7 @@
 use epochwall_policy::{AddressSet, Id, address_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -12,6 +12,16 @@ pub struct AddressSetMembers {
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     #[serde(with = "address_array")]
     pub addresses: AddressSet,
+    /// Whether tenants may read and name the set, which must be the operator's. If omitted, it stays as it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_shared: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SharingFilter {
+    /// If true, lists the operator's shared sets, for a tenant too.
+    pub is_shared: Option<bool>,
 }
 
 /// An atomic edit. Removals apply first.
@@ -27,6 +37,9 @@ pub struct AddressSetPatch {
     #[serde(deserialize_with = "address_array::deserialize_stored_prefixes")]
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     pub remove: Vec<IpNet>,
+    /// Whether tenants may read and name the set, which must be the operator's. If omitted, it stays as it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_shared: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -34,7 +47,10 @@ pub struct NamedAddressSet {
     pub id: Id,
     /// The revision that wrote these addresses. It is also the `ETag`.
     pub version: u64,
-    /// The number of policies whose rules name the set.
+    /// Whether tenants may read and name the set.
+    #[serde(default)]
+    pub is_shared: bool,
+    /// The number of policies whose rules name the set. For a tenant that reads a shared set, only its own count.
     pub policy_count: usize,
     /// The number of hosts that have a VM with such a policy.
     pub host_count: usize,
@@ -48,6 +64,8 @@ pub struct NamedAddressSet {
 pub struct AddressSetSummary {
     pub id: Id,
     pub version: u64,
+    #[serde(default)]
+    pub is_shared: bool,
     pub address_count: usize,
     pub policy_count: usize,
 }

@@ -190,9 +190,10 @@ impl<'a> Compiler<'a> {
                 self.rule_sets.insert(policy, rules.clone());
                 Request::PutPolicy(policy.clone(), rules)
             }
-            EventKind::PatchAddressSet { set, add, remove } => {
-                Request::PatchAddressSet(set.clone(), AddressSetPatch { add: add.clone(), remove: remove.clone() })
-            }
+            EventKind::PatchAddressSet { set, add, remove } => Request::PatchAddressSet(
+                set.clone(),
+                AddressSetPatch { add: add.clone(), remove: remove.clone(), is_shared: None },
+            ),
             EventKind::CreateVm { vm, tenant, policies, addresses, .. } => {
                 self.put_vm(vm, VmFields { tenant, policies, addresses })
             }

@@ -32,6 +32,7 @@ mod shards;
 mod shared_ids;
 mod sizes;
 mod store;
+mod transactions;
 mod undecided_migrations;
 mod uplinks;
 mod wire_formats;

@@ -228,6 +228,10 @@ impl Cluster {
                 self.count("fleet reverts");
                 vec![acknowledged]
             }
+            (Command::Transact(_), _) => {
+                self.count("transactions");
+                vec![acknowledged]
+            }
             (Command::CommitUpload { .. }, _) => {
                 self.count("committed uploads");
                 vec![acknowledged]

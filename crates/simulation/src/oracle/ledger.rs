@@ -74,6 +74,8 @@ pub struct Ledger {
     pub(super) address_removals: BTreeMap<(GroupKey, IpNet), Revision>,
     /// The last revision at which a set had too many members for its record to keep them after their removal.
     pub(super) large_removal_revision: Revision,
+    /// The number of members that each set has lost, and the revision of the last.
+    set_removals: BTreeMap<Id, (usize, Revision)>,
     pub(super) fleet: super::fleet::Fleet,
     pub vms: BTreeMap<Id, VmRecord>,
     pub sessions: BTreeMap<Id, SessionId>,
@@ -137,12 +139,17 @@ impl Ledger {
                 return Ok(());
             }
         }
+        if let Command::Transact(writes) = &request.command {
+            writes.iter().try_for_each(|write| self.record_content(revision, &write.command))?;
+            return self.derive_versions(revision);
+        }
         match &request.command {
-            Command::PutPolicy { id, rules } => self.put_policy(revision, id, rules),
-            Command::PatchPolicy { id, patch } => {
-                let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
-                self.put_policy(revision, id, &rules);
-            }
+            Command::PutPolicy { .. }
+            | Command::PatchPolicy { .. }
+            | Command::DeletePolicy { .. }
+            | Command::PutAddressSet { .. }
+            | Command::PatchAddressSet { .. }
+            | Command::DeleteAddressSet { .. } => self.record_content(revision, &request.command)?,
             Command::RollbackPolicy { id, version } => {
                 self.put_policy(revision, id, &self.policy_versions[&(id.clone(), *version)].clone());
             }
@@ -163,15 +170,6 @@ impl Ledger {
                     _ => return Err(format!("an upload of {id} with content of another kind was accepted")),
                 }
             }
-            Command::PutAddressSet { id, addresses } => self.put_set(revision, id, addresses.iter().collect()),
-            Command::PatchAddressSet { id, patch } => {
-                let kept = self.sets[id].1.iter().filter(|prefix| !patch.removed.contains(prefix));
-                self.put_set(revision, id, kept.chain(&patch.added).copied().collect());
-            }
-            Command::DeleteAddressSet { id } => {
-                self.sets.remove(id);
-                self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
-            }
             Command::SetFleetPolicies { .. }
             | Command::WriteFleetPolicies(_)
             | Command::ConfirmFleetPolicies { .. }
@@ -180,10 +178,6 @@ impl Ledger {
                 if self.fleet.version != revision {
                     self.repeat_obligations(revision, self.fleet.version);
                 }
-            }
-            Command::DeletePolicy { id } => {
-                self.policies.remove(id);
-                self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision.0);
             }
             Command::PutVm { id, spec } => self.put_vm(revision, id, spec),
             Command::EditNics { id, edit } => self.edit_nics(revision, id, edit)?,
@@ -283,6 +277,31 @@ impl Ledger {
         self.derive_versions(revision)
     }
 
+    fn record_content(&mut self, revision: Revision, command: &Command) -> Result<(), String> {
+        match command {
+            Command::PutPolicy { id, rules } => self.put_policy(revision, id, rules),
+            Command::PatchPolicy { id, patch } => {
+                let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
+                self.put_policy(revision, id, &rules);
+            }
+            Command::PutAddressSet { id, addresses } => self.put_set(revision, id, addresses.iter().collect()),
+            Command::PatchAddressSet { id, patch } => {
+                let kept = self.sets[id].1.iter().filter(|prefix| !patch.removed.contains(prefix));
+                self.put_set(revision, id, kept.chain(&patch.added).copied().collect());
+            }
+            Command::DeleteAddressSet { id } => {
+                self.sets.remove(id);
+                self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
+            }
+            Command::DeletePolicy { id } => {
+                self.policies.remove(id);
+                self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision.0);
+            }
+            _ => return Err(format!("{command:?} was accepted in a transaction")),
+        }
+        Ok(())
+    }
+
     /// Call this for the entry that has skipped revisions. Only the skipped range is read from `tables`.
     pub fn renumber_versions(&mut self, tables: &Tables) {
         let live_vms = self.vms.values_mut().filter(|vm| vm.spec.is_some());
@@ -330,6 +349,16 @@ impl Ledger {
     fn put_set(&mut self, revision: Revision, id: &Id, members: BTreeSet<IpNet>) {
         if let Some((version, _)) = self.sets.get(id).filter(|(_, old)| **old == members) {
             return self.repeat_obligations(revision, *version);
+        }
+        let removed_count = self.sets.get(id).map_or(0, |(_, old)| old.difference(&members).count());
+        let (total_count, last_removal) = self.set_removals.entry(id.clone()).or_default();
+        *total_count += removed_count;
+        // The record's documented limit, which never prunes the newest removal in the edit that makes it.
+        if *total_count > 1_024 + 2 * (members.len() + removed_count) {
+            self.large_removal_revision = self.large_removal_revision.max(*last_removal);
+        }
+        if removed_count > 0 {
+            *last_removal = revision;
         }
         let old = self.sets.insert(id.clone(), (revision, members.into()));
         if old.is_some_and(|(_, old)| old.len() > LARGE_SET_LENGTH) {

@@ -3,7 +3,7 @@
 use epochwall_policy::{Action, AddressDelta, Id, NicIdentity, Reference};
 use epochwall_protocol::messages::Scope;
 use epochwall_state::command::{Command, Idempotency, Request};
-use epochwall_state::{BatchItem, BulkEdit, FleetWrite, NicEdit, PolicyLists, VmEdit};
+use epochwall_state::{BatchItem, BulkEdit, FleetWrite, NicEdit, PolicyLists, TransactionWrite, VmEdit};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -122,6 +122,27 @@ impl Run {
         write_batch(requests)
     }
 
+    fn choose_transaction(&mut self) -> Command {
+        let mut commands = Vec::new();
+        for policy in choose_some(&mut self.cluster.random, &POLICIES) {
+            let command = match self.cluster.random.random_range(0..8) {
+                0 => Command::DeletePolicy { id: parse_id(policy) },
+                1..4 => crate::workload::add_rule(policy, self.operation_count),
+                _ => put_policy(policy, Edit::Patch, self.operation_count),
+            };
+            commands.push(self.vary_command(command));
+        }
+        let random = &mut self.cluster.random;
+        for set in choose_some(random, &SETS) {
+            commands.push(match random.random_bool(0.25) {
+                true => Command::DeleteAddressSet { id: parse_id(set) },
+                false => put_set(set, &choose_some(random, &PREFIXES)),
+            });
+        }
+        let create_write = |command| TransactionWrite { command, expected_version: None };
+        Command::Transact(commands.into_iter().map(create_write).collect())
+    }
+
     fn choose_fleet_command(&mut self) -> Command {
         let fleet = self.cluster.get_state().fleet.clone();
         let is_pending = self.cluster.get_state().fleet_rollout.pending_revert.is_some();
@@ -184,6 +205,7 @@ impl Run {
                 let address_sets = vec![(parse_id(set), parse_prefixes(&prefixes).into_iter().collect())];
                 Command::EditBulk(BulkEdit { address_sets, policies: vec![(id, rules)], ..BulkEdit::default() })
             }
+            80..86 => self.choose_transaction(),
             // A member that no host holds changes only its groups.
             _ => put_vm(choose(random, &[VMS[0], VMS[2], "unplaced", "unplaced"]), &choose_some(random, &POLICIES)),
         };

@@ -184,7 +184,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
 /// With 24 hosts on one relay, an effect exceeds the smallest pacing window.
 fn generate_dense_config(random: &mut SmallRng, config: Config) -> Config {
     let defaults = Config::default();
-    let host_count = choose(random, &[5, 5, 5, 8, 8, 24]);
+    let host_count = choose(random, &[5, 5, 8, 24, 24, 24]);
     Config {
         host_count,
         relay_count: if host_count == 24 { 1 } else { config.relay_count },

@@ -41,6 +41,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "source recoveries",
         "stagings at an epoch",
         "supplements",
+        "transactions",
         "witness retirements",
     ];
     for path in paths {

@@ -83,7 +83,10 @@ impl Matcher<'_> {
             let reference = reference.as_ref()?;
             let prefix = self.tables.get_members(reference, &self.vm.spec.tenant).find_match(address)?;
             let (kind, prefix, vm) = match reference {
-                Reference::Set(id) => ("set", self.caller.can_access_policy(id).then_some(prefix), None),
+                Reference::Set(id) => {
+                    let is_readable = self.caller.can_access_policy(id) || self.tables.shared_sets.contains(id);
+                    ("set", is_readable.then_some(prefix), None)
+                }
                 Reference::Group(policy) => ("group", Some(prefix), self.find_member_vm(policy, prefix)),
             };
             Some(MatchedMember { field: format!("{side}_{kind}"), id: reference.get_id().clone(), prefix, vm })

@@ -48,7 +48,7 @@ fn a_set_is_enforced_versioned_and_rolled_back_like_a_policy() {
     assert_eq!(probe_sources(), [false, true]);
     assert_eq!(repeater.send("PATCH /v1/address-sets/sets.office", patch).expect(200), second);
     assert_eq!(tenant.get("/v1/vms/sets-vm")["version"], second["revision"]);
-    let expected = json!({"id": "sets.office", "version": second["revision"], "policy_count": 1, "host_count": 1,
+    let expected = json!({"id": "sets.office", "version": second["revision"], "is_shared": false, "policy_count": 1, "host_count": 1,
         "addresses": ["192.0.2.2/31", "2001:db8::/32"]});
     assert_eq!(tenant.get("/v1/address-sets/sets.office"), expected);
     assert_eq!(tenant.get(&format!("/v1/address-sets/sets.office?version={first}"))["addresses"][0], "192.0.2.1/32");

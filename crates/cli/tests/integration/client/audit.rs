@@ -110,7 +110,16 @@ fn each_documented_write_leaves_a_record() {
     check_write("PATCH /v1/vms/{id}", "vms/web", tenant, json!({"source_check": false}));
     check_write("PATCH /v1/vms/{id}/nics", "vms/web", tenant, json!({"nic": "storage"}));
     check_write("POST /v1/vms/{id}/place", "vms/web", tenant, json!({"host": "host-0"}));
-    check_write("PUT /v1/fleet-policies", "fleet-policies", "", json!({"policies": ["guard"]}));
+    let list = check_write(
+        "PUT /v1/fleet-policies?revert_after_ms=3600000",
+        "fleet-policies",
+        "",
+        json!({"policies": ["guard"]}),
+    );
+    check_write("POST /v1/fleet-policies/confirm", "fleet-policies/confirm", "", json!({"revision": list["revision"]}));
+    check_write("PUT /v1/fleet-policies", "fleet-policies", "", json!({"policies": []}));
+    let deletion = json!({"writes": [{"method": "DELETE", "path": "/v1/address-sets/acme.office"}]});
+    check_write("POST /v1/transactions", "address-sets/acme.office", tenant, deletion);
     for decision in ["abort", "cutover"] {
         let staged = check_write("POST /v1/vms/{id}/migration", "vms/web", tenant, json!({"target": "host-1"}));
         let operation = format!("POST /v1/vms/{{id}}/migration/{decision}");
@@ -151,6 +160,8 @@ fn each_documented_write_leaves_a_record() {
     ] {
         check_write(operation, resource, "", body);
     }
+    // It changes nothing.
+    untested_operations.remove("POST /v1/fleet-policies/preview");
     // These need a restore or a stopped witness, so reconciliation.rs, released_data.rs, witness_slots.rs and zones.rs check their records.
     assert_eq!(
         Vec::from_iter(untested_operations),

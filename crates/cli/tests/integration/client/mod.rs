@@ -38,5 +38,6 @@ mod revocations;
 mod roles;
 mod skipped_writes;
 mod tokens;
+mod transactions;
 mod updates;
 mod upload_leaks;

@@ -59,6 +59,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/tokens", "get post", NOBODY),
     ("/tokens/{id}", "delete", NOBODY),
     ("/tokens/{id}/approve", "post", NOBODY),
+    ("/transactions", "post", TENANT),
     ("/vms", "get", BOTH),
     ("/vms/{id}", "get put patch", BOTH),
     ("/vms/{id}", "delete", ORCHESTRATOR),

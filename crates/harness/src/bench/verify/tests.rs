@@ -255,7 +255,11 @@ fn judge_reference(reference: &Reference, requests: Vec<Request>, verdict: u8, v
 
 #[test]
 fn verdicts_and_versions_follow_sets_and_fleet_policies() {
-    let patch = AddressSetPatch { add: vec![Packet::create_default().header.source.into()], remove: Vec::new() };
+    let patch = AddressSetPatch {
+        add: vec![Packet::create_default().header.source.into()],
+        remove: Vec::new(),
+        is_shared: None,
+    };
     let judge = |sets: &[&str], verdict, version| {
         let requests = sets.iter().map(|set| Request::PatchAddressSet(parse_id(set), patch.clone()));
         judge_reference(&Reference::Set(parse_id("s")), requests.collect(), verdict, version)

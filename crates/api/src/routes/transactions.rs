@@ -1,0 +1,118 @@
+//! Writes several policies and address sets in one entry.
+
+use axum::Extension;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{
+    self, AddressSetMembers, AddressSetPatch, PolicyPatch, PolicyRules, Transaction, WriteMethod,
+};
+use epochwall_policy::{AddressDelta, Id, RulePatch};
+use epochwall_protocol::Revision;
+use epochwall_protocol::content::DependencyId;
+use epochwall_state::command::Command;
+use epochwall_state::{State, TransactionWrite};
+use tokio::time::timeout_at;
+
+use crate::call::{CallExtension, parse_json_object};
+use crate::error::{ApiError, Result};
+use crate::index_work::IndexWork;
+use crate::openapi::ChangeResponses;
+use crate::parameters::WaitQuery;
+use crate::write::Completion;
+
+/// The entry is not uploaded in chunks, so it delays every other write.
+const MAX_TRANSACTION_BYTES: usize = 2 << 20;
+
+/// Puts, patches and deletes several policies and address sets at one revision, or none of them.
+#[utoipa::path(post, path = "/v1/transactions", tag = "policies", params(WaitQuery),
+    request_body = Transaction, responses(ChangeResponses))]
+pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator_or_tenant()?;
+    if call.body.len() > MAX_TRANSACTION_BYTES {
+        let detail = format!("the transaction has {} bytes; the limit is {MAX_TRANSACTION_BYTES}", call.body.len());
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
+    }
+    let (ids, writes): (Vec<_>, Vec<_>) = call.process_body(parse_writes).await??.into_iter().unzip();
+    ids.iter().try_for_each(|id| call.caller.require_policy_access(id))?;
+    call.admission.iter().for_each(|admission| admission.charge_further_changes(writes.len() - 1));
+    let mut subjects = Vec::from_iter(writes.iter().filter_map(|write| write.command.get_dependency_id()));
+    subjects.sort();
+    subjects.dedup();
+    // An upload of one of them would otherwise begin again after each transaction.
+    let mut guards = Vec::new();
+    for id in &subjects {
+        let guard = timeout_at(call.deadline, call.api.store.get_write_lock(id).read_owned()).await;
+        let detail = || format!("a large write of {id} delayed the transaction past timeout_ms");
+        guards.push(guard.map_err(|_| ApiError::timeout(detail()).with_unknown_state())?);
+    }
+    let compute_work = |state: &State| writes.iter().map(|write| compute_index_work(state, &write.command)).sum();
+    let result = call.commit_with_work(Command::Transact(writes.clone()), Some(&compute_work)).await;
+    drop(guards);
+    if let Err(error) = &result
+        && error.0.get_code() == "invalid-patch"
+    {
+        for id in &subjects {
+            call.await_last_edit(id, &error.0.detail).await?;
+        }
+    }
+    call.await_completion(result?, Completion::Acknowledged).await
+}
+
+fn compute_index_work(state: &State, command: &Command) -> IndexWork {
+    let Some(DependencyId::Policy(id)) = command.get_dependency_id() else { return IndexWork::default() };
+    let rule_count = state.policies.get(&id).map_or(0, |policy| policy.content.len());
+    let edit_count = match command {
+        Command::PatchPolicy { patch, .. } => patch.add.len() + patch.remove.len(),
+        Command::PutPolicy { rules, .. } => rules.len() + rule_count,
+        _ => 0,
+    };
+    IndexWork::of_edit(state, &id, rule_count, edit_count)
+}
+
+fn parse_writes(body: &[u8]) -> Result<Vec<(Id, TransactionWrite)>> {
+    let Transaction { writes } = parse_json_object(body)?;
+    if writes.is_empty() {
+        return Err(ApiError::invalid("writes is empty; a transaction has 1 to 64"));
+    }
+    let parse_item = |(index, write)| {
+        parse_write(write).map_err(|error| ApiError::invalid(format!("writes[{index}]: {}", error.0.detail)))
+    };
+    writes.iter().enumerate().map(parse_item).collect()
+}
+
+fn parse_write(write: &types::TransactionWrite) -> Result<(Id, TransactionWrite)> {
+    let describe_path =
+        || ApiError::invalid(format!("path {:.200?}: use /v1/policies/ID or /v1/address-sets/ID", write.path));
+    let path = write.path.strip_prefix("/v1/").and_then(|path| path.split_once('/'));
+    let path = path.filter(|(collection, id)| ["policies", "address-sets"].contains(collection) && !id.contains('/'));
+    let (collection, id) = path.ok_or_else(describe_path)?;
+    let subject: Id = id.parse().map_err(ApiError::invalid)?;
+    let (id, body) = (subject.clone(), write.body.as_ref().map_or(&[][..], |body| body.get().as_bytes()));
+    let refuse_sharing = |is_shared: Option<bool>| match is_shared {
+        Some(_) => Err(ApiError::invalid("is_shared cannot be part of a transaction; write it by itself")),
+        None => Ok(()),
+    };
+    let command = match (write.method, collection == "policies") {
+        (WriteMethod::Delete, _) if !matches!(body, b"" | b"{}") => {
+            return Err(ApiError::invalid("DELETE takes no body"));
+        }
+        (WriteMethod::Delete, true) => Command::DeletePolicy { id },
+        (WriteMethod::Delete, false) => Command::DeleteAddressSet { id },
+        (WriteMethod::Put, true) => Command::PutPolicy { id, rules: parse_json_object::<PolicyRules>(body)?.rules },
+        (WriteMethod::Patch, true) => {
+            let PolicyPatch { add, remove } = parse_json_object(body)?;
+            Command::PatchPolicy { id, patch: RulePatch { add, remove } }
+        }
+        (WriteMethod::Put, false) => {
+            let AddressSetMembers { addresses, is_shared } = parse_json_object(body)?;
+            refuse_sharing(is_shared)?;
+            Command::PutAddressSet { id, addresses }
+        }
+        (WriteMethod::Patch, false) => {
+            let AddressSetPatch { add, remove, is_shared } = parse_json_object(body)?;
+            refuse_sharing(is_shared)?;
+            Command::PatchAddressSet { id, patch: AddressDelta { removed: remove, added: add } }
+        }
+    };
+    Ok((subject, TransactionWrite { command, expected_version: write.if_match.map(Revision) }))
+}
