@@ -7,6 +7,7 @@ use epochwall_policy::protocol;
 use super::Report;
 use super::availability::Outages;
 use super::model::{Grant, VmModel};
+use super::restore_gaps::CONNECTION_REVOKED;
 use crate::history::{Probe, Promise, Reply, Time, format_time};
 use crate::packet::Packet;
 
@@ -85,6 +86,17 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             && first_epoch <= reply.epoch
             && are_hosts_healthy()
             && vm.grants.range(first_epoch..=reply.epoch).skip(1).all(|(_, grant)| is_transferable(grant));
+        // In observe mode, a UDP flow that starts in a gap may answer a lost one, so it then needs the rules of both origins.
+        let may_have_both_origins = || {
+            let first_state = opening.reply.and_then(|reply| vm.find_state_index(reply.version));
+            let is_first_table = first_grant.staging.is_none()
+                && vm.grants.range(..first_epoch).next().is_none()
+                && outages.is_healthy(&first_grant.host, first_grant.sent, opening.received);
+            (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
+                && first_state.is_some_and(|index| vm.states[index].rules.is_observed)
+                && !state.rules.is_observed
+                && !is_first_table
+        };
         if !state.rules.is_permitted(&probe.packet) {
             report.counts.revoked_connection_replies += 1;
             // In the mode `enforce`, `safety` reports it whatever the table has.
@@ -100,7 +112,7 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             let is_on_other_nic = opening.packet.is_on_second_nic != probe.packet.is_on_second_nic;
             report.counts.bonded_connection_replies += u64::from(is_on_other_nic);
             report.counts.migrated_connection_replies += u64::from(opening.host != probe.host);
-        } else if must_survive && outages.is_complete {
+        } else if must_survive && outages.is_complete && !may_have_both_origins() {
             let (host, time) = (&opening.host, format_time(opening.sent));
             let reason = format!("the connection that {host} opened at {time} under epoch {first_epoch} is lost");
             report.add_violation(Promise::Connections, probe.received, &reason, probe);
