@@ -83,6 +83,12 @@ Raising the threshold from 50 to 100 ms doubled the wait under overload, because
 The limit is set only after 300 to 400 ms. Where the log is ten times faster than the fleet, the backlog by then takes seconds to drain, and no write started meanwhile: the overload simulation refused
 flows far below their share. That probably explains the two slow recoveries above. A quarter of the completions now goes to new writes while a backlog drains.
 
+## A stall is not overload
+
+[A refresh of the block list](region-bursts.md) slows every host for about a second. The limit then fell to 256, and all tenants got 429, at a rate that the fleet had carried just before.
+Waiting 1.5 s before any limit would hide that, but lets a real overload build seconds of backlog; this was not built. Instead no limit is set, for up to 3 s, while the arrivals and the backlog are at most
+1.25 times what the rate of the last quick windows explains. In a queue with a fifth of its capacity for 1.2 s, that gives no refusal, and a lasting loss is limited after 3 s. Twice the capacity is limited as early as before.
+
 ## Limits
 
 - **A refusal still costs its HTTP request,** about 80 µs of the leader's CPU time without link-time optimization, against about 230 µs for an accepted write. If the leader's cores are the bottleneck, the accepted rate falls with the offered one. With the driver and

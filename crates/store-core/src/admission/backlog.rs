@@ -6,6 +6,8 @@ use az::SaturatingAs;
 use epochwall_protocol::Time;
 use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW};
 
+use super::stalls::StallDetector;
+
 /// Keeps the hosts busy. A smaller backlog is never the cause of slow changes.
 const MIN_BACKLOG_LIMIT: usize = 256;
 /// A wide change or a short stall makes one window slow.
@@ -32,6 +34,7 @@ pub struct BacklogLimit {
     slow_window_count: u32,
     /// Consecutive, up to the last one.
     empty_window_count: u32,
+    stalls: StallDetector,
 }
 
 impl BacklogLimit {
@@ -43,6 +46,7 @@ impl BacklogLimit {
             durations: Vec::new(),
             slow_window_count: 0,
             empty_window_count: 0,
+            stalls: StallDetector::default(),
         }
     }
 
@@ -62,7 +66,12 @@ impl BacklogLimit {
         }
         self.window_end = now + BACKLOG_WINDOW;
         self.draining_limit = pending_count.saturating_sub((3 * self.durations.len()).div_ceil(4));
-        let median = self.take_median();
+        let (completed_count, median) = (self.durations.len(), self.take_median());
+        // An idle window is quick too.
+        let is_quick = median.map_or(pending_count == 0, |median| median <= BACKLOG_DELAY);
+        // Near the limit, the arrivals do not show the demand.
+        let is_stall =
+            self.stalls.record_window(is_quick, completed_count, pending_count) && pending_count < self.limit / 2;
         self.empty_window_count = if median.is_none() { self.empty_window_count.saturating_add(1) } else { 0 };
         if (1..EMPTY_WINDOW_COUNT).contains(&self.empty_window_count) {
             return;
@@ -75,7 +84,7 @@ impl BacklogLimit {
         self.slow_window_count = if is_slow { self.slow_window_count.saturating_add(1) } else { 0 };
         if !is_slow {
             self.limit = scale_limit(self.limit);
-        } else if self.slow_window_count >= SLOW_WINDOW_COUNT && pending_count >= MIN_BACKLOG_LIMIT {
+        } else if self.slow_window_count >= SLOW_WINDOW_COUNT && pending_count >= MIN_BACKLOG_LIMIT && !is_stall {
             self.limit = MIN_BACKLOG_LIMIT.max(scale_limit(self.limit.min(pending_count)));
         }
     }
@@ -130,6 +139,27 @@ mod tests {
     #[test]
     fn changes_that_wait_for_a_failed_host_cause_no_refusal() {
         assert_eq!(simulate_queue(5, 4), (0, 1_000, Duration::ZERO));
+    }
+
+    /// Offers three changes in each millisecond to a queue that completes five, and one during `slowdown`. Returns the time of
+    /// the first refusal in 10 s.
+    fn find_first_refusal(slowdown: std::ops::Range<Time>) -> Option<Time> {
+        let (mut backlog, mut queue) = (BacklogLimit::new(Time::ZERO), VecDeque::new());
+        (0..10_000).map(Time::from_millis).find(|&now| {
+            queue.extend([now; 3]);
+            let capacity = if slowdown.contains(&now) { 1 } else { 5 };
+            queue.drain(..queue.len().min(capacity)).for_each(|start| backlog.record_completion(now - start));
+            backlog.handle_tick(queue.len(), now);
+            backlog.get_room(queue.len()) == 0
+        })
+    }
+
+    #[test]
+    fn stall_at_a_proven_rate_causes_no_refusal_unless_it_lasts() {
+        let start = Time::from_secs(3);
+        assert_eq!(find_first_refusal(start..start + Duration::from_millis(1_200)), None);
+        let refusal = find_first_refusal(start..Time::MAX).unwrap();
+        assert!((3..4).contains(&(refusal - start).as_secs()), "{refusal:?}");
     }
 
     /// Returns the limit after a window for each of `durations`, with that one completion, if any, and 400 pending changes.

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod queue;
+mod stalls;
 
 use std::time::Duration;
 
