@@ -69,7 +69,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [One host that floods its relay](agent-floods.md)
 - [The CPU time of one update in an agent](agent-update-cost.md)
 - [An agent's position, threads and idle work](agent-background-work.md)
-- [The code is mapped in huge pages](code-in-huge-pages.md)
+- [The code stays in small pages](code-in-huge-pages.md)
 - [The hosts of a wide change spread their disk writes](position-spreading.md)
 - [One object for each policy on a host](shared-policies.md)
 - [Latency on one machine](single-machine-latency.md)

@@ -1,4 +1,4 @@
-# The code is mapped in huge pages
+# The code stays in small pages
 
 ## Problem
 
@@ -24,18 +24,19 @@ The figure is an agent's CPU time in µs/s, idle work included, with its standar
 | Variant | `storm`, 1,000 hosts | `storm`, 480 hosts | `production --edits-only`, 800 hosts | Decision |
 |---|---|---|---|---|
 | Small pages | 2,202 ± 55 | 2,556 ± 15 | | |
-| **Code and constants in huge pages** | 1,968 ± 51 | 2,253 ± 12 | 2,823 ± 32 | Kept: 11% to 12% |
+| Code and constants in huge pages | 1,968 ± 51 | 2,253 ± 12 | 2,823 ± 32 | 11% to 12% here; see below |
 | Also direct calls instead of calls through the GOT | | 2,095 ± 13 | | A further 7%; see below |
 | Huge pages, and no address randomization, so that all agents share branch targets | 1,845 ± 42 | | 2,831 ± 42 | No: unsafe, and no host has several agents |
 | Huge pages for the heap too | | | 2,655 ± 35 | No: 6% for 2.6 times the memory |
 | A thread cache of 100 blocks of each size; of one | | | 2,833 ± 39; 2,784 ± 31 | No gain. The misses in `malloc` are the first use of the block |
 | The heap is never trimmed | | | 2,755 ± 30 | No clear gain |
 
-The linker aligns the code to 2 MiB, and an aligned section pads its end, where `ring` and the standard library are. A thread that ends at once calls `MADV_COLLAPSE`, which took 86 ms for the first process
+In commit 06133de1, the linker aligns the code to 2 MiB, and an aligned section pads its end, where `ring` and the standard library are. A thread that ends at once calls `MADV_COLLAPSE`, which took 86 ms for the first process
 and 3 to 7 ms for a later one. The pages belong to the page cache, so a process gains no memory of its own. On a kernel or file system without huge pages for files, the call fails and nothing changes.
 
-[An earlier entry](agent-update-cost.md#after-sets-and-direct-renewals) rejected this, because the executable's address keeps 19 of its 28 random bits. That is still the cost. A wrong guess
-ends the process, a new one has another address, and the heap, the stacks and the libraries keep theirs. Nothing else that was tried gains as much without memory or a second code path.
+It costs 9 of the 28 random bits of the executable's address, for which [an earlier entry](agent-update-cost.md#after-sets-and-direct-renewals) had rejected it. **It was removed again,** because the gain did not
+appear on an idle machine with 32 AMD EPYC cores. In the storm on 3,000 hosts, the agents took 3.36, 3.21 and 3.35 cores without it and 3.27, 3.51 and 3.28 with it, and the relays 1.05, 1.01 and 1.07 against 1.03, 1.13 and 1.04.
+Those runs also [spread the position writes](position-spreading.md), which adds some wake-ups, and did not record whether the kernel had granted the pages.
 
 ## Direct calls
 

@@ -1,20 +1,13 @@
-//! Selects the process's allocator by its subcommand, and maps its code in huge pages.
+//! Selects the process's allocator by its subcommand.
 //!
 //! A store node frees most of its memory on another thread than the one that allocated it, which is slow in glibc. mimalloc
 //! would triple an agent's memory, and save it no CPU time (journal/allocator.md).
-
-#[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
-mod code_pages;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
-
-#[cfg(target_arch = "x86_64")]
-pub use self::code_pages::map_code_in_huge_pages;
 
 const MIMALLOC_SUBCOMMANDS: [&[u8]; 2] = [b"store", b"bench"];
 /// `PATH_MAX` for the program's name, and the subcommand.

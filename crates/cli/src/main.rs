@@ -58,10 +58,6 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    #[cfg(target_arch = "x86_64")]
-    if matches!(command, Command::Node(_)) {
-        epochwall_allocator::map_code_in_huge_pages();
-    }
     match command {
         Command::Client(command) => command.run(),
         Command::Node(command) => command.run(),
