@@ -22,17 +22,18 @@ The simulation has neither: they change no state, and use no message of the prot
 
 ## Times
 
-Local medians of five calls in ms, from `scripts/benchmark_live_state.py` on 3 or 4 cores of a busy machine, built without link-time optimization. The CLI's include its start.
+Local medians of 20 calls in ms, from `scripts/benchmark_live_state.py` on 3 cores of a busy machine, built without link-time optimization. The CLI's include its start.
 
-| | 100 VMs of 1,000 connections, 100 rules | The same, with 2,000,000 more VMs in the store | 2 VMs of 259,000 connections, 99,000 rules |
-|---|---|---|---|
-| A page of 1,000 connections: API, CLI | 12, 22 | 10, 18 | 21, 17 |
-| `vm connections --all --json` | 17 | 18 | 1,508 |
-| Rule hits: API, CLI | 2, 11 | 1, 12 | 26, 38 |
-| `vm reach` | 11 | 11 | 73 |
-| The preview of a two-rule patch, through the API | 162 | 137 | 121 |
-| `policy apply --dry-run --connections` that replaces every rule | 77 | 66 | 839 |
-| Another tenant's change on the same host, p50 and maximum: without queries | 4.8, 12 | 4.8, 11 | 4.2, 14 |
-| The same during the API's previews | 4.7, 53 | 4.6, 49 | 4.7, 13 |
+| | 100 VMs of 1,000 connections, 100 rules | 2 VMs of 256,000 connections, 99,000 rules |
+|---|---|---|
+| A page of 1,000 connections: API, CLI | 5, 25 | 6, 18 |
+| `vm connections --all --json` | 25 | 1,297 |
+| Rule hits: API, CLI | 1, 18 | 23, 21 |
+| Reachability: API, CLI | 1, 14 | 33, 52 |
+| The preview of a two-rule patch, through the API | 60 | 106 |
+| `policy apply --dry-run --connections` that replaces every rule | 111 | 585 |
+| Another tenant's change on the same host, p50 and p99: without queries | 5.2, 14 | 4.2, 13 |
+| The same during the API's previews | 5.1, 15 | 3.1, 10 |
+| The same during `vm connections --all`, whose process shares those cores | 6.9, 16 | 4.0, 61 |
 
-The maximum of about 50 ms comes with answers of 10,000 samples, while the store, five agents and the client share those cores. Its cause was not isolated.
+With 2,000,000 more VMs in the store, no call of the first column was slower beyond the noise.

@@ -17,7 +17,7 @@ from testbed.dev_cluster import start_dev_cluster
 from testbed.namespaces import check_condition
 
 ALLOW_RULES = [{"id": name, "priority": 200, "direction": name, "action": "allow"} for name in ("ingress", "egress")]
-REPEAT_COUNT = 5
+REPEAT_COUNT = 20
 BULK_VM_COUNT = 10_000
 
 
@@ -58,10 +58,12 @@ def measure_queries(benchmark: Benchmark) -> None:
     reach_query = "&".join(f"{name}={value}" for name, value in addresses.items())
     reach_flags = [f"--{name.replace('_', '-')}={value}" for name, value in addresses.items()]
 
-    def preview_patch() -> None:
-        preview = connection.call("POST", "/v1/policies/t1.web/preview", {"remove": ["ingress", "egress"]})
-        check_condition(preview["is_complete"] and preview["cut_connection_count"] > 0, f"{preview!s:.500}")
+    def send_request(method: str, path: str, body: bytes | None = None) -> None:
+        """Parsing a large answer would stop the other thread between the header and the body of a change."""
+        status, content = connection.send(method, path, body)
+        check_condition(status == 200 and b'"is_complete":false' not in content, f"{path}: {content[:500]!r}")
 
+    patch = json.dumps({"remove": ["ingress", "egress"]}).encode()
     measure_call(benchmark, "no query", partial(time.sleep, 0.2))
     for path in [
         "connections",
@@ -69,8 +71,8 @@ def measure_queries(benchmark: Benchmark) -> None:
         "rule-hits",
         f"reach?destination_vm=other&port=1&{reach_query}",
     ]:
-        measure_call(benchmark, f"GET {path:.24}", partial(connection.call, "GET", f"/v1/vms/vm-0/{path}"))
-    measure_call(benchmark, "POST preview", preview_patch)
+        measure_call(benchmark, f"GET {path:.24}", partial(send_request, "GET", f"/v1/vms/vm-0/{path}"))
+    measure_call(benchmark, "POST preview", partial(send_request, "POST", "/v1/policies/t1.web/preview", patch))
     for command in ["vm connections vm-0", "vm connections vm-0 --all --json", "vm rule-hits vm-0 --all"]:
         measure_call(benchmark, command, partial(benchmark.run_command, *command.split()))
     if benchmark.vm_count > 1:

@@ -146,6 +146,22 @@ def check_long_ids(cluster: UpgradingCluster, expected_statuses: set[int]) -> No
         check_condition(status in expected_statuses, f"a write with a long id returned {status}: {reply}")
 
 
+def check_logged_rules(cluster: UpgradingCluster, expected_statuses: set[int]) -> None:
+    """A node of release 0.3 cannot decode a rule with `log`, in a body or an upload."""
+    rules = [{**RULES[0], "id": f"{index:x<60}", "log": True} for index in range(2000)]
+    for count in (1, len(rules)):
+        status, reply = cluster.send_request("PUT", f"policies/logged-{count}", {"rules": rules[:count]})
+        check_condition(status in expected_statuses, f"a write of a logged rule returned {status}: {reply}")
+
+
+def check_live_state_is_unknown(cluster: UpgradingCluster, vm: str) -> None:
+    """The agent of `vm` is of release 0.3."""
+    for path in ("connections", "rule-hits"):
+        check_condition(cluster.send_request("GET", f"vms/{vm}/{path}")[0] == 502, f"the {path} of {vm} are known")
+    preview = cluster.call_api("POST", f"policies/{vm}/preview", {})
+    check_condition(not preview["is_complete"], f"an agent of release 0.3 gave {preview}")
+
+
 def check_new_commands(cluster: UpgradingCluster, binary: Path) -> None:
     """The new commands read a store of either release."""
     vm, host = next(iter(VM_HOSTS.items()))
@@ -207,6 +223,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
         check_long_ids(cluster, {400, 409})
+        check_logged_rules(cluster, {400, 409})
         check_step(f"{leader} leads a mixed store")
         check_condition(read_feature_level(cluster) == 3, "the feature level rose beside nodes of release 0.3")
         check_new_commands(cluster, binary)
@@ -229,11 +246,13 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     check_witness_slots(cluster)
     check_condition(set(read_host_levels(cluster)) == {3}, "an agent of release 0.3 has feature level 4")
     check_long_ids(cluster, {409})
+    check_logged_rules(cluster, {409})
     check_condition(
         cluster.send_request("GET", "vms/vm-3/ports")[0] == 502, "an agent of release 0.3 described its ports"
     )
     traffic = cluster.call_api("GET", "vms/vm-3/drops")
     check_condition(traffic["is_forwarding"] and traffic["ports"] is None, f"an agent of release 0.3 gave {traffic}")
+    check_live_state_is_unknown(cluster, "vm-3")
     cluster.install_binary(binary)
     for host in HOSTS:
         if host != RESTARTED_HOST:
@@ -252,6 +271,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     result = cluster.try_local_command(HOSTS[0], "local", "restart")
     check_condition(result.returncode != 0, "an agent of release 0.3 took over a session of feature level 4")
     check_long_ids(cluster, {200})
+    check_logged_rules(cluster, {200})
     check_step("downgrade refused")
     # A cutover has a gap, so these flows pause for it.
     migration_cleanup.close()
