@@ -156,6 +156,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [30,000 hosts on 40 machines](fleet-scale.md)
 - [Faults, ten times the rate, and sets at 30,000 hosts](fleet-faults-and-overload.md)
 - [Faults of relays and zones, and the return of many hosts](returning-hosts.md)
+- [The death of a zone, with shared witnesses](zone-failure.md)
 - [Measurements of the API, the commands, the links and the store](interface-benchmarks.md)
 - [Measurements of the packet path](packet-measurements.md)
 - [What closing the wrong answers cost](cost-of-closing-the-wrong-answers.md)

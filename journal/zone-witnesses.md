@@ -30,7 +30,11 @@ The slot model was not extended: it treats each slot alike, and the recovery's r
 
 In the model, only the bars stop an attested set from renewing again. In the code, an attested set is also retired and returns under a new id, so the two overlap.
 
+Each of the 21 mutations fails its named test. Of 5,000 seeds of `simulate --zones`, with 3,028 zone fences, one failed: an error in the oracle of revocation records, without any zone entry in its trace.
+A history check of 24 hosts with 16 faults, 11 of them of zones, had no violation.
+
 ## What remains
 
 - The swarm does not run zone witnesses, so rejoining is not measured at scale.
 - No entry adds a zone or changes its slots.
+- In that check, one recovery after `kill:leader-zone` took 7.9 s, or four leases. It is not traced.
