@@ -97,6 +97,7 @@ pub enum StoreAction {
     CancelWatches,
     /// These store nodes outrank this leader unless their APIs are worse. The first that can lead is the successor.
     TransferLeadership(Vec<Id>),
+    LogSlowChanges(leader::SlowChanges),
     /// The host's whole state is too large for a message, so the host cannot open a session or catch up.
     LogWithheldState {
         host: Id,

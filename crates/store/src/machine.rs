@@ -29,6 +29,7 @@ use crate::handovers::Handovers;
 use crate::history::read_unix_time_us;
 use crate::known_keys::KnownKeys;
 use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
+use crate::monitoring::log_slow_changes;
 use crate::summary::Summary;
 use crate::threads::start_thread;
 use crate::watches::{ChangeWatches, Watcher};
@@ -241,6 +242,7 @@ impl Machine {
             StoreAction::LogWithheldState { host, size_bytes } => {
                 tracing::error!(%host, size_bytes, "the host's state exceeds 1 GiB and is not sent; move VMs off the host");
             }
+            StoreAction::LogSlowChanges(changes) => log_slow_changes(&core.node, changes),
             StoreAction::CancelWatches => self.cancel_watches(core),
             StoreAction::TransferLeadership(_) => self.handovers.trigger.notify_one(),
         }

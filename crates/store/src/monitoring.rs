@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use epochwall_policy::Id;
 use epochwall_protocol::Term;
-use epochwall_store_core::leader::Suspension;
+use epochwall_store_core::StoreNode;
+use epochwall_store_core::leader::{LastHop, SlowChanges, Suspension};
 use epochwall_transport::Endpoint;
 use tokio::time::MissedTickBehavior;
 
@@ -133,4 +135,24 @@ impl Store {
             }
         }
     }
+}
+
+pub(crate) fn log_slow_changes(node: &StoreNode, SlowChanges { count, revision, duration, last_hop }: SlowChanges) {
+    let last_hop = last_hop.map(|last_hop| match last_hop {
+        LastHop::Report { host, is_retransmitted: false, .. } => (host, "report"),
+        LastHop::Report { host, is_retransmitted: true, .. } => (host, "retransmission"),
+        LastHop::Fence(host) => (host, "fence"),
+        LastHop::SessionEnd(host) => (host, "session-end"),
+    });
+    let (host, completed_by) = last_hop.unzip();
+    let slowest_host = node.get_state().zip(host).map(|(state, host)| state.get_host(host).id.as_str());
+    let duration_ms = duration.as_millis().saturating_as::<u64>();
+    tracing::warn!(
+        revision = revision.0,
+        duration_ms,
+        slowest_host,
+        completed_by,
+        slow_change_count = count,
+        "slow change"
+    );
 }

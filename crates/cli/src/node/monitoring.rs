@@ -3,15 +3,17 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use epochwall_store_core::leader::DurationHistogram;
 use epochwall_transport::Endpoint;
 use epochwall_transport::renewal::read_unix_time;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -28,6 +30,15 @@ impl MetricWriter<'_, '_> {
 
     pub fn write_counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
+    }
+
+    pub fn write_histogram(&mut self, name: &str, help: &str, histogram: &DurationHistogram) -> fmt::Result {
+        // The encoder accumulates the counts.
+        let convert_bound = |bound: Option<Duration>| bound.map_or(f64::INFINITY, |bound| bound.as_secs_f64());
+        let buckets = Vec::from_iter(histogram.iter_buckets().map(|(bound, count)| (convert_bound(bound), count)));
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        encoder.encode_histogram::<NoLabelSet>(histogram.get_sum().as_secs_f64(), count, &buckets, None)
     }
 
     /// Writes a gauge of 1 for each value of `label`. Label values are not escaped.

@@ -219,6 +219,13 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         write_lease_metrics(&tables, writer)?;
         write_silent_hosts(store, &tables, writer)?;
     }
+    if let Ok(times) = store.read_leader(|leader, _, _| leader.get_enforcement_times()) {
+        writer.write_histogram(
+            "leader_enforcement_seconds",
+            "Time from a change's commit to its enforcement",
+            &times,
+        )?;
+    }
     let gauges = store.read_leader(|leader, state, now| {
         let relays = leader.list_relays(now);
         let healthy_relays = relays.iter().filter(|relay| relay.is_healthy && !relay.is_store);

@@ -196,6 +196,7 @@ impl Cluster {
             }
             StoreAction::SendToShard(..) => unreachable!("a ShardedNode passes those on itself"),
             StoreAction::LogRefusedSession(refusal) => panic!("every simulated agent has the highest level: {refusal}"),
+            StoreAction::LogSlowChanges(_) => {}
             // Each caller waits on every later leader too.
             StoreAction::CancelWatches | StoreAction::TransferLeadership(_) | StoreAction::LogWithheldState { .. } => {}
         }

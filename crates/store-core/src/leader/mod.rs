@@ -6,6 +6,7 @@
 mod acknowledgements;
 mod change_status;
 mod directory;
+mod enforcement_times;
 mod fencing;
 mod host_events;
 mod host_levels;
@@ -36,6 +37,8 @@ use epochwall_policy::Id;
 use self::acknowledgements::Acknowledgements;
 pub use self::change_status::{AwaitedHost, ChangeStatus, StatusQuery};
 use self::directory::DirectoryPublisher;
+use self::enforcement_times::EnforcementTimes;
+pub use self::enforcement_times::{DurationHistogram, SlowChanges};
 use self::fencing::{Fencing, Progress};
 use self::host_levels::HostLevels;
 pub(crate) use self::large_states::estimate_transfer_time;
@@ -104,6 +107,7 @@ pub struct Leader {
     observations: Observations,
     redirections: Redirections,
     acknowledgements: Acknowledgements,
+    enforcement_times: EnforcementTimes,
     /// The number of shards that each preparation waits for.
     preparations: BTreeMap<Revision, usize>,
     watches: Watches,
@@ -144,6 +148,7 @@ impl Leader {
             returns: Returns::default(),
             observations: Observations::new(now),
             redirections: Redirections::default(),
+            enforcement_times: EnforcementTimes::default(),
             preparations: BTreeMap::new(),
             watches: Watches::default(),
             placements: Placements::new(state),
@@ -217,6 +222,11 @@ impl Leader {
             && !self.acknowledgements.is_pending(state.get_change_revision(revision))
             && !state.is_blocked(revision)
             && self.get_suspension().is_none()
+    }
+
+    /// Returns the times from commit to enforcement of this term's changes that awaited a host.
+    pub fn get_enforcement_times(&self) -> DurationHistogram {
+        self.enforcement_times.histogram
     }
 
     /// Returns the number of further changes that would not just lengthen a standing queue.
@@ -304,6 +314,7 @@ impl Leader {
             self.verify_history(&replica.state, now);
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
             self.make_proposals(&replica.state, now);
+            self.actions.extend(self.enforcement_times.take_due_report(now).map(StoreAction::LogSlowChanges));
             let expiry = replica.acknowledged.plan_expiry(replica, now);
             self.actions.extend(expiry.filter(|_| self.expiry_timer.claim_proposal(now)).map(StoreAction::Propose));
             let revert = replica.revert_timer.plan_revert(replica, now);

@@ -67,6 +67,7 @@ impl Leader {
                         self.backlog_limit.record_completion(duration);
                     }
                     if self.is_acknowledged(replica, completed) {
+                        self.enforcement_times.record_change(completed, duration, last_hop);
                         let timing = if completed == revision { timing } else { Default::default() };
                         let trace = last_hop.map(|last_hop| ChangeTrace { duration, last_hop, timing });
                         self.watches.resolve_revision(completed, trace);
