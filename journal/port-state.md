@@ -19,6 +19,12 @@ have no working port?", goes to the metric `agent_nics`, which each host compute
 The query is a new one, not a field of the traffic query: describing drops takes milliseconds of the agent's one query thread, and an abort
 with `unless_released` must still ask about the gate alone. A dead uplink says nothing about a release.
 
+## The alert
+
+The first rule waited five minutes on `agent_nics`, a count for the host. A VM that starts has no working port for a moment, so a host that kept starting VMs
+could hold that count above zero, and the alert could not name a VM. Now `agent_vm_faulty_nics` has a series for each VM with a fault, and none for the others.
+It has no `state` label, because a step from `no_port` to `port_down` would restart the wait. `placed_vm_without_port_raises_no_alert` evaluates the rule on real agents' metrics.
+
 ## What the old fields mean now
 
 - **`is_forwarding`** was documented as "while this is false, the host drops every frame". That still holds, so it stays true for a `lossy` port, and for a VM

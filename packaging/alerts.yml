@@ -155,11 +155,12 @@ groups:
         annotations:
           summary: "Running VMs on {{ $labels.instance }} have had no open gate for {{ $value | humanizeDuration }} in total."
       - alert: EpochwallPortNotWorking
-        expr: epochwall_agent_nics{state=~"no_port|port_down|identity_undeclared|lossy"} > 0
+        # Each VM has its own series, so the starts of several VMs on one host do not add up to the wait.
+        expr: epochwall_agent_vm_faulty_nics > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} NICs of placed VMs on {{ $labels.instance }} are {{ $labels.state }}; `epochwall vm list --host HOST --ports` names them."
+          summary: "VM {{ $labels.vm }} on {{ $labels.instance }} has a NIC without a working port; `epochwall vm ports {{ $labels.vm }}` says why."
       - alert: EpochwallConnectionTableFull
         expr: rate(epochwall_agent_dropped_packets_total{reason="table_full"}[5m]) > 0
         for: 5m

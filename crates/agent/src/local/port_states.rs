@@ -77,13 +77,13 @@ impl AgentNode {
     }
 
     /// Returns the state of each NIC of the VMs whose gates are open.
-    pub fn list_nic_states(&self) -> Vec<PortState> {
+    pub fn list_nic_states(&self) -> Vec<(Id, PortState)> {
         let open_vms: Vec<Id> =
             self.read(|agent, now| agent.list_vm_statuses(now).filter(|vm| vm.is_open).map(|vm| vm.vm).collect());
         let describe_vm = |vm: &Id| {
             let identity = self.datapath.get_gate(vm.as_str())?.identity;
             let nics = self.describe_nics(vm, identity.additional_nics.iter().map(|(id, _)| id.clone()).collect());
-            Some(nics.into_iter().map(|nic| nic.state))
+            Some(Vec::from_iter(nics.into_iter().map(|nic| (vm.clone(), nic.state))))
         };
         open_vms.iter().filter_map(describe_vm).flatten().collect()
     }

@@ -183,9 +183,20 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
         writer.write_counters(("agent_lost_flow_records", "Flow records that were lost"), "reason", loss_counts)?;
     }
     let nic_states = node.list_nic_states();
-    let count_nics = |state| nic_states.iter().filter(|&&other| other == state).count() as u64;
+    let count_nics = |state| nic_states.iter().filter(|(_, other)| *other == state).count() as u64;
     let nic_counts = PortState::ALL.map(|state| (state.to_string(), count_nics(state)));
     writer.write_gauges(("agent_nics", "NICs of the VMs whose gates are open"), "state", nic_counts)?;
+    let mut fault_counts = std::collections::BTreeMap::new();
+    for (vm, state) in &nic_states {
+        if matches!(state, PortState::NoPort | PortState::PortDown | PortState::IdentityUndeclared | PortState::Lossy) {
+            *fault_counts.entry(vm.to_string()).or_default() += 1;
+        }
+    }
+    writer.write_gauges(
+        ("agent_vm_faulty_nics", "NICs without a working port, for each VM with one"),
+        "vm",
+        fault_counts,
+    )?;
     node.read(|agent, now| {
         let open_count = agent.list_vm_statuses(now).filter(|status| status.is_open).count();
         writer.write_gauge(
