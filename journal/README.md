@@ -87,6 +87,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A host that hears its relays and cannot send to them](provisional-leases.md)
 - [Slow hosts keep their leases](slow-hosts.md)
 - [Certificate renewal](certificate-renewal.md)
+- [Certificate requests](certificate-requests.md)
 
 ## Migrations and restarts
 
@@ -117,6 +118,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Making the agent the only path, and measuring it](real-ports.md)
 - [The kernel's flow cache](flow-cache.md)
 - [The state of ports](port-state.md)
+- [Enforcement times](enforcement-times.md)
 - [TCP inside a tunnel](tunnel-offloads.md)
 - [vhost-user ports](vhost-user.md)
 

@@ -4,17 +4,19 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use epochwall_transport::TransportConfig;
 use epochwall_transport::certificates::{
     AUTHORITY_NAME, CERTIFICATE_FILE_MODE, CertificateRequest, WriteMode, convert_days, create_base_parameters,
     create_issuer_parameters, describe_certificates, get_certificate_path, get_key_path, parse_certificate,
     read_certificates, write_file,
 };
-use epochwall_transport::{Role, TransportConfig};
 use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256};
 use time::OffsetDateTime;
 
+use crate::signing_request::{NodeKeys, generate_keys};
+
 pub(crate) const DEFAULT_AUTHORITY_VALIDITY_DAYS: u16 = 3650;
-const KEY_FILE_MODE: u32 = 0o600;
+pub(crate) const KEY_FILE_MODE: u32 = 0o600;
 
 /// Signs node certificates. It can be shared between threads.
 pub struct Authority {
@@ -77,27 +79,54 @@ impl Authority {
     ///
     /// A store's key file also gets the key and the certificate of a new [renewal](epochwall_transport::renewal) issuer.
     pub fn issue_files(&self, request: &CertificateRequest, output_directory: &Path) -> Result<TransportConfig> {
-        ensure!(self.not_after > OffsetDateTime::now_utc(), "the authority expired at {}", self.not_after);
         let config = TransportConfig::from_directory(output_directory, request.id.as_str());
+        let keys = generate_keys(request.role)?;
+        let [certificate, issuer] = self.sign_keys(request, &NodeKeys::from_private_keys(&keys)?, &config)?;
+        self.copy_bundle(&config, output_directory)?;
+        let key_file = String::from_iter(keys.iter().map(KeyPair::serialize_pem)) + &issuer;
+        write_file(&config.key_file, key_file.as_bytes(), KEY_FILE_MODE, WriteMode::Replace)?;
+        write_file(&config.certificate_file, certificate.as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
+        Ok(config)
+    }
+
+    /// Like [`Self::issue_files`] for keys that the node holds. A store's `<id>.pem` also gets its issuer's certificate.
+    pub(crate) fn sign_files(
+        &self,
+        request: &CertificateRequest,
+        keys: &NodeKeys,
+        output_directory: &Path,
+    ) -> Result<TransportConfig> {
+        let config = TransportConfig::from_directory(output_directory, request.id.as_str());
+        let certificates = self.sign_keys(request, keys, &config)?.concat();
+        self.copy_bundle(&config, output_directory)?;
+        write_file(&config.certificate_file, certificates.as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
+        Ok(config)
+    }
+
+    /// Returns the PEM certificates of the node and of its renewal issuer. The second is empty without an issuer's key.
+    fn sign_keys(
+        &self,
+        request: &CertificateRequest,
+        keys: &NodeKeys,
+        config: &TransportConfig,
+    ) -> Result<[String; 2]> {
+        ensure!(self.not_after > OffsetDateTime::now_utc(), "the authority expired at {}", self.not_after);
         let mut parameters = request.create_parameters()?;
         order_after_replaced(&mut parameters, &config.certificate_file)?;
         parameters.not_after = parameters.not_after.min(self.not_after);
-        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let certificate = parameters.signed_by(&key, &self.issuer)?;
+        let certificate = parameters.signed_by(&keys.node_key, &self.issuer)?.pem();
+        let Some(issuer_key) = &keys.issuer_key else { return Ok([certificate, String::new()]) };
+        let mut parameters = create_issuer_parameters(&request.id, self.name_if_constrained.as_deref())?;
+        parameters.not_after = self.not_after;
+        Ok([certificate, parameters.signed_by(issuer_key, &self.issuer)?.pem()])
+    }
+
+    fn copy_bundle(&self, config: &TransportConfig, output_directory: &Path) -> Result<()> {
         if !config.ca_file.exists() {
             create_directory(output_directory)?;
             write_file(&config.ca_file, &self.bundle, CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
         }
-        let mut key_file = key.serialize_pem();
-        if request.role == Role::Store {
-            let issuer_key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-            let mut parameters = create_issuer_parameters(&request.id, self.name_if_constrained.as_deref())?;
-            parameters.not_after = self.not_after;
-            key_file += &(issuer_key.serialize_pem() + &parameters.signed_by(&issuer_key, &self.issuer)?.pem());
-        }
-        write_file(&config.key_file, key_file.as_bytes(), KEY_FILE_MODE, WriteMode::Replace)?;
-        write_file(&config.certificate_file, certificate.pem().as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
-        Ok(config)
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The `epochwall certificate` command.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,10 +10,11 @@ use epochwall_policy::Id;
 use epochwall_transport::Role;
 use epochwall_transport::certificates::{
     AUTHORITY_NAME, CertificateRequest, DEFAULT_NODE_VALIDITY_DAYS, convert_days, describe_certificates,
-    get_certificate_path, get_key_path,
+    get_certificate_path, get_key_path, parse_certificate, read_certificates,
 };
 
 use crate::authority::{Authority, DEFAULT_AUTHORITY_VALIDITY_DAYS};
+use crate::signing_request::{NodeKeys, create_request, get_request_path};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum CertificateCommand {
@@ -25,7 +27,27 @@ pub enum CertificateCommand {
         #[arg(long, default_value_t = DEFAULT_AUTHORITY_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
         validity_days: u16,
     },
-    /// Issue node certificates (ID.pem and ID.key)
+    /// On a node: create its private key, and a PKCS#10 request for `certificate sign`
+    Request {
+        /// Role of the node; a store gets a second key, with which it renews certificates
+        #[arg(long)]
+        role: Role,
+        /// New file for the private key, which stays on this node
+        #[arg(long, value_name = "FILE")]
+        key_file: PathBuf,
+        /// New file for the request; `certificate sign` expects the name ID.csr
+        #[arg(long, value_name = "FILE")]
+        request_file: PathBuf,
+    },
+    /// Issue node certificates (ID.pem) for the public keys of requests (ID.csr); nothing else of a request is used
+    Sign {
+        /// Directory with ID.csr for each id
+        #[arg(long, value_name = "DIRECTORY")]
+        request_directory: PathBuf,
+        #[command(flatten)]
+        arguments: IssueArguments,
+    },
+    /// Issue node certificates together with their private keys (ID.pem and ID.key)
     Issue(IssueArguments),
     /// Replace node certificates and keys, keeping role, id and names; running nodes load them without a restart
     Rotate(RotateArguments),
@@ -65,7 +87,7 @@ pub struct IssueArguments {
     /// DNS name or IP address at which HTTPS clients reach the store; repeatable, required for stores
     #[arg(long = "name", value_name = "NAME", value_delimiter = ',', required_if_eq("role", "store"))]
     names: Vec<String>,
-    /// Replace existing certificates and keys of these ids
+    /// Replace the existing files of these ids
     #[arg(long)]
     replace: bool,
 }
@@ -83,15 +105,12 @@ pub fn run_command(command: CertificateCommand) -> Result<()> {
             Authority::create_with_validity(&authority_directory, validity_days)?;
             print_certificates(&get_certificate_path(&authority_directory, AUTHORITY_NAME))
         }
+        CertificateCommand::Request { role, key_file, request_file } => create_request(role, &key_file, &request_file),
+        CertificateCommand::Sign { request_directory, arguments } => sign_requests(&request_directory, arguments),
         CertificateCommand::Issue(IssueArguments { signing, role, names, replace }) => {
             signing.issue_certificates(|id, directory| {
-                for path in [get_certificate_path, get_key_path].map(|get_path| get_path(directory, id.as_str())) {
-                    ensure!(
-                        replace || !path.exists(),
-                        "{} already exists; pass --replace to replace it",
-                        path.display()
-                    );
-                }
+                check_replacement(&get_certificate_path(directory, id.as_str()), replace)?;
+                check_replacement(&get_key_path(directory, id.as_str()), replace)?;
                 Ok(CertificateRequest::new(role, id).with_names(&names))
             })
         }
@@ -107,24 +126,67 @@ pub fn run_command(command: CertificateCommand) -> Result<()> {
 }
 
 impl SigningArguments {
-    /// `create_request` receives each id and the output directory.
-    fn issue_certificates(self, create_request: impl Fn(Id, &Path) -> Result<CertificateRequest>) -> Result<()> {
-        let Self { authority_directory, output_directory, validity_days, validity, ids } = self;
-        let validity = validity.unwrap_or(convert_days(validity_days));
-        let authority = Authority::load(&authority_directory)?;
-        let output_directory = output_directory.unwrap_or(authority_directory);
-        // Everything is checked first, so that a refused command writes nothing.
-        let mut requests = Vec::with_capacity(ids.len());
-        for id in ids {
-            let request = CertificateRequest { validity, ..create_request(id, &output_directory)? };
+    fn get_output_directory(&self) -> &Path {
+        self.output_directory.as_ref().unwrap_or(&self.authority_directory)
+    }
+
+    /// Checks the contents of every certificate, so that a refused command writes nothing.
+    /// `describe_node` receives each id and the output directory.
+    fn plan_certificates(
+        &self,
+        describe_node: impl Fn(Id, &Path) -> Result<CertificateRequest>,
+    ) -> Result<Vec<CertificateRequest>> {
+        let validity = self.validity.unwrap_or(convert_days(self.validity_days));
+        let plan_certificate = |id: &Id| {
+            let request = CertificateRequest { validity, ..describe_node(id.clone(), self.get_output_directory())? };
             request.create_parameters()?;
-            requests.push(request);
-        }
-        for request in requests {
-            print_certificates(&authority.issue_files(&request, &output_directory)?.certificate_file)?;
+            Ok(request)
+        };
+        self.ids.iter().map(plan_certificate).collect()
+    }
+
+    fn issue_certificates(self, describe_node: impl Fn(Id, &Path) -> Result<CertificateRequest>) -> Result<()> {
+        let authority = Authority::load(&self.authority_directory)?;
+        for request in self.plan_certificates(describe_node)? {
+            print_certificates(&authority.issue_files(&request, self.get_output_directory())?.certificate_file)?;
         }
         Ok(())
     }
+}
+
+fn sign_requests(
+    request_directory: &Path,
+    IssueArguments { signing, role, names, replace }: IssueArguments,
+) -> Result<()> {
+    let (authority, output_directory) =
+        (Authority::load(&signing.authority_directory)?, signing.get_output_directory());
+    let requests = signing.plan_certificates(|id, _| Ok(CertificateRequest::new(role, id).with_names(&names)))?;
+    let (mut node_keys, mut seen_keys) = (Vec::new(), HashSet::new());
+    for CertificateRequest { id, .. } in &requests {
+        let certificate_path = get_certificate_path(output_directory, id.as_str());
+        check_replacement(&certificate_path, replace)?;
+        let request_path = get_request_path(request_directory, id.as_str());
+        let keys = NodeKeys::read_request(&request_path, role)?;
+        let (path, advice) = (request_path.display(), "run `epochwall certificate request` on that node");
+        let is_unique = keys.iter_keys().all(|key| seen_keys.insert(key.to_vec()));
+        ensure!(is_unique, "{path} repeats a key of this command's requests; {advice}");
+        // A new serial for a stolen key would undo its revocation.
+        for der in read_certificates(&certificate_path).unwrap_or_default() {
+            let replaced = parse_certificate(&der)?;
+            let is_new = keys.iter_keys().all(|key| *key != *replaced.public_key().subject_public_key.data);
+            ensure!(is_new, "{path} has the key of {}, which it would replace; {advice}", certificate_path.display());
+        }
+        node_keys.push(keys);
+    }
+    for (request, keys) in requests.iter().zip(&node_keys) {
+        print_certificates(&authority.sign_files(request, keys, output_directory)?.certificate_file)?;
+    }
+    Ok(())
+}
+
+fn check_replacement(path: &Path, is_permitted: bool) -> Result<()> {
+    ensure!(is_permitted || !path.exists(), "{} already exists; pass --replace to replace it", path.display());
+    Ok(())
 }
 
 fn parse_validity(text: &str) -> Result<Duration> {

@@ -15,6 +15,9 @@
 
 mod authority;
 mod command;
+mod signing_request;
+#[cfg(test)]
+mod tests;
 
 pub use authority::Authority;
 pub use command::{CertificateCommand, run_command};

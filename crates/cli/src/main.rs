@@ -48,7 +48,7 @@ enum Command {
     #[command(subcommand)]
     #[cfg(feature = "test-tools")]
     Dev(dev::DevCommand),
-    /// Create a certificate authority, and issue, rotate and inspect node certificates
+    /// Create a certificate authority, and request, sign, issue, rotate and inspect node certificates
     #[command(subcommand)]
     Certificate(epochwall_authority::CertificateCommand),
     /// Print the OpenAPI document of the HTTP API

@@ -17,7 +17,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
-use crate::certificates::RenewalIssuer;
+use crate::certificates::{RenewalIssuer, is_renewal_issuer, parse_certificate};
 use crate::handshake::list_protocol_names;
 use crate::renewal::CertificateStatus;
 use crate::revocation::LinkRegistry;
@@ -72,7 +72,11 @@ impl Credentials {
         }
         let verifier = Arc::new(ChainVerifier::new(roots).map_err(|error| reject_authorities(error.to_string()))?);
 
-        let original = read_certificates(&config.certificate_file)?;
+        let mut original = read_certificates(&config.certificate_file)?;
+        // `certificate sign` cannot append a store's renewal issuer to the key file, so it follows the node's certificate.
+        let has_issuer =
+            matches!(&original[..], [_, der] if parse_certificate(der).is_ok_and(|it| is_renewal_issuer(&it)));
+        let issuer_certificate = original.pop_if(|_| has_issuer);
         let identity = Identity::from_der(&original[0]).map_err(|error| reject_certificate(error.to_string()))?;
         // A renewal of an earlier certificate is obsolete, and a damaged one must not hide a valid original.
         let renewed = read_certificates(&config.get_renewal_file())
@@ -93,7 +97,7 @@ impl Credentials {
             ))
         })?;
         let status = CertificateStatus::read(&chain, &authorities)?;
-        let issuer = RenewalIssuer::load(&config.key_file)
+        let issuer = RenewalIssuer::load(&config.key_file, issuer_certificate)
             .map_err(|error| TransportError::for_file(&config.key_file, format!("cannot read a key: {error:#}")))?;
         let key = PrivateKeyDer::from_pem_file(&config.key_file)
             .map_err(|error| TransportError::for_file(&config.key_file, format!("cannot read a key: {error}")))?;

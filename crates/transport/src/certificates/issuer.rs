@@ -44,12 +44,15 @@ pub(crate) struct RenewalIssuer {
 }
 
 impl RenewalIssuer {
-    /// Reads the second key and the certificate of `key_file`. Returns `None` if it has only the node's own key.
-    pub(crate) fn load(key_file: &Path) -> Result<Option<Self>> {
+    /// Reads the second key of `key_file`. Returns `None` if it has only the node's own key.
+    ///
+    /// `certificate` is the issuer's from the node's certificate file. Without it, `key_file` must hold that too.
+    pub(crate) fn load(key_file: &Path, certificate: Option<CertificateDer<'static>>) -> Result<Option<Self>> {
         let text = std::fs::read(key_file)?;
         let Some(key) = PrivateKeyDer::pem_slice_iter(&text).nth(1) else { return Ok(None) };
         let key = KeyPair::try_from(&key?)?;
-        let certificate = CertificateDer::from_pem_slice(&text).context("the second key has no certificate")?;
+        let certificate = certificate.map_or_else(|| CertificateDer::from_pem_slice(&text), Ok);
+        let certificate = certificate.context("the second key has no certificate")?;
         let parsed = parse_certificate(&certificate)?;
         ensure!(
             is_renewal_issuer(&parsed) && parsed.public_key().subject_public_key.data == key.public_key_raw(),
