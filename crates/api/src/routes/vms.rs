@@ -268,6 +268,9 @@ fn matches_filter(tables: &Tables, vm: &epochwall_state::Vm, filter: &VmFilter) 
         && filter.migrating.is_none_or(|migrating| migrating == vm.get_undecided_migration().is_some())
         && filter.host.as_ref().is_none_or(is_placed_on)
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.has_policy(policy))
+        && filter
+            .address
+            .is_none_or(|address| vm.spec.identity.iter_addresses().any(|it| it.contains(&address.to_canonical())))
 }
 
 fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revision) -> Vm {

@@ -51,6 +51,9 @@ pub enum VmCommand {
         /// Only the VMs that this policy is attached to
         #[arg(long)]
         policy: Option<Id>,
+        /// Only the VMs of which some NIC's addresses contain this IP address
+        #[arg(long)]
+        address: Option<std::net::IpAddr>,
         /// Only the VMs with an undecided migration
         #[arg(long)]
         migrating: bool,
@@ -194,9 +197,15 @@ impl VmCommand {
                 context.print(&VmWithPorts::fetch_within_timeout(context, client.get_vm(&vm).await?).await, format_vm)
             }
             Self::Ports { vm } => context.print(&client.get_vm_ports(&vm).await?, format_ports),
-            Self::List { tenant, host, policy, migrating, ports, page } => {
-                let filter =
-                    VmFilter { tenant, host, policy, migrating: migrating.then_some(true), departing_from: None };
+            Self::List { tenant, host, policy, address, migrating, ports, page } => {
+                let filter = VmFilter {
+                    tenant,
+                    host,
+                    policy,
+                    address,
+                    migrating: migrating.then_some(true),
+                    departing_from: None,
+                };
                 let page = page.fetch(async |query| client.list_vms(&filter, query).await).await?;
                 if !ports {
                     let header = ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"];

@@ -359,6 +359,9 @@ pub struct VmFilter {
     pub host: Option<Id>,
     /// Only the VMs that this policy is attached to.
     pub policy: Option<Id>,
+    /// Only the VMs of which some NIC's `addresses` contain this IP address.
+    #[param(value_type = Option<String>)]
+    pub address: Option<IpAddr>,
     /// Only the VMs with (true) or without (false) an undecided migration.
     pub migrating: Option<bool>,
     /// Only the VMs that were moved from this host, and whose new gate has not yet been seen open.

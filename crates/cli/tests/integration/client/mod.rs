@@ -22,6 +22,7 @@ mod large_policies;
 mod live_state;
 mod migration_repeats;
 mod nics;
+mod on_call;
 mod operations;
 mod pipelining;
 mod placements;
