@@ -58,7 +58,7 @@ impl RestoredTables {
     }
 
     /// Whether the host of `grant`, which has the table until `end`, may lack flows that no other host has.
-    fn may_start_gap(&self, grant: &Grant, end: Time, faults: &[Fault]) -> bool {
+    fn may_start_gap(&self, vm: &VmModel, grant: &Grant, end: Time, faults: &[Fault]) -> bool {
         let has_failed = faults.iter().any(|fault| {
             !matches!(fault.effect, Effect::Transparent | Effect::GracefulRestart)
                 && (fault.nodes.contains(&grant.host) || fault.peers.contains(&grant.host))
@@ -71,8 +71,19 @@ impl RestoredTables {
                     grant.staging.is_some() || self.intact_host.as_ref() != Some(&grant.host)
                 }
                 Some(_) => false,
-                None => self.stale_hosts.contains(&grant.host),
+                None => self.stale_hosts.contains(&grant.host) || self.replaces_unclaimed_table(vm, grant),
             }
+    }
+
+    /// Whether `grant` is of a later VM with the same id, on the host whose intact table the restored store never named. That
+    /// host cannot tell it from its running guest, whose creation an orchestrator has repeated.
+    fn replaces_unclaimed_table(&self, vm: &VmModel, grant: &Grant) -> bool {
+        grant.incarnation != self.revision
+            && self.intact_host.as_ref() == Some(&grant.host)
+            && vm
+                .grants
+                .range(self.revision..)
+                .all(|(_, other)| other.revision >= grant.revision || other.host != grant.host)
     }
 }
 
@@ -100,6 +111,6 @@ pub fn is_dropped_by_restore(vm: &VmModel, probe: &Probe, reply: Reply, faults: 
         && !rules.is_permitted(&reverse)
         && grants.any(|grant| {
             grant.incarnation == own.incarnation
-                && tables.may_start_gap(grant, grant.fenced_from.min(probe.received), faults)
+                && tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)
         })
 }
