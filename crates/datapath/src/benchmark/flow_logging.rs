@@ -12,8 +12,7 @@ use super::workload::{VM_COUNT, Workload};
 use super::{PipelineBenchmark, summarize};
 use crate::DatapathConfig;
 
-/// A tenth of them find the entry of the previous pass, which leaves 10,000 new connections.
-const FLOWS_PER_SECOND: u32 = 11_200;
+const FLOWS_PER_SECOND: u32 = 10_000;
 /// A busy worker visits a port less often than [`FLOWS_PER_SECOND`].
 const FLOWS_PER_BATCH: usize = 4;
 
@@ -42,6 +41,7 @@ impl PipelineBenchmark {
         Ok(json!({
             "packets_per_second": summarize(rates.clone().map(|[_, rate]| rate)),
             "ratio_to_unlogged": summarize(rates.map(|[unlogged_rate, rate]| rate / unlogged_rate)),
+            "first_packets_per_second": summarize(usages.iter().map(|[_, usage]| usage.get_rate(0..1))),
             "records_per_second": (record_count as f64 / elapsed.as_secs_f64()).round(),
         }))
     }
@@ -57,7 +57,7 @@ impl PipelineBenchmark {
         config.connections.max_connections = u32::try_from(2 * flow_count)?;
         let host =
             Host::start_with_flow_queue(&config, workload, self.seed, flow_queue, |number, vm, random| match number {
-                0 => workload.generate_opening_trace(vm, 4 * flow_count, FLOWS_PER_BATCH, random),
+                0 => workload.generate_opening_trace(vm, flow_count, FLOWS_PER_BATCH, random),
                 _ => workload.generate_established_trace(vm, flow_count, random),
             })?;
         host.set_frame_interval(0, Duration::from_secs(1) / FLOWS_PER_SECOND);
