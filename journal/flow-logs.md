@@ -32,5 +32,5 @@ Packet and byte counts, and records for the end of a flow. A table entry and a s
 
 ## Cost
 
-`bench pipeline --scenario logged-flows`, on a busy machine, kept 0.92 to 0.98 of the unlogged packet rate (medians; single repeats from 0.76 to 1.17). It reached only 4,700 to 6,200 records a second,
+`bench pipeline --scenario logged-flows`, on a busy machine, kept 0.92 to 0.98 of the unlogged packet rate (medians; single repeats from 0.76 to 1.17). It reached only 4,700 to 7,900 records a second,
 for a reason that was not found; a trace four times as long changed nothing. So the goal of under 10% at 10,000 flows a second is not shown. The cost of an unused log was below that machine's noise, a factor of three.
