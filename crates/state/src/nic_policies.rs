@@ -45,15 +45,25 @@ impl VmEdit {
         }
     }
 
-    /// Returns the additional NICs after the edit of `old`. A NIC keeps the `policies` and the `network` that it omits.
+    /// Returns the additional NICs after the edit of `old`. A NIC keeps the `policies` and the `network` that it omits,
+    /// unless the edit replaces the VM's tenant and `policies`, and the previous tenant could still edit the NIC's rules.
     pub(super) fn resolve_additional_nics(&self, old: &VmSpec) -> Vec<(Id, NicIdentity)> {
         let mut nics = self.additional_nics.as_ref().unwrap_or(&old.identity.additional_nics).clone();
         let is_split = *self.policy_lists == Some(PolicyLists::PerNic) && !old.identity.has_nic_policies();
+        let is_reassigned = self.policies.is_some() && self.tenant.as_ref().is_some_and(|tenant| *tenant != old.tenant);
+        let is_foreign = |policy: &Id| is_reassigned && get_policy_owner(policy) == Some(old.tenant.as_str());
         for (id, nic) in &mut nics {
             if let Some(old_nic) = old.identity.find_nic(Some(id.as_str())) {
                 let is_cleared = self.cleared_networks.as_ref().is_some_and(|ids| ids.contains(id));
                 *nic.network = nic.network.take().or_else(|| old_nic.network.0.clone().filter(|_| !is_cleared));
-                *nic.policies = nic.policies.take().or_else(|| old_nic.policies.0.clone());
+                if let (None, Some(policies)) = (nic.get_policies(), old_nic.get_policies()) {
+                    // The rest of the list could allow what a removed policy has denied.
+                    nic.set_policies(Some(if policies.iter().any(is_foreign) {
+                        Vec::new()
+                    } else {
+                        policies.to_vec()
+                    }));
+                }
             }
             match self.nic_policies.as_deref() {
                 _ if *self.policy_lists == Some(PolicyLists::Shared) => nic.set_policies(None),

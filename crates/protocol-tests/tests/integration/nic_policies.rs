@@ -102,3 +102,26 @@ fn only_an_edit_that_uses_a_new_field_needs_level_4() {
         |edit| (*edit.is_observed, *edit.log_drops, *edit.network) = (Some(false), Some(false), Some(None))
     ));
 }
+
+#[test]
+fn replacement_for_another_tenant_keeps_no_omitted_list_with_a_policy_of_the_previous_tenant() {
+    let mut fixture = Fixture::new();
+    for policy in ["globex.web", "baseline"] {
+        fixture.accept(put_policy(policy, [1]));
+    }
+    let old = build_nic_spec(&["acme.web"], &[&["acme.db", "baseline"], &["baseline"]]);
+    let mut list_nic_policies = |tenant: &str, policies: Option<&[&str]>| {
+        fixture.accept(put_spec(old.clone()));
+        let mut nics = old.identity.additional_nics.clone();
+        nics.iter_mut().for_each(|(_, nic)| nic.set_policies(None));
+        let (tenant, policies) = (Some(parse_id(tenant)), policies.map(|ids| build_spec(ids).policies));
+        let edit = VmEdit { tenant, policies, additional_nics: Some(nics), ..VmEdit::default() };
+        fixture.accept(Command::EditVm { id: parse_id("vm"), edit: Box::new(edit), tenant: None });
+        let nics = &fixture.state.vms["vm"].spec.identity.additional_nics;
+        Vec::from_iter(nics.iter().map(|(_, nic)| nic.get_policies().unwrap().len()))
+    };
+    assert_eq!(list_nic_policies("globex", Some(&["globex.web"])), [0, 1]);
+    assert_eq!(list_nic_policies("acme", Some(&[])), [2, 1]);
+    // An edit without `policies` keeps the primary NIC's list too.
+    assert_eq!(list_nic_policies("globex", None), [2, 1]);
+}
