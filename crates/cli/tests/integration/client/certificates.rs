@@ -85,6 +85,15 @@ fn lost_renewal_is_replaced_only_while_the_recorded_one_is_valid() {
 fn voter_replaces_its_lost_renewal_itself_if_the_election_needs_it() {
     let cluster = start_cluster(3, 0);
     let first_expiry = read_unix_time().as_secs() + u64::from(VALIDITY_SECONDS);
+    let operator = cluster.get_operator();
+    // The recovery needs the witnesses, whose short certificates could expire during the outage.
+    for witness in ["witness-0", "witness-1", "witness-2"] {
+        let rotation = format!("certificate rotate --authority-directory certificates --validity 1h {witness}");
+        let serial = operator.run(&rotation).expect_json()["serial"].take();
+        wait_until("the witness has reported its new certificate", || {
+            list_fields(&operator.get("/v1/certificates")["items"], "serial").contains(&serial.as_str().unwrap())
+        });
+    }
     wait_until("the first certificates have expired", || read_unix_time().as_secs() > first_expiry + 1);
     power_off(&cluster, &STORES);
     // A renewal of the others could expire while they wait, so the test removes those too.
@@ -92,7 +101,6 @@ fn voter_replaces_its_lost_renewal_itself_if_the_election_needs_it() {
         fs::remove_file(cluster.get_directory().join(format!("certificates/{store}.pem.renewed"))).unwrap();
         cluster.restart_node(store, RestartDisk::Current).unwrap();
     }
-    let operator = cluster.get_operator();
     wait_until("the store serves", || operator.run("token whoami --timeout-ms 1000").stdout.contains("operator"));
 }
 
