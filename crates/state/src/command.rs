@@ -447,7 +447,7 @@ pub enum Command {
     WriteVms(Vec<BatchItem>),
     /// Like `SetFleetPolicies`, with scopes or a revert.
     WriteFleetPolicies(Box<crate::FleetWrite>),
-    /// Cancels the pending revert. Refused unless the list has `version`.
+    /// Cancels the pending revert. Refused if the list has changed since the revision `version`.
     ConfirmFleetPolicies {
         version: Revision,
     },

@@ -125,7 +125,10 @@ impl State {
     }
 
     pub(super) fn confirm_fleet_policies(&mut self, version: Revision) -> Result<Outcome, Refusal> {
-        if version != self.fleet.version {
+        // A write that leaves the list unchanged may answer with a later revision. A lost write had none of those.
+        let later_revisions = self.fleet.version.max(self.get_history_start())..self.revision;
+        let is_later = later_revisions.contains(&version) && !self.is_in_stride(version) && !self.is_skipped(version);
+        if version != self.fleet.version && !is_later {
             return Err(Refusal::FleetListSuperseded { version, current: self.fleet.version });
         }
         self.cancel_revert()

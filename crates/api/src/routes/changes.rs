@@ -56,8 +56,8 @@ pub async fn get_change(
     if let Some(write) = placement {
         return get_placement_change(&call, revision, write).await;
     }
-    let confirm_change = || {
-        super::fleet_policies::check_not_reverted(&call, revision)?;
+    let confirm_change = async || {
+        super::fleet_policies::check_not_reverted(&call, revision).await?;
         if call.caller.get_tenant().is_none()
             && call.find_placement_outcome(revision)? == Some(PlacementOutcome::Unknown)
         {
@@ -69,14 +69,14 @@ pub async fn get_change(
         Ok(encode_change(&Change::new(revision.0, ChangeState::Enforced)))
     };
     if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
-        return confirm_change();
+        return confirm_change().await;
     }
     let progress = if call.parameters.should_wait || call.caller.get_tenant().is_some() {
         find_progress_within_budget(&call.api, revision)
     } else {
         find_progress(&call.api.store, revision)
     };
-    let Some(mut change) = progress? else { return confirm_change() };
+    let Some(mut change) = progress? else { return confirm_change().await };
     if let Some(tenant) = call.caller.get_tenant()
         && !is_change_of_tenant(&call, &change, tenant).await?
     {

@@ -14,8 +14,10 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::messages::{self, Scope};
 use epochwall_state::command::Command;
 use epochwall_state::{FleetWrite, Tables};
+use epochwall_store_core::leader::Condition;
 use tokio::time::timeout_at;
 
+use crate::access::check_tenant_id;
 use crate::call::{Call, CallExtension, encode_json, encode_versioned_json};
 use crate::error::{ApiError, Result};
 use crate::jobs::Cancellation;
@@ -45,19 +47,31 @@ pub async fn put_fleet_policies(Extension(call): CallExtension) -> Result<Respon
     let outcome = call.commit(command).await?;
     let response = call.await_completion(outcome, Completion::Acknowledged).await;
     // A repeat has the stored outcome of its first attempt, and a wait can outlast the timer.
-    check_not_reverted(&call, outcome.revision)?;
+    check_not_reverted(&call, outcome.revision).await?;
     response
 }
 
 /// Refuses to report the write at `revision` as enforced if it is a list of fleet policies that has been reverted.
-pub fn check_not_reverted(call: &Call, revision: Revision) -> Result<()> {
+pub async fn check_not_reverted(call: &Call, revision: Revision) -> Result<()> {
     if !call.read_local_state(|state| Ok(state.fleet_rollout.is_reverted(revision)))? {
         return Ok(());
     }
     let detail =
         format!("the fleet policies of revision {revision} were not confirmed in time, and have been reverted");
     let change = Change::new(revision.0, ChangeState::Committed);
+    wait_for_current_list(call).await.map_err(|error| error.with_change(change.clone()))?;
     Err(ApiError::new(StatusCode::CONFLICT, "superseded", detail).with_change(change))
+}
+
+/// A caller takes 409 `superseded` as proof that no host applies its list any more, even with `wait=false`.
+async fn wait_for_current_list(call: &Call) -> Result<()> {
+    let version = call.read_local_state(|state| Ok(state.fleet.version))?;
+    match call.wait_for(Condition::Acknowledged(version)).await? {
+        Some(true) => Ok(()),
+        _ => Err(ApiError::timeout(format!(
+            "version {version} has replaced this list of fleet policies, and is committed but not yet enforced"
+        ))),
+    }
 }
 
 /// Keeps a list that was written with `revert_after_ms`. The answer is 409 if it has been reverted or replaced.
@@ -66,7 +80,11 @@ pub fn check_not_reverted(call: &Call, revision: Revision) -> Result<()> {
 pub async fn confirm_fleet_policies(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let FleetConfirmation { revision } = call.parse_body().await?;
-    call.write(Command::ConfirmFleetPolicies { version: Revision(revision) }, Completion::Acknowledged).await
+    let result = call.commit(Command::ConfirmFleetPolicies { version: Revision(revision) }).await;
+    if result.as_ref().is_err_and(|error| error.0.get_code() == "superseded") {
+        wait_for_current_list(&call).await?;
+    }
+    call.await_completion(result?, Completion::Acknowledged).await
 }
 
 /// Counts the VMs that a write of this list would affect. It changes nothing.
@@ -127,6 +145,11 @@ pub async fn get_fleet_policies(Extension(call): CallExtension) -> Result<Respon
 
 async fn parse_list(call: &Call) -> Result<FleetWrite> {
     let FleetPolicyList { policies, scopes } = call.parse_body().await?;
+    for scope in scopes.iter().flat_map(BTreeMap::values) {
+        if let FleetScope::Tenants(tenants) = scope {
+            tenants.iter().try_for_each(check_tenant_id)?;
+        }
+    }
     let convert_scope = |(policy, scope)| match scope {
         FleetScope::Tenants(tenants) => (policy, Scope::Tenants(tenants.into_iter().collect())),
         FleetScope::Percent(Percent(basis_points)) => (policy, Scope::Fraction { basis_points }),

@@ -111,7 +111,10 @@ impl WriteArgs {
         let change = self.wait.submit(context, if_match, write).await?;
         // An unchanged list starts no timer, and keeps a running one.
         let is_pending = self.revert_after.is_some()
-            && !client.get_fleet_policies().await.is_ok_and(|fleet| fleet.pending_revert.is_none());
+            && !client
+                .get_fleet_policies()
+                .await
+                .is_ok_and(|fleet| fleet.pending_revert.and_then(|pending| pending.revert_after_ms).is_none());
         context.print(&change, |change @ Change { revision, .. }| {
             let hint = format!("\nit reverts unless you run `epochwall fleet-policies confirm {revision}`");
             format!("fleet policies: {}{}", format_change(change), if is_pending { &hint } else { "" })

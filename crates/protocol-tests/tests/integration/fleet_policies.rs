@@ -89,6 +89,19 @@ fn other_write_of_the_list_cancels_its_revert() {
 }
 
 #[test]
+fn confirmation_takes_the_revision_of_an_unchanged_write_and_not_that_of_a_lost_one() {
+    let (mut fixture, version) = create_pending_revert();
+    let backup = fixture.state.clone();
+    let revision = fixture.accept(set_fleet_policies(&[])).revision;
+    assert!(revision > version);
+    fixture.accept(Command::ConfirmFleetPolicies { version: revision });
+    fixture.state = backup.start_history(1 << 40).into();
+    let result = fixture.state.apply(TERM, Some(Command::ConfirmFleetPolicies { version: revision }.into())).0;
+    assert_eq!(result, Err(Refusal::FleetListSuperseded { version: revision, current: version }));
+    fixture.accept(Command::ConfirmFleetPolicies { version: Revision(1 << 40) });
+}
+
+#[test]
 fn late_revert_leaves_a_later_unconfirmed_list_alone() {
     let (mut fixture, version) = create_pending_revert();
     fixture.accept(write_list(&["acme.web"], None, Some(1_000)));

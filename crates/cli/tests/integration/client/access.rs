@@ -74,6 +74,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "GET /v1/changes/1 200",
             "GET /v1/identity 200",
             "GET /v1/policies 200",
+            "POST /v1/transactions 400",
             "GET /v1/vms 200",
             "GET /v1/vms/owner-vm 404",
             "PATCH /v1/vms/owner-vm 404",

@@ -88,6 +88,22 @@ fn unconfirmed_list_is_reverted_and_never_reported_as_enforced_again() {
 }
 
 #[test]
+fn confirmation_is_refused_only_once_no_host_applies_its_list() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 1, 1).with_lease_ms(30_000));
+    cluster.create_vm("a", "host-0");
+    let operator = cluster.get_operator();
+    let revision =
+        operator.send("PUT /v1/fleet-policies", json!({"policies": ["a.web"]})).expect(200)["revision"].take();
+    cluster.pause_node("host-0").unwrap();
+    operator.send("PUT /v1/fleet-policies?wait=false", json!({"policies": []})).expect(202);
+    let confirm =
+        |query| operator.send(&format!("POST /v1/fleet-policies/confirm?{query}"), json!({"revision": revision}));
+    confirm("timeout_ms=500&wait=false").expect(504);
+    cluster.resume_node("host-0").unwrap();
+    confirm("wait=false").expect_problem(409, "written since");
+}
+
+#[test]
 fn bad_scopes_and_timeouts_change_nothing() {
     let cluster = start_cluster();
     let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("a"));
@@ -96,6 +112,7 @@ fn bad_scopes_and_timeouts_change_nothing() {
         (json!({"canary": {"percent": 0.001}}), 400, "steps of 0.01"),
         (json!({"canary": {"percent": 5, "tenants": ["a"]}}), 400, "scopes"),
         (json!({"canary": {"hosts": []}}), 400, "tenants"),
+        (json!({"canary": {"tenants": ["a.b"]}}), 400, "may not contain"),
         (Value::Null, 400, "an object"),
         (json!({"canry": {"percent": 5}}), 422, "canry has a scope"),
     ] {
