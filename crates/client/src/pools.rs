@@ -1,15 +1,13 @@
 //! The connections to store nodes, and which of them a request uses.
 //!
-//! A write waits for its hosts, so thousands can be outstanding. Those of one token share one HTTP/2 connection to each node.
-//! Any other request has an HTTP/1.1 connection to itself, so that no transfer delays a write or a probe (journal/http2.md).
+//! A write waits for its hosts, so thousands can be outstanding. They share one HTTP/2 connection to each node. Any other
+//! request has an HTTP/1.1 connection to itself, so that no transfer delays a write or a probe (journal/http2.md).
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::Request;
-use http::header::AUTHORIZATION;
 use http_body_util::Full;
 use hyper::body::Body;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -28,10 +26,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// cannot show that a firewall has forgotten this one.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// One task at each end handles every frame of a connection, so the tokens of a busy client, or of a store node that forwards,
-/// are spread over this many. The writes of one token stay in order.
-const SHARED_POOL_COUNT: u8 = 8;
 
 /// A pool of connections over TLS.
 pub type HttpClient = hyper_util::client::legacy::Client<LimitedConnector<HttpsConnector<HttpConnector>>, Full<Bytes>>;
@@ -69,13 +63,13 @@ fn build_client(connector: HttpsConnector<HttpConnector>) -> HttpClient {
 pub struct ConnectionPools {
     tls_config: rustls::ClientConfig,
     exclusive: Arc<HttpClient>,
-    /// Each is created for its first request.
-    shared: Mutex<[Option<Arc<HttpClient>>; SHARED_POOL_COUNT as usize]>,
+    shared: Mutex<Arc<HttpClient>>,
 }
 
 impl ConnectionPools {
     pub fn new(tls_config: rustls::ClientConfig) -> Self {
-        Self { exclusive: create_http_client(tls_config.clone()).into(), shared: Mutex::default(), tls_config }
+        let shared = Mutex::new(create_multiplexing_client(tls_config.clone()).into());
+        Self { exclusive: create_http_client(tls_config.clone()).into(), shared, tls_config }
     }
 
     /// Returns the pool whose connections carry one request at a time.
@@ -86,17 +80,11 @@ impl ConnectionPools {
     pub fn select_pool(&self, request: &Request<Full<Bytes>>) -> Arc<HttpClient> {
         let waits_for_hosts = !request.method().is_safe() || request.uri().path().starts_with("/v1/changes/");
         let is_small = request.body().size_hint().lower() <= BULK_BODY_BYTES as u64;
-        if !waits_for_hosts || !is_small {
-            return self.exclusive.clone();
-        }
-        let [hash, ..] =
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(request.headers().get(AUTHORIZATION)).to_le_bytes();
-        let create_pool = || create_multiplexing_client(self.tls_config.clone()).into();
-        self.shared.lock()[usize::from(hash % SHARED_POOL_COUNT)].get_or_insert_with(create_pool).clone()
+        if waits_for_hosts && is_small { self.shared.lock().clone() } else { self.exclusive.clone() }
     }
 
     /// Makes later requests open new shared connections. The outstanding ones continue on theirs.
     pub fn retire_shared_connections(&self) {
-        *self.shared.lock() = Default::default();
+        *self.shared.lock() = create_multiplexing_client(self.tls_config.clone()).into();
     }
 }

@@ -176,7 +176,7 @@ impl Client {
         Self { reports_suspensions: true, ..self.clone() }
     }
 
-    /// Opens the connection to the leader that the writes of this token share, so that the first of them needs no TLS handshake.
+    /// Opens the connection to the leader that writes share, so that the first of them needs no TLS handshake.
     pub async fn open_connection(&self) -> Result<(), ClientError> {
         self.get_identity().await?;
         // The answer is irrelevant. This read uses the writes' connection.

@@ -69,7 +69,7 @@ impl Machine {
                 false => machine.serve_witness(id, link).await,
             }
             machine.workers.send_input(index, WorkerInput::SetLink(id, None));
-            machine.workers.send_input(index, WorkerInput::ForCoordinator(Input::LinkClosed(id)));
+            machine.send_input(Input::LinkClosed(id));
         });
     }
 
@@ -80,7 +80,6 @@ impl Machine {
         }
         let is_embedded = peer.role == Role::Store;
         self.send_input(Input::RelayOpened { link, id: peer.id, is_embedded, sender: sender.clone() });
-        let worker_index = self.workers.get_link_worker(link);
         let (coordinator_share, shard_share, mut answered_at) = (QueueShare::new(), QueueShare::new(), Time::ZERO);
         while let Some((message, size_bytes)) = receive_message(&mut receiver).await {
             // A relay that removes extension fields may be about to be closed.
@@ -99,16 +98,17 @@ impl Machine {
                         && coordinator_share.is_empty()
                         && now < answered_at + RELAY_PING_INTERVAL =>
                 {
-                    let permit = shard_share.acquire_permit(size_bytes).await;
-                    let confirmations = (ToShard::from_confirmations(link, batch), permit);
-                    self.workers.send_input(worker_index, WorkerInput::ForShards(confirmations));
+                    let permit = Arc::new(shard_share.acquire_permit(size_bytes).await);
+                    let message = ToShard::from_confirmations(link, batch);
+                    for index in 0..self.workers.get_count() {
+                        self.workers.send_input(index, WorkerInput::FromRelay(message.clone(), permit.clone()));
+                    }
                 }
                 message => {
                     if message.is_answer() {
                         answered_at = now;
                     }
-                    let input = Input::Relay(link, message, coordinator_share.acquire_permit(size_bytes).await);
-                    self.workers.send_input(worker_index, WorkerInput::ForCoordinator(input));
+                    self.send_input(Input::Relay(link, message, coordinator_share.acquire_permit(size_bytes).await));
                 }
             }
         }

@@ -34,9 +34,6 @@ pub(crate) enum PeerMessage {
     Witness(StoreToWitness),
 }
 
-/// The permit limits what one link has queued.
-pub(crate) type Confirmations = (ToShard, OwnedSemaphorePermit);
-
 pub(crate) enum WorkerInput {
     /// `None` once the link has closed.
     SetLink(LinkId, Option<Sender>),
@@ -44,11 +41,8 @@ pub(crate) enum WorkerInput {
     Send(Vec<(LinkId, PeerMessage)>),
     Deliver(Vec<(LinkId, Delivery)>),
     FromLeader(Vec<ToShard>),
-    /// From one of the worker's links, for every shard. Sending a round's confirmations together wakes each other worker once.
-    ForShards(Confirmations),
-    /// From one of the worker's links. It must not overtake that link's earlier confirmations, which name slots that it may reuse.
-    ForCoordinator(Input),
-    FromRelays(Arc<[Confirmations]>),
+    /// The permit limits what one link has queued.
+    FromRelay(ToShard, Arc<OwnedSemaphorePermit>),
 }
 
 struct WorkerHandle {
@@ -165,7 +159,6 @@ impl Worker {
     /// Returns the shard's next deadline. With `has_backlog`, the confirmations that a timeout would check are still queued.
     fn run_shard(&mut self, inputs: &mut Vec<WorkerInput>, has_backlog: bool) -> Option<Time> {
         let workers = self.workers.clone();
-        self.forward_link_messages(inputs);
         let (mut shard, now) = (workers.0[self.index].shard.lock(), read_authority_clock());
         for input in inputs.drain(..) {
             match input {
@@ -180,10 +173,7 @@ impl Worker {
                 WorkerInput::FromLeader(messages) => {
                     messages.into_iter().for_each(|message| shard.handle_message(message, now));
                 }
-                WorkerInput::FromRelays(messages) => {
-                    messages.iter().for_each(|(message, _)| shard.handle_message(message.clone(), now));
-                }
-                WorkerInput::ForShards(_) | WorkerInput::ForCoordinator(_) => unreachable!("they were forwarded"),
+                WorkerInput::FromRelay(message, _permit) => shard.handle_message(message, now),
             }
         }
         if !has_backlog {
@@ -206,28 +196,6 @@ impl Worker {
         }
         workers.send_lists(deliveries, WorkerInput::Deliver);
         deadline
-    }
-
-    /// Passes on what the worker's links have received, and leaves in `inputs` what is for this worker.
-    fn forward_link_messages(&self, inputs: &mut Vec<WorkerInput>) {
-        let (mut confirmations, mut coordinator_inputs) = (Vec::new(), Vec::new());
-        let is_forwarded = |input: &mut _| matches!(input, WorkerInput::ForShards(_) | WorkerInput::ForCoordinator(_));
-        for input in inputs.extract_if(.., is_forwarded) {
-            match input {
-                WorkerInput::ForShards(message) => confirmations.push(message),
-                WorkerInput::ForCoordinator(input) => coordinator_inputs.push(input),
-                _ => unreachable!("only these two are extracted"),
-            }
-        }
-        if !confirmations.is_empty() {
-            let messages = Arc::<[_]>::from(confirmations);
-            for index in (0..self.workers.get_count()).filter(|&index| index != self.index) {
-                self.workers.send_input(index, WorkerInput::FromRelays(messages.clone()));
-            }
-            inputs.push(WorkerInput::FromRelays(messages));
-        }
-        // The coordinator runs for as long as the process.
-        coordinator_inputs.into_iter().for_each(|input| _ = self.coordinator.send(input));
     }
 
     fn queue_message(&mut self, link: LinkId, message: PeerMessage) {

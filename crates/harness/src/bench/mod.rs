@@ -52,8 +52,6 @@ const EVENTS_PER_SECOND_PER_THREAD: usize = 2500;
 const MIN_THREAD_COUNT: usize = 4;
 /// Bounds the reads after the replay, so that a store that has collapsed is still reported.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(120);
-/// Tenants share a few connections, so this many open them all before the first event.
-const CONNECTED_TENANT_COUNT: usize = 64;
 const READ_BACK_POLICY_COUNT: usize = 200;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -157,9 +155,6 @@ pub fn run_benchmark(binary: &Path, mut workload: Workload, config: &BenchConfig
         let probation_monitor = ProbationMonitor::start(&client);
         client.open_connection().await?;
         let tenant_clients = create_tenant_clients(&manifest, &workload, &client, &tokens)?;
-        for client in tenant_clients.values().take(CONNECTED_TENANT_COUNT) {
-            client.open_connection().await?;
-        }
         let prober = Prober::new(&manifest).await?;
         eprintln!(
             "Every gate is open after {:.1} s, with {load_dropped_seconds:.3} dropped VM-seconds. Replaying {} events",
