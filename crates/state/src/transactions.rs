@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, Reference, RuleSet};
-use epochwall_protocol::Revision;
 use epochwall_protocol::content::{DependencyId, Difference};
+use epochwall_protocol::{HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::address_sets::reduce_patch;
@@ -42,6 +42,7 @@ struct Plan {
     deleted_policies: Vec<Id>,
     /// The unacknowledged deletions that the transaction repeats.
     prerequisites: Vec<Revision>,
+    host_prerequisites: Vec<(Revision, HostIndex)>,
     edited_rule_count: usize,
     edited_prefix_count: usize,
 }
@@ -62,7 +63,7 @@ impl State {
             result.map_err(|refusal| Refusal::InTransaction { id, refusal: Box::new(refusal) })?;
         }
         self.check_final_state(&plan, &ids, author)?;
-        let Plan { sets, policies, deleted_sets, deleted_policies, mut prerequisites, .. } = plan;
+        let Plan { sets, policies, deleted_sets, deleted_policies, mut prerequisites, host_prerequisites, .. } = plan;
         // A write that turns out to change nothing depends on an earlier change.
         for Edit { id, content, delta } in sets {
             prerequisites.push(self.replace_content(&id, content, delta, author)?.revision);
@@ -74,6 +75,7 @@ impl State {
         deleted_sets.iter().try_for_each(|id| self.remove_address_set(id).map(drop))?;
         ids.into_iter().for_each(|id| self.track_rollback(id, None));
         self.effects.prerequisites.extend(prerequisites);
+        self.effects.host_prerequisites.extend(host_prerequisites);
         self.effects.is_transaction = true;
         self.accept()
     }
@@ -85,6 +87,11 @@ impl State {
         TransactionWrite { command, expected_version }: TransactionWrite,
         author: Option<&Author>,
     ) -> Result<(), Refusal> {
+        if let Some(pending) = self.find_blocked_deletion(&command) {
+            plan.prerequisites.extend(pending.revisions);
+            plan.host_prerequisites.extend(pending.host_revisions);
+            return Ok(());
+        }
         if let Some(revision) = self.find_pending_deletion(&command) {
             plan.prerequisites.push(revision);
             return Ok(());

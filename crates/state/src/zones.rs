@@ -255,27 +255,32 @@ impl State {
         listed
     }
 
-    /// If `command` deletes what is already deleted, and a zone may still use it, makes the current entry depend on that.
-    /// No single earlier revision need stand for all zones and hosts. Returns whether it has.
-    pub(super) fn repeat_blocked_deletion(&mut self, command: &Command) -> bool {
-        let PendingDetachments { revisions, host_revisions } = match command {
-            _ if self.zone_backlogs.is_none() => return false,
+    /// If `command` deletes what is already deleted, and a zone may still use it, returns what a repeat must wait for.
+    /// No single earlier revision need stand for all zones and hosts.
+    pub(super) fn find_blocked_deletion(&self, command: &Command) -> Option<PendingDetachments> {
+        let pending = match command {
+            _ if self.zone_backlogs.is_none() => return None,
             Command::DeleteVm { id } if self.get_vm(id.as_str()).is_none() => {
                 let revisions = self.list_last_detachments(&Detachment::Vm(id.clone()));
                 PendingDetachments { revisions, host_revisions: Vec::new() }
             }
             Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. } => match command.get_dependency_id() {
                 Some(id) if self.get_version(&id) == Revision::ZERO => self.list_detachments(&id),
-                _ => return false,
+                _ => return None,
             },
-            _ => return false,
+            _ => return None,
         };
-        let is_blocked = |revision: &Revision| self.is_blocked(*revision);
-        if !revisions.iter().chain(host_revisions.iter().map(|(revision, _)| revision)).any(is_blocked)
-            && !self.list_zone_backlogs().any(|(_, backlog)| backlog.has_overflowed())
-        {
+        let host_revisions = pending.host_revisions.iter().map(|(revision, _)| revision);
+        let is_blocked = pending.revisions.iter().chain(host_revisions).any(|revision| self.is_blocked(*revision))
+            || self.list_zone_backlogs().any(|(_, backlog)| backlog.has_overflowed());
+        is_blocked.then_some(pending)
+    }
+
+    /// Makes the current entry depend on the result of [`Self::find_blocked_deletion`]. Returns whether there is one.
+    pub(super) fn repeat_blocked_deletion(&mut self, command: &Command) -> bool {
+        let Some(PendingDetachments { revisions, host_revisions }) = self.find_blocked_deletion(command) else {
             return false;
-        }
+        };
         self.effects.prerequisites.extend(revisions);
         self.effects.host_prerequisites.extend(host_revisions);
         if self.effects.batch_start.is_none() {

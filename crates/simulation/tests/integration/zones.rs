@@ -9,8 +9,8 @@ use epochwall_protocol::messages::{SetKind, SetStatus};
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::random_run::{Summary, run_zone_seed};
 use epochwall_simulation::workload::{Edit, parse_id, put_vm};
-use epochwall_state::ZoneBacklog;
 use epochwall_state::command::{Command, Refusal};
+use epochwall_state::{TransactionWrite, ZoneBacklog};
 use epochwall_store_core::leader::Condition;
 
 use crate::scenario::*;
@@ -164,6 +164,9 @@ fn change_that_depends_on_a_blocked_one_is_blocked_by_each_of_its_zones() {
         expect_blocked(scenario, edit, &["zone-1", "zone-2"]);
         let deletions = [(); 2].map(|()| scenario.accept(Command::DeletePolicy { id: parse_id("db") }).revision);
         deletions.into_iter().for_each(|revision| expect_blocked(scenario, revision, &["zone-1", "zone-2"]));
+        let write = TransactionWrite { command: Command::DeletePolicy { id: parse_id("db") }, expected_version: None };
+        let transaction = scenario.accept(Command::Transact(vec![write])).revision;
+        expect_blocked(scenario, transaction, &["zone-1", "zone-2"]);
         let deletions = [(); 2].map(|()| scenario.accept(Command::DeleteVm { id: parse_id("first") }).revision);
         deletions.into_iter().for_each(|revision| expect_blocked(scenario, revision, &["zone-1"]));
         scenario.repair(partitions[0]);
