@@ -33,6 +33,7 @@ static PORT: LazyLock<Mutex<SimulatedPort>> = LazyLock::new(|| Mutex::new(Simula
 fn create_gate() -> Gate {
     let addresses = [std::net::IpAddr::from([1; 4]), [1u8; 16].into()].map(Into::into).to_vec();
     Gate {
+        tenant: "tenant".parse().unwrap(),
         records: Default::default(),
         vm: Id::new("vm").unwrap(),
         epoch: 1,

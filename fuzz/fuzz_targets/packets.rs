@@ -93,6 +93,7 @@ fn send_frame(vm: u8, direction: u8, frame: &[u8]) -> bool {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Fixture { datapath, allow_all, real_port, .. } = &*FIXTURE;
     let create_gate = |vm, policies| Gate {
+        tenant: "tenant".parse().unwrap(),
         records: Default::default(),
         vm: Id::new(vm).unwrap(),
         epoch: 1,
