@@ -38,6 +38,17 @@ impl Tables {
 }
 
 impl State {
+    /// Returns the host's session before `session`, and a revision from which on no earlier one has held a new grant.
+    pub fn find_previous_end(&self, host: HostIndex, session: SessionId) -> Option<(SessionId, Revision)> {
+        let era = self.lineage.find_era(session.to_revision());
+        let (previous, end) = self.get_host(host).session_end.0?;
+        if self.lineage.find_era(end) == era {
+            return Some((previous, end));
+        }
+        // A restore or a recovery may have lost a later session, whose id is unknown. That session got no grant of this era.
+        (era == self.lineage.get_era()).then(|| (SessionId::ZERO, self.lineage.get_first_revision()))
+    }
+
     pub(super) fn open_session(&mut self, id: Id, request: SessionRequest) -> Result<Outcome, Refusal> {
         self.check_agent_level(&id, *request.feature_level)?;
         let zone = Extension(self.choose_session_zone(&id, &request)?);

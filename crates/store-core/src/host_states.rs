@@ -36,10 +36,7 @@ impl HostStateBuilder {
                 nonce: session.nonce,
                 terms: state.leases.get_bound_terms(host, session.id, session.zone.as_deref())?,
                 witnesses: state.leases.get_witness_view(),
-                // An earlier era may have lost the entries of a later session.
-                previous_end: Extension(state.get_host(host).session_end.filter(|&(_, end)| {
-                    state.lineage.find_era(end) == state.lineage.find_era(session.id.to_revision())
-                })),
+                previous_end: Extension(state.find_previous_end(host, session.id)),
             }),
             None => None,
         };

@@ -175,3 +175,16 @@ fn removed_host_leaves_probation_and_gets_its_index_back_after_a_snapshot() {
     assert_eq!((list_indexes(&fixture), fixture.state.count_sessions()), (vec![0, 1, 2], 3));
     fixture.stage(1);
 }
+
+#[test]
+fn first_session_after_a_restore_follows_none_that_had_a_new_placement() {
+    let term = epochwall_protocol::Term(epochwall_protocol::lineage::TERMS_PER_ERA + 1);
+    let mut state = epochwall_state::State::from(Fixture::new().state.start_history(1 << 40));
+    let mut apply = |command: Command| state.apply(term, Some(command.into())).0.unwrap();
+    apply(Command::VerifyHistory { era: 1 });
+    apply(put_vm("new", &[]));
+    let placement = apply(place_vm("new", 1, Epoch::ZERO)).revision;
+    apply(open_session(1, 1, &[]));
+    let (_, end) = state.find_previous_end(1, state.get_session_id(1).unwrap()).unwrap();
+    assert!(Revision(1 << 40) < end && end <= placement, "{end}, {placement}");
+}
