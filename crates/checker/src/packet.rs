@@ -57,9 +57,11 @@ impl Packet {
 
     /// Returns the first packet that has the direction and the header of this packet.
     pub fn to_first_packet(self) -> Self {
-        if !self.is_reply {
-            return self;
-        }
+        if self.is_reply { self.to_reverse_flow() } else { self }
+    }
+
+    /// Returns the first packet of the flow with the same addresses and ports that the other side opens.
+    pub fn to_reverse_flow(self) -> Self {
         let direction = if self.direction == Direction::Ingress { Direction::Egress } else { Direction::Ingress };
         Self {
             direction,

@@ -87,6 +87,13 @@ impl Outages {
         self.iter_overlapping(host, from, until).next().is_none()
     }
 
+    /// Whether `epoch` is the first grant of `vm`, and its host has had no fault from then to `until`. That table has lost no flow.
+    pub fn is_first_table(&self, vm: &VmModel, epoch: u64, until: Time) -> bool {
+        vm.grants.first_key_value().is_some_and(|(&first_epoch, grant)| {
+            first_epoch == epoch && grant.staging.is_none() && self.is_healthy(&grant.host, grant.sent, until)
+        })
+    }
+
     pub fn has_only_graceful_restarts(&self, host: &Id, from: Time, until: Time) -> bool {
         self.iter_overlapping(host, from, until).all(|outage| outage.is_graceful_restart)
     }

@@ -14,7 +14,7 @@ use crate::packet::Packet;
 /// Below the shortest connection timeout, the 30 s of unanswered UDP.
 const CONNECTION_LIFETIME: Time = 25_000_000;
 
-fn get_connection_key(probe: &Probe) -> Packet {
+pub fn get_connection_key(probe: &Probe) -> Packet {
     Packet { is_reply: true, is_on_second_nic: false, ..probe.packet }
 }
 
@@ -89,13 +89,11 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
         // In observe mode, a UDP flow that starts in a gap may answer a lost one, so it then needs the rules of both origins.
         let may_have_both_origins = || {
             let first_state = opening.reply.and_then(|reply| vm.find_state_index(reply.version));
-            let is_first_table = first_grant.staging.is_none()
-                && vm.grants.range(..first_epoch).next().is_none()
-                && outages.is_healthy(&first_grant.host, first_grant.sent, opening.received);
             (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
                 && first_state.is_some_and(|index| vm.states[index].rules.is_observed)
                 && !state.rules.is_observed
-                && !is_first_table
+                && !state.rules.is_permitted(&probe.packet.to_reverse_flow())
+                && !outages.is_first_table(vm, first_epoch, opening.received)
         };
         if !state.rules.is_permitted(&probe.packet) {
             report.counts.revoked_connection_replies += 1;

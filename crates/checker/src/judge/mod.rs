@@ -77,7 +77,7 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
         for (vm_id, probes) in probes_by_vm.iter().filter(|(vm_id, _)| shard.contains(vm_id)) {
             let vm = model.vms.get(*vm_id).unwrap_or(&unknown_vm);
             observations.add_probes(vm, probes);
-            safety::check_probes(vm, probes, &history.faults, report);
+            safety::check_probes(vm, probes, &history.faults, &outages, report);
             availability::check_probes(vm, probes, &outages, report);
             connections::check_probes(vm, probes, &outages, report);
             listings::check_listings(vm, listings_by_vm.get(vm_id).map_or(&[], Vec::as_slice), probes, report);

@@ -1,11 +1,10 @@
 //! The one drop of a permitted first packet that a restore makes necessary: a UDP flow whose reverse the lost entries may
 //! have allowed and revoked, in a table that may lack the flow. See journal/table-gaps.md.
 
-use epochwall_policy::{Direction, Id, protocol};
+use epochwall_policy::{Id, protocol};
 
 use super::model::{Grant, VmModel};
 use crate::history::{Effect, Fault, NEVER, Probe, Reply, Restore, Time};
-use crate::packet::Packet;
 
 /// The drop reason of a probe's reply.
 pub const CONNECTION_REVOKED: u8 = 5;
@@ -98,17 +97,11 @@ pub fn is_dropped_by_restore(vm: &VmModel, probe: &Probe, reply: Reply, faults: 
     else {
         return false;
     };
-    let reverse = Packet {
-        direction: if packet.direction == Direction::Ingress { Direction::Egress } else { Direction::Ingress },
-        source_port: packet.destination_port,
-        destination_port: packet.source_port,
-        ..packet
-    };
     let rules = &vm.states[state_index].rules;
     // A gap moves with the table, even in a cold move.
     let mut grants = vm.grants.range(tables.revision..=reply.epoch).map(|(_, grant)| grant);
     rules.is_permitted(&packet)
-        && !rules.is_permitted(&reverse)
+        && !rules.is_permitted(&packet.to_reverse_flow())
         && grants.any(|grant| {
             grant.incarnation == own.incarnation
                 && tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)

@@ -3,18 +3,19 @@
 use epochwall_policy::protocol;
 
 use super::Report;
+use super::availability::Outages;
+use super::connections::get_connection_key;
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
-use super::restore_gaps::is_dropped_by_restore;
+use super::restore_gaps::{CONNECTION_REVOKED, is_dropped_by_restore};
 use crate::history::{Fault, Probe, Promise, Reply, Time, format_time};
 use crate::packet::Packet;
 
-const CONNECTION_REVOKED: u8 = 5;
 /// The longest timeout of a UDP flow, with its slack.
 const UDP_LIFETIME: Time = 182_000_000;
 
 /// `probes` are those of one VM.
-pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], report: &mut Report) {
+pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], outages: &Outages, report: &mut Report) {
     let open_probes = || probes.iter().filter_map(|probe| Some((*probe, probe.get_open_reply()?)));
     let epochs = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.epoch)));
     let versions = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.version)));
@@ -39,7 +40,8 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], report: &
             }
         }
         let is_in_gap = is_dropped_by_restore(vm, probe, reply, faults);
-        let violations = [check_grant(vm, probe, reply), check_rules(vm, probe, reply, is_in_gap)];
+        let is_drop_excused = || is_in_gap || may_answer_observed_flow(vm, probe, reply, probes, outages);
+        let violations = [check_grant(vm, probe, reply), check_rules(vm, probe, reply, is_drop_excused)];
         violations.into_iter().flatten().for_each(|(promise, reason)| add_violation(promise, &reason));
         report.counts.restore_gap_drops += u64::from(is_in_gap);
         report.counts.forwarded_probes += u64::from(reply.verdict == 0);
@@ -73,7 +75,12 @@ fn check_grant(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, St
 }
 
 /// The reported version is only a claim: it must be current, and the verdict must be the one that its rules give.
-fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply, is_in_gap: bool) -> Option<(Promise, String)> {
+fn check_rules(
+    vm: &VmModel,
+    probe: &Probe,
+    reply: Reply,
+    is_drop_excused: impl Fn() -> bool,
+) -> Option<(Promise, String)> {
     let state = vm.find_state_index(reply.version).map(|index| &vm.states[index]);
     let Some(state) = state.filter(|state| state.incarnation.is_some() && state.sent <= probe.received) else {
         return Some((Promise::P2, "no committed write gave the VM this version".into()));
@@ -89,20 +96,34 @@ fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply, is_in_gap: bool) -> Op
             Some((Promise::P5, "the rules of this version deny the packet".into()))
         }
         // Whether a reply has a tracked connection is judged in `connections`.
-        (false, true) if !probe.packet.is_reply && !is_in_gap && !may_answer_observed_flow(vm, probe, reply) => {
+        (false, true) if !probe.packet.is_reply && !is_drop_excused() => {
             Some((Promise::P2, "the rules of this version permit the packet".into()))
         }
         _ => None,
     }
 }
 
-/// Observe mode has allowed any flow. So after it, a table with a gap drops a UDP packet that may be a reply in one.
-fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply) -> bool {
+/// Observe mode has allowed any flow. So after it, a table with a gap drops a UDP packet that may be a reply in one,
+/// if the rules deny the reverse. `probes` are those of `vm`.
+fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply, probes: &[&Probe], outages: &Outages) -> bool {
     let earlier_states = vm.states.iter().take_while(|state| state.revision < reply.version);
     let mut recent_states =
         earlier_states.filter(|state| probe.sent < state.obsolete_from.saturating_add(UDP_LIFETIME));
+    let is_reverse_denied = |index: usize| !vm.states[index].rules.is_permitted(&probe.packet.to_reverse_flow());
+    // An early reply opens the reverse flow, and an entry on a NIC of another network is a gap, even in a first table.
+    let has_conflicting_entry = || {
+        let has_second_nic = vm.states.iter().any(|state| state.specification.second_nic.is_some());
+        probes.iter().any(|other| {
+            !std::ptr::eq(*other, probe)
+                && other.sent <= probe.received
+                && get_connection_key(other) == get_connection_key(probe)
+                && (other.packet.is_reply || has_second_nic)
+        })
+    };
     (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
         && recent_states.any(|state| state.specification.is_observed)
+        && vm.find_state_index(reply.version).is_some_and(is_reverse_denied)
+        && (!outages.is_complete || !outages.is_first_table(vm, reply.epoch, probe.received) || has_conflicting_entry())
 }
 
 /// Returns what caused the reported version, if the VM's previous version would have given the other verdict.

@@ -1,6 +1,6 @@
 //! The lists and networks of NICs, and observe mode.
 
-use epochwall_policy::protocol;
+use epochwall_policy::{Action, Direction, Rule, protocol};
 
 use super::fixture::*;
 use crate::history::Promise::*;
@@ -55,4 +55,31 @@ fn observe_mode_forwards_what_no_rule_allows_unless_an_operator_policy_denies_it
     assert_observed(&[Connections], 0, revoked, create_reply(0), DROPPED);
     assert_observed(&[P5], 1, revoked, create_reply(0), FORWARDED);
     assert_observed(&[P5], 1, revoked, Packet::create_connection(2), FORWARDED);
+}
+
+#[test]
+fn end_of_observe_mode_excuses_a_udp_drop_only_with_a_denied_reverse_and_a_possible_gap() {
+    let packet = Packet { protocol: protocol::UDP, ..create_packet(80) };
+    // Write 4 ends the mode. The VM is on its first host at time 1500, and has migrated at time 3500.
+    let assert_drop = |expected: &[Promise], (time, host, epoch), doctor: &dyn Fn(&mut History)| {
+        assert_doctored(expected, |history| {
+            edit_specification(history, |specification| specification.is_observed = true);
+            let write = history.get_write(4);
+            (write.object, write.operation) = (create_id("vm"), create_put_vm(&["web"]));
+            doctor(history);
+            history.add_probe(time, host, packet, 5, (epoch, 4));
+        });
+    };
+    let (first_table, migrated_table) = ((1500, "a", 3), (3500, "b", 5));
+    assert_drop(&[P2], first_table, &|_| ());
+    assert_drop(&[], first_table, &|history| _ = history.add_fault("a", 700, 800));
+    assert_drop(&[], first_table, &|history| history.settings.are_faults_known = false);
+    assert_drop(&[], first_table, &|history| {
+        history.add_probe(600, "a", Packet { is_reply: true, ..packet }, FORWARDED, (3, 2));
+    });
+    assert_drop(&[], migrated_table, &|_| ());
+    assert_drop(&[P2], migrated_table, &|history| {
+        let Operation::PutPolicy { rules, .. } = &mut history.get_write(1).operation else { unreachable!() };
+        rules.push(Rule::new(create_id("reverse"), 2, Direction::Egress, Action::Allow));
+    });
 }
