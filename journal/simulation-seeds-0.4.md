@@ -35,3 +35,6 @@ reached the removed rule: a late handoff is now relayed before the check of the 
 Three hosts with sets of five prefixes never fetch a set's delta, and no effect reaches the 64 hosts from which a relay paces it; the simulation has at most 64 nodes. Every eighth seed now has 5 to 24 hosts,
 sets of 512 prefixes or more, more batches, and relays that pace from two hosts. The first 750 seeds then have 72 set deltas, 72 deliveries with supplements, 1,026 paced ones and 71 beyond the smallest window,
 and the test requires 20 of each. A dense seed takes about as long as another. The first 3,750 seeds found nothing.
+
+Later changes of the workload left the first 500 seeds with exactly 20 deliveries beyond the smallest window, and 24 refused handoffs. The 24 hosts had spread over the store nodes' relays, so the unrestricted dense seeds
+now give those no capacity. More releases after an abort did not raise the second count (22 and 24). A handoff that is delayed until after the abort does. The counts are now 72 and 62, and no path has under 59.

@@ -3,6 +3,7 @@
 //! No release waits for the disk, because a host is often evacuated when its disk fails. The file is not synced, so it
 //! counts only in the boot that wrote it.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use epochwall_agent_core::StagedSource;
@@ -49,7 +50,11 @@ impl StagingFile {
                 let (path, content) = (path.clone(), (boot_id.clone(), receiver.borrow_and_update().clone()));
                 // A removal also succeeds on a full disk.
                 let replace_file = move || {
-                    let _ = std::fs::remove_file(&path);
+                    if let Err(error) = std::fs::remove_file(&path)
+                        && error.kind() != ErrorKind::NotFound
+                    {
+                        tracing::warn!("cannot remove {}, which may list a released VM: {error}", path.display());
+                    }
                     if content.1.is_empty() {
                         Ok(())
                     } else {

@@ -26,6 +26,8 @@ pub(super) struct AgentNode {
     secrets: Vec<SessionSecret>,
     table_labels: BTreeMap<Id, TableLabel>,
     staged_sources: Vec<StagedSource>,
+    /// `staged_sources` is no longer written.
+    is_staging_file_stalled: bool,
     /// The VM of each [`AgentAction::RecordLoss`].
     table_losses: Vec<Id>,
     /// The VM of each [`AgentAction::MarkOutdated`].
@@ -123,6 +125,11 @@ impl Cluster {
     /// Removes the connection tables that the stopped agent of `node` has left, as the restart of a container does.
     pub fn clear_runtime_directory(&mut self, node: NodeId) {
         self.get_agent_node(node).table_files.clear();
+    }
+
+    /// Discards every later write of the staged VMs of `node`, as a stalled disk or a crash before the write does.
+    pub fn stall_staging_file(&mut self, node: NodeId) {
+        self.get_agent_node(node).is_staging_file_stalled = true;
     }
 
     /// Returns `None` unless the node is running.
@@ -257,7 +264,9 @@ impl Cluster {
         }
         while let Some(action) = self.get_process(node).agent.poll_action() {
             let agent = &self.get_process(node).agent;
-            if let Some(sources) = action.changes_transfer().then(|| agent.list_staged_sources()).flatten() {
+            if let Some(sources) = action.changes_transfer().then(|| agent.list_staged_sources()).flatten()
+                && !self.get_agent_node(node).is_staging_file_stalled
+            {
                 self.get_agent_node(node).staged_sources = sources;
             }
             self.perform_action(node, action);

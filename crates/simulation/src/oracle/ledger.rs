@@ -72,8 +72,8 @@ pub struct Ledger {
     pub(super) groups: BTreeMap<GroupKey, (Revision, Members)>,
     /// The last revision at which each address left each group.
     pub(super) address_removals: BTreeMap<(GroupKey, IpNet), Revision>,
-    /// The last revision at which a set had too many members for its record to keep them after their removal.
-    pub(super) large_removal_revision: Revision,
+    /// The last revision at which each set had too many members for its record to keep them after their removal.
+    pub(super) large_removal_revisions: BTreeMap<Id, Revision>,
     /// The number of members that each set has lost, and the revision of the last.
     set_removals: BTreeMap<Id, (usize, Revision)>,
     pub(super) fleet: super::fleet::Fleet,
@@ -355,14 +355,15 @@ impl Ledger {
         *total_count += removed_count;
         // The record's documented limit, which never prunes the newest removal in the edit that makes it.
         if *total_count > 1_024 + 2 * (members.len() + removed_count) {
-            self.large_removal_revision = self.large_removal_revision.max(*last_removal);
+            let limit = self.large_removal_revisions.entry(id.clone()).or_default();
+            *limit = (*limit).max(*last_removal);
         }
         if removed_count > 0 {
             *last_removal = revision;
         }
         let old = self.sets.insert(id.clone(), (revision, members.into()));
         if old.is_some_and(|(_, old)| old.len() > LARGE_SET_LENGTH) {
-            self.large_removal_revision = revision;
+            self.large_removal_revisions.insert(id.clone(), revision);
         }
         self.record_obligation(revision, Subject::SetVersion(id.clone()), revision.0);
     }

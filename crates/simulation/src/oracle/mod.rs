@@ -343,7 +343,7 @@ impl Oracle {
         // No removal expires earlier, even on the fastest clock.
         let limit = if now < REVOCATION_RETENTION / 2 { self.unrecorded_revision } else { Revision::MAX };
         revocations::check_coverage(record, gate)
-            .and_then(|()| revocations::check_precision(record, gate, limit, self.ledger.large_removal_revision))
+            .and_then(|()| revocations::check_precision(record, gate, limit, &self.ledger.large_removal_revisions))
             .map_err(|error| format!("Records: {host} opened {vm} at version {version} with {error}"))
     }
 

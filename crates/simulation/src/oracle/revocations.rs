@@ -2,11 +2,12 @@
 //!
 //! A pruned record covers everything, so a record that is lost on its way shows only in [`check_precision`].
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 
 use epochwall_agent_core::Gate;
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Action, PacketHeader, Reference, RevocationRecord, Rule, RuleSet, protocol};
+use epochwall_policy::{Action, Id, PacketHeader, Reference, RevocationRecord, Rule, RuleSet, protocol};
 use epochwall_protocol::Revision;
 
 use super::dependencies::GateContents;
@@ -37,19 +38,23 @@ pub(super) fn check_coverage(vm: &VmRecord, gate: &Gate<LinearIndex>) -> Result<
     Ok(())
 }
 
-/// Fails if a record is pruned beyond `limit`, or that of a set beyond `set_limit`. That of `vm` may also be pruned
-/// through the end of its observe mode.
+/// Fails if a record is pruned beyond `limit`, or that of a set beyond its entry in `set_limits`. That of `vm` may also be
+/// pruned through the end of its observe mode.
 pub(super) fn check_precision(
     vm: &VmRecord,
     gate: &Gate<LinearIndex>,
     limit: Revision,
-    set_limit: Revision,
+    set_limits: &BTreeMap<Id, Revision>,
 ) -> Result<(), String> {
     let (policy_records, set_records) = (&gate.policy_records, &gate.set_records);
     let [fleet_record, vm_record] = &gate.list_records;
     let records = policy_records.iter().chain([fleet_record]).map(|record| (record, limit));
     let records = records.chain([(vm_record, limit.max(vm.observation_end))]);
-    let mut records = records.chain(set_records.iter().map(|record| (record, set_limit.max(limit))));
+    let reference_limits = gate.sets.iter().map(|(reference, _)| match reference {
+        Reference::Set(id) => set_limits.get(id).map_or(limit, |set_limit| limit.max(*set_limit)),
+        Reference::Group(_) => limit,
+    });
+    let mut records = records.chain(set_records.iter().zip(reference_limits));
     match records.find(|(record, limit)| record.get_pruned_revision() > limit.0) {
         Some((record, _)) => Err(format!("the needlessly pruned {record:?}")),
         None => Ok(()),

@@ -29,6 +29,8 @@ const OPERATOR_STEP_LIMIT: usize = 3;
 const DENSE_SEED_PERIOD: u64 = 8;
 /// For each step of a run.
 const LATE_RELEASE_PROBABILITY: f64 = 0.02;
+/// For each step of a dense run.
+const LATE_HANDOFF_PROBABILITY: f64 = 0.1;
 
 const RACED_EVENTS: [&str; 9] = [
     "floor proposals",
@@ -104,7 +106,7 @@ fn run_with_layout(
     let is_dense = seed % DENSE_SEED_PERIOD == DENSE_SEED_PERIOD - 1;
     let mut config = Config { is_traced, ..generate_config(&mut random, profile) };
     if is_dense {
-        config = generate_dense_config(&mut random, config);
+        config = generate_dense_config(&mut random, config, profile);
     }
     let config = edit_layout(config, &mut random);
     if is_traced {
@@ -182,15 +184,17 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
 }
 
 /// With 24 hosts on one relay, an effect exceeds the smallest pacing window.
-fn generate_dense_config(random: &mut SmallRng, config: Config) -> Config {
+fn generate_dense_config(random: &mut SmallRng, config: Config, profile: Profile) -> Config {
     let defaults = Config::default();
     let host_count = choose(random, &[5, 5, 8, 24, 24, 24]);
+    // Hosts spread over the store nodes if those have capacity. The tolerable profile needs them for the failure of the relay.
+    let has_single_relay = host_count == 24 && profile == Profile::Unrestricted;
     Config {
         host_count,
         relay_count: if host_count == 24 { 1 } else { config.relay_count },
         shard_count: if host_count == 24 { 1 } else { config.shard_count },
         relay_capacity: defaults.relay_capacity,
-        embedded_relay_capacity: defaults.embedded_relay_capacity,
+        embedded_relay_capacity: if has_single_relay { 0 } else { defaults.embedded_relay_capacity },
         paced_host_count: 2,
         ..config
     }
@@ -227,6 +231,12 @@ impl Run {
             }
             if self.profile == Profile::Unrestricted && self.cluster.random.random_bool(LATE_RELEASE_PROBABILITY) {
                 self.release_after_abort()?;
+            }
+            if self.is_dense
+                && self.profile == Profile::Unrestricted
+                && self.cluster.random.random_bool(LATE_HANDOFF_PROBABILITY)
+            {
+                self.deliver_handoff_after_abort()?;
             }
             let limit = choose(&mut self.cluster.random, &[latency, latency * 4, latency * 20, lease / 10, lease / 2]);
             let gap = self.cluster.generate_duration(limit);

@@ -1,5 +1,7 @@
 //! The tenants, the orchestrator and the hypervisors.
 
+use std::time::Duration;
+
 use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::Decision;
 use epochwall_state::command::{Command, Idempotency, Request};
@@ -136,6 +138,30 @@ impl Run {
         cluster.run_for(cluster.config.latency * 30)?;
         _ = cluster.release_vm(source, &id, epoch);
         faults.iter().for_each(|&fault| cluster.repair(fault));
+        Ok(())
+    }
+
+    /// Stages and releases a VM, and delays its handoff until an abort has removed the target's grant.
+    pub(super) fn deliver_handoff_after_abort(&mut self) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        let id = parse_id(choose(&mut cluster.random, &VMS));
+        let target = cluster.random.random_range(cluster.list_hosts());
+        let source = cluster.oracle.ledger.vms.get(&id).and_then(|vm| {
+            let (_, host) = vm.placement.as_ref()?;
+            cluster.list_hosts().find(|&node| node != target && cluster.get_identity(node) == host)
+        });
+        let Some(source) = source.filter(|_| cluster.is_log_verified()) else { return Ok(()) };
+        let step_duration = cluster.config.latency * 30 + cluster.config.build_duration + Duration::from_millis(50);
+        let command = Command::PrepareMigration { id: id.clone(), target: cluster.get_identity(target).clone() };
+        cluster.submit(command.into());
+        cluster.run_for(step_duration)?;
+        let migration = cluster.oracle.ledger.vms.get(&id).and_then(|vm| vm.get_undecided_migration());
+        let Some(&(epoch, _)) = migration.filter(|_| cluster.is_log_verified()) else { return Ok(()) };
+        cluster.inject(Fault::Blocked(source, target));
+        _ = cluster.release_vm(source, &id, epoch);
+        cluster.submit(Command::FinishMigration { id, epoch, decision: Decision::Abort }.into());
+        cluster.run_for(step_duration)?;
+        cluster.repair(Fault::Blocked(source, target));
         Ok(())
     }
 

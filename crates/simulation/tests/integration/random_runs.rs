@@ -2,12 +2,15 @@
 
 use epochwall_simulation::random_run::{Summary, run_seed};
 
+const SEED_COUNT: u64 = 750;
+/// The first seeds, which each mutation runs first, must reach every path by themselves.
+const COUNTED_SEED_COUNT: u64 = 500;
+
 #[test]
 fn random_runs_keep_every_promise_and_recover() {
+    let check_seed = |seed| run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     let mut total = Summary::default();
-    for seed in 0..500 {
-        total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
-    }
+    (0..COUNTED_SEED_COUNT).for_each(|seed| total.add(check_seed(seed)));
     println!("{total:?}");
     let paths = [
         "address set writes",
@@ -47,6 +50,7 @@ fn random_runs_keep_every_promise_and_recover() {
     for path in paths {
         assert!(total.counts.get(path).is_some_and(|&count| count >= 20), "too few {path}: {total:?}");
     }
+    (COUNTED_SEED_COUNT..SEED_COUNT).for_each(|seed| _ = check_seed(seed));
 }
 
 #[test]

@@ -267,6 +267,39 @@ fn source_that_loses_its_runtime_directory_is_recovered_unless_it_has_released()
     }
 }
 
+/// The source crashes after an unreported release, and loses its runtime directory.
+fn assert_isolated_target_keeps_gate(is_staging_file_stalled: bool) {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        scenario.block_senders(relays.clone(), target);
+        scenario.block_receivers(target, relays.clone());
+        scenario.stop_nodes(relays.clone(), Exit::Crash);
+        if is_staging_file_stalled {
+            scenario.stall_staging_file(source);
+        }
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(LEASE, target);
+        scenario.inject(Fault::Stopped(source, Exit::Crash));
+        scenario.clear_runtime_directory(source);
+        relays.chain([source]).for_each(|node| scenario.repair(Fault::Stopped(node, Exit::Crash)));
+        scenario.wait(LEASE * 5);
+        assert_eq!(find_host(scenario, "vm"), Some(target), "the running target is fenced");
+    });
+}
+
+#[test]
+fn isolated_target_keeps_its_gate_with_current_release_evidence() {
+    assert_isolated_target_keeps_gate(false);
+}
+
+/// A known issue: the file of staged VMs is rewritten only after the release.
+#[test]
+#[should_panic(expected = "the running target is fenced")]
+fn isolated_target_keeps_its_gate_with_stale_release_evidence() {
+    assert_isolated_target_keeps_gate(true);
+}
+
 #[test]
 fn repeated_release_has_an_unknown_outcome_if_the_source_restarted_before_the_decision() {
     // The source's next view lacks the VM after both decisions.
