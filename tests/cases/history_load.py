@@ -1527,7 +1527,7 @@ class Judge:
                     return True
         return False
 
-    def awaits_store(self, host, last_open_time, moment):
+    def is_waiting_for_store(self, host, last_open_time, moment):
         """Whether a gate has stayed closed since its host was stopped, and the store has not served for a lease since.
 
         A new agent process needs the store for its session, its rules, and the grants of its staged VMs."""
@@ -1691,7 +1691,7 @@ class Judge:
                             and epoch_hosts.get(last["epoch"]) == host
                         ):
                             is_excused = self.is_excused([host], sent, received or sent + 2)
-                            if not is_excused and not self.awaits_store(host, open_times.get(host, 0), sent):
+                            if not is_excused and not self.is_waiting_for_store(host, open_times.get(host, 0), sent):
                                 episodes["P6 closed gate", host, verdict, int(sent)].append(probe)
                     continue
                 self.counts["probes_with_open_gate"] += 1

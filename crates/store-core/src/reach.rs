@@ -67,23 +67,23 @@ impl Reach {
 mod tests {
     use super::*;
 
-    const FULL: Rank =
+    const BASE_RANK: Rank =
         Rank { reach: Reach { has_capacity: true, has_witnesses: true, relay_count: 2 }, api: ApiState::Usable };
 
     #[test]
     fn each_property_outranks_all_later_ones() {
         let ranks = [
-            Rank { reach: Reach { relay_count: 5, ..FULL.reach }, ..FULL },
-            FULL,
-            Rank { reach: Reach { relay_count: 99, ..FULL.reach }, api: ApiState::Impaired },
-            Rank { reach: Reach { has_witnesses: false, relay_count: 999, ..FULL.reach }, ..FULL },
-            Rank { reach: Reach { has_capacity: false, relay_count: 9_999, ..FULL.reach }, ..FULL },
-            Rank { reach: Reach { relay_count: 99_999, ..FULL.reach }, api: ApiState::InvalidCertificate },
+            Rank { reach: Reach { relay_count: 5, ..BASE_RANK.reach }, ..BASE_RANK },
+            BASE_RANK,
+            Rank { reach: Reach { relay_count: 99, ..BASE_RANK.reach }, api: ApiState::Impaired },
+            Rank { reach: Reach { has_witnesses: false, relay_count: 999, ..BASE_RANK.reach }, ..BASE_RANK },
+            Rank { reach: Reach { has_capacity: false, relay_count: 9_999, ..BASE_RANK.reach }, ..BASE_RANK },
+            Rank { reach: Reach { relay_count: 99_999, ..BASE_RANK.reach }, api: ApiState::InvalidCertificate },
         ];
         for (index, rank) in ranks.iter().enumerate() {
             assert!(ranks.iter().enumerate().all(|(other, it)| rank.outranks(*it) == (index < other)), "{rank:?}");
         }
-        assert!(!Rank { reach: Reach { relay_count: 4, ..FULL.reach }, ..FULL }.outranks(FULL));
+        assert!(!Rank { reach: Reach { relay_count: 4, ..BASE_RANK.reach }, ..BASE_RANK }.outranks(BASE_RANK));
     }
 
     /// An irreflexive and transitive relation has no cycle.

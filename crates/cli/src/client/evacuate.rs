@@ -181,7 +181,7 @@ impl EvacuateArgs {
                 let (target, step, error) = match vm.get_undecided_migration() {
                     Some(migration) => {
                         let step = Step::Resume { epoch: migration.epoch, is_open: vm.migration.is_some() };
-                        (migration.target.clone(), step, self.find_obstacle(&vm.id, migration, sources))
+                        (migration.target.clone(), step, self.find_blocking_reason(&vm.id, migration, sources))
                     }
                     None => {
                         let mut least_loaded = targets.peek_mut().context(
@@ -202,7 +202,7 @@ impl EvacuateArgs {
     }
 
     /// Returns why the undecided `migration` of `vm` is not continued.
-    fn find_obstacle(&self, vm: &Id, migration: &MigrationRecord, sources: &[Host]) -> Option<String> {
+    fn find_blocking_reason(&self, vm: &Id, migration: &MigrationRecord, sources: &[Host]) -> Option<String> {
         let MigrationRecord { target, epoch, .. } = migration;
         let is_permitted =
             (self.to.is_empty() || self.to.contains(target)) && sources.iter().all(|host| host.id != *target);

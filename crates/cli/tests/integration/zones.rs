@@ -63,7 +63,7 @@ fn hosts_are_listed_by_zone_and_version() {
 }
 
 #[test]
-fn zone_outlives_ten_leases_of_isolation_and_blocks_only_its_own_changes() {
+fn zone_forwards_during_ten_leases_of_isolation_and_blocks_only_its_own_changes() {
     let cluster = start_with_zone_witnesses();
     let operator = cluster.get_operator().with_store("store-1");
     let partition = isolate_zone(&cluster, &operator);

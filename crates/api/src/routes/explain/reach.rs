@@ -63,12 +63,12 @@ pub async fn check_reachability(Extension(call): CallExtension, PathId(id): Path
     };
     join_all(steps.iter_mut().zip(port_queries).map(check_port)).await;
     let (verdict, obstacle) =
-        find_obstacle(&steps).map_or((ReachVerdict::Reachable, None), |(verdict, text)| (verdict, Some(text)));
+        find_blocking_reason(&steps).map_or((ReachVerdict::Reachable, None), |(verdict, text)| (verdict, Some(text)));
     let (source_address, destination_address) = (header.source, header.destination);
     Ok(encode_json(&Reachability { verdict, obstacle, source_address, destination_address, steps }))
 }
 
-fn find_obstacle(steps: &[ReachStep]) -> Option<(ReachVerdict, String)> {
+fn find_blocking_reason(steps: &[ReachStep]) -> Option<(ReachVerdict, String)> {
     if let Some(ReachStep { vm, direction, is_reply, explanation, .. }) =
         steps.iter().find(|step| step.explanation.verdict == Verdict::Drop)
     {

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::fixture::{SHARED, TestCluster, create_rule, list_fields, wait_until};
 
 #[test]
-fn slow_change_that_nobody_awaits_is_counted_and_its_host_is_logged() {
+fn slow_change_without_a_waiting_client_is_counted_and_its_host_is_logged() {
     let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(60_000));
     cluster.create_vm("acme", "host-0");
     let operator = cluster.get_operator();
