@@ -1,7 +1,8 @@
 # Known issues that are limits
 
-Five known issues expected something that no design can give. Each is now in the manual's limits, and its case asserts the safe behaviour.
-The three arguments about the store compare two executions that the deciding node cannot tell apart, of which one forbids the expected behaviour.
+Five known issues were moved to the manual's limits. Three of them expect something that no design can give, and their cases assert the safe behaviour.
+An independent reader, a model, found that the other two are fixes that were not built: the replaced serial, and the busy port's losses in a takeover. They are known issues again, with their earlier cases.
+The arguments about the store compare two executions that the deciding node cannot tell apart, of which one forbids the expected behaviour.
 
 ## An uncommitted revocation blocks an election
 
@@ -14,7 +15,7 @@ So A waits. One revoked and one dead voter are two failures of three. The case a
 The store's record names serial S, which is revoked. The host reaches only the witnesses, and states a new serial under its session's key. In one execution it has rotated. In the other, a thief of S's key holds that session and
 states the same. Only a TLS handshake proves a certificate, and none can take place. Believing the statement would let any revoked host forward for as long as it avoids the relays.
 A signature by the new key, passed through the witnesses, would tell the two apart, so this is right for the evidence that leases carry and not for every protocol. It was not built: the operator's rule, to revoke a replaced serial once it is no longer listed, avoids the state.
-The case asserts that the host stops, and that it forwards again once a relay returns.
+So it stays a known issue, and `--replaced` is expected to fail. With `--restart-relays`, the case asserts that the host stops, and that it forwards again once a relay returns.
 
 ## A late host stops a restored store
 
@@ -25,4 +26,5 @@ The positions are the same. An attestation cannot help either: this store has is
 
 P3 lets one process forward at a time, so between the predecessor's suspension and the successor's start none does. The kernel may stop either process for any time in that interval, and may keep a worker off a shared CPU for any time outside it.
 A ring of N descriptors at rate R is full after N/R, and then its sender discards. [Bug 110](bugs/bug-110-takeover-loses-frames.md) has the attempts to shorten both stalls; letting the predecessor buffer past the commit point did not measurably lower the losses.
-What the agent can guarantee is that every frame which a ring has accepted arrives, once. Both cases assert that. `slow_takeover_overflows_ring` without its option still requires that no frame finds the ring full during a pause of 1.2 s.
+What the agent can guarantee is that every frame which a ring has accepted arrives, once. `slow_takeover_overflows_ring --delay-messages` and `takeover_delivers_accepted_frames` assert that.
+Only the first stall is inevitable. The takeover's own threads cause the second, so `takeover_loses_frames_on_busy_port` stays an expected failure. `slow_takeover_overflows_ring` without its option still requires that no frame finds the ring full during a pause of 1.2 s.

@@ -16,6 +16,7 @@ Wrong evidence breaks no promise, because the recovery fences the target. It cos
 | **List the staged, unreleased VMs in the data directory, and rewrite the list just after each release** | One unsynced write for each staging, and one removal after the handoff has been sent | Built |
 
 The list is stale between a release and its rewrite. A crash then, with the loss of the runtime directory and an isolated target, returns the VM to its source after a lease. Before, the same faults at any time of the staging left it without a gate.
+That fences a healthy target which runs the guest, so it is a known issue: `isolated_target_keeps_its_gate_with_stale_release_evidence`. A stalled or read-only disk prolongs the interval, and the agent logs a failed removal.
 Because it can be stale, the list never answers a repeated release, where "not released" would make a driver resume the guest on its source. A label overrides it, and it counts only in the boot that wrote it.
 
 The labels and the final report stay. The first is exact, and the second also covers a graceful reboot and an agent of 0.3. So this adds a source of evidence and deletes none.

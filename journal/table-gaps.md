@@ -188,6 +188,8 @@ Any new version made every untracked TCP segment suspect whose reverse is denied
 | Record TCP rules like the others | Not built. Most edits are of TCP rules: they would push the UDP rules out of the 64, and fill a record of 1.8 KB for nearly every policy |
 | For each direction, the last revision that may have revoked TCP | Built: two numbers in a policy's record. A set counts only for the directions whose rules name it |
 
+The record has no ports or addresses, so the removal of an unrelated TCP rule, or any change of a list, still cuts those connections. That is a known issue: `late_gap_drops_one_way_tcp --remove-tcp-rule` and `--attach`.
+
 ## Not done, and why
 
 | Idea | Why not |

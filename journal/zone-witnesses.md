@@ -22,6 +22,10 @@ every new field is absent and no stored or sent byte differs. [The manual](../do
 - **One cumulative change ends the backlog.** A host confirms it only once no gate lags behind an earlier revision. An ordinary change would be confirmed by a host that still indexes a blocked policy.
 - **Progress counts for the zone, not the host.** A host that waits for a relay or for its state shows none of its own.
 - **The zone's key derives from the cluster's secret.** Every witness still holds that secret, so this separates honest witnesses only.
+- **An announced set with an id above the table's revision retires without an acknowledged view** (`retire_sets` in `fencer/membership.rs`). A recovery announces one set for each zone in a single entry, and takes
+  their ids from the unused ones below that entry's revision. A log with too few entries takes them from the top of the range. An announced set counts as replaced at its id, so the ordinary rule would wait for a view at a revision
+  that no log reaches. No view contains an announced set, so none needs an acknowledgement. The wait of one lease remains, and so does the hold until the recovery is verified.
+  The rule is not gated on zones, because the id already selects them: a default cluster announces one set, whose id is below the table's revision unless listed sets have every lower id, zero included.
 
 ## Evidence
 

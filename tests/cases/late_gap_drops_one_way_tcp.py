@@ -3,7 +3,10 @@
 
 Trigger: a VM has only an `allow-stateless` egress rule. Its source dies while it is staged, and after the cutover an unrelated UDP rule is added.
 Expected: its SYN-ACK is forwarded, since no rule has ever allowed inbound TCP. Got: it is dropped. --control: the source hands its table off.
+--remove-tcp-rule: the change removes a rule that allows inbound TCP to another port. --attach: it attaches an empty policy.
 """
+
+import sys
 
 from fault_driver import build_rule
 from flow_driver import ACK, TCP, send_packet
@@ -17,12 +20,19 @@ SYN = 2
 def find_violation(is_control):
     with Cluster() as cluster:
         send_answer = lambda port: send_packet("host-1", "vm", EGRESS, TCP, 80, port, SYN | ACK)
-        cluster.create_vm("vm", "host-0", [{**EGRESS_RULE, "action": "allow-stateless"}])
+        tcp_rules = [{**build_rule("unrelated", 9), "protocol": "tcp"}] * ("--remove-tcp-rule" in sys.argv)
+        cluster.create_vm("vm", "host-0", [{**EGRESS_RULE, "action": "allow-stateless"}, *tcp_rules])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         cluster.stop_nodes(*["host-0"] * (not is_control))
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         require(send_answer(40000) == "forwarded", "the segment was dropped before the change")
-        cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("unrelated", 9)]})
+        if tcp_rules:
+            cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["unrelated"]})
+        elif "--attach" in sys.argv:
+            cluster.call_api("PUT", "/v1/policies/acme.empty", {"rules": []})
+            cluster.call_api("PATCH", "/v1/vms/vm", {"policies": ["acme.vm", "acme.empty"]})
+        else:
+            cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("unrelated", 9)]})
         verdict = send_answer(40001)
         return None if verdict == "forwarded" else f"the segment got {verdict}"
 

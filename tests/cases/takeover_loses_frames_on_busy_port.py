@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""A takeover on a busy vhost-user port must deliver every frame that the guest's ring has accepted.
+"""A takeover loses frames on a busy vhost-user port. The result depends on timing.
 
 Trigger: a mock guest sends 1M permitted frames per second through a ring of 1,024 descriptors to a mock switch, and discards
 a frame when the ring is full, as a DPDK application does. The operator runs `local restart`.
-Expected (P6): the switch receives every frame that the guest has not discarded, once.
-The ring covers 1 ms, and the scheduler can keep a worker off a shared CPU for longer, so the discarded frames are only printed.
+Expected (P6): a takeover drops no permitted traffic.
+Got: other threads that the takeover wakes preempt the worker on its CPU, and the ring overflows.
+A descheduled worker loses frames too. So each takeover is followed by an equally long interval without one, and the bug counts
+only if the takeovers that lose frames outnumber such intervals by MIN_EXCESS_COUNT.
+A run in which over half of those intervals lose frames proves nothing, and exits with 3.
 --control: the command is `local status`.
 """
 
@@ -12,60 +15,57 @@ import subprocess
 import time
 
 import migration_driver as driver
-from ring_driver import attach_idle_port, attach_ring_port, wait_for_delivery
+from ring_driver import BUFFER_BYTES, attach_idle_port, attach_ring_port
 
-FRAMES_PER_SECOND, ROUND_COUNT, DELIVERY_TIMEOUT_SECONDS = 1_000_000, 40, 5
+FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 6
 
 
-class FrameCounter:
-    def __init__(self, guest, switch):
-        self.guest, self.switch, self.used_index = guest, switch, switch.get_used_index()
-        self.accepted_count, self.discarded_count, self.delivered_count = 0, 0, 0
-
-    def receive_frames(self):
-        used_index = self.switch.get_used_index()
-        self.switch.offer_descriptors(self.switch.QUEUE_SIZE)
-        self.delivered_count += (used_index - self.used_index) & 0xFFFF
-        self.used_index = used_index
-
-    def send_frames(self, is_finished):
-        """Sends until `is_finished()`. Frames that were due while this process was descheduled are not sent."""
-        previous_time = time.monotonic()
-        while not is_finished():
-            now = time.monotonic()
-            if (due_count := min(int((now - previous_time) * FRAMES_PER_SECOND), 128)) >= 32:
-                self.receive_frames()
-                # The switch must have a buffer for every frame in flight, or its own full ring would drop some.
-                free_count = self.switch.QUEUE_SIZE - (self.accepted_count - self.delivered_count)
-                count = self.guest.offer_descriptors(min(due_count, free_count))
-                self.accepted_count += count
-                self.discarded_count += due_count - count
-                previous_time = now
-
-    def wait_for_frames(self):
-        deadline = time.monotonic() + DELIVERY_TIMEOUT_SECONDS
-        while self.delivered_count < self.accepted_count and time.monotonic() < deadline:
-            self.receive_frames()
+def count_lost_frames(guest, switch, is_finished):
+    """Sends until `is_finished()`. Frames that were due while this process was descheduled are not sent."""
+    lost_count, previous_time = 0, time.monotonic()
+    while not is_finished():
+        now = time.monotonic()
+        if (due_count := min(int((now - previous_time) * FRAMES_PER_SECOND), 128)) >= 32:
+            switch.offer_descriptors(switch.QUEUE_SIZE)
+            lost_count += due_count - guest.offer_descriptors(due_count)
+            previous_time = now
+    return lost_count
 
 
 def run_case(testbed, arguments):
-    guest, switch, _ = attach_ring_port(testbed)
+    guest, switch, frame = attach_ring_port(testbed)
     _idle_devices = [attach_idle_port(testbed, index) for index in range(arguments.idle_ports)]
-    wait_for_delivery(guest, switch)
+
+    def send_for(seconds):
+        deadline = time.monotonic() + seconds
+        return count_lost_frames(guest, switch, lambda: time.monotonic() > deadline)
+
+    def is_frame_delivered():
+        send_for(0.05)
+        return frame in switch.memory[switch.BUFFER_START : switch.BUFFER_START + BUFFER_BYTES]
+
     data_directory = testbed.cluster.nodes["host-0"]["data_directory"]
     action = "status" if arguments.control else "restart"
     command = [testbed.cluster.binary, "local", action, "--data-directory", data_directory]
-    counter = FrameCounter(guest, switch)
+    command_losses, baseline_losses = [], []
     for _ in range(ROUND_COUNT):
-        process = testbed.start_process(command, stdout=subprocess.DEVNULL)
-        counter.send_frames(lambda process=process: process.poll() is not None)
+        switch.memory[switch.BUFFER_START : switch.BUFFER_START + BUFFER_BYTES] = bytes(BUFFER_BYTES)
+        driver.wait_until(is_frame_delivered, "the switch receives the guest's frames")
+        start, process = time.monotonic(), testbed.start_process(command, stdout=subprocess.DEVNULL)
+        command_losses.append(count_lost_frames(guest, switch, lambda process=process: process.poll() is not None))
+        duration = time.monotonic() - start
         driver.require_condition(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
-        counter.wait_for_frames()
-        if counter.delivered_count != counter.accepted_count:
-            break
-    return counter.delivered_count != counter.accepted_count, (
-        f"the switch received {counter.delivered_count} of {counter.accepted_count} accepted frames; "
-        f"{counter.discarded_count} found the ring full"
+        send_for(0.2)
+        baseline_losses.append(send_for(duration))
+    print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
+    has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
+    if not has_bug and baseline_losses.count(0) < ROUND_COUNT // 2:
+        raise driver.BusyMachineError(
+            f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames"
+        )
+    return has_bug, (
+        f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
+        f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"
     )
 
 

@@ -4,8 +4,8 @@
 Trigger: the fleet exceeds the store nodes' `--max-hosts`, and the relays are down. A host gets a new certificate, which it cannot report
 because it reaches no store node, and the operator revokes that one.
 Expected (I12): the host stops within ten leases. --control: the operator also revokes the serial that the store has recorded.
---replaced: the operator revokes only the old serial. Nothing authenticated shows another, so the host stops, and forwards again
-    once the relays return. With --connected it keeps forwarding (B7). With --control, nothing is revoked.
+--replaced: the operator revokes only the old serial. Expected (B7): the host keeps forwarding. With --control, nothing is revoked.
+--restart-relays: with --replaced, expects today's behaviour: the host stops, and forwards again once the relays return.
 --connected: the host reaches the store nodes, and so reports its new serial in time.
 """
 
@@ -40,7 +40,7 @@ def list_violations():
             cluster.run_client("cluster", "revoke-certificate", serial)
         timeout = 10 * cluster.lease
         is_forwarding = cluster.measure_forwarding("host-0", "web", 1000, timeout) >= timeout
-        if IS_REPLACED and not IS_CONNECTED and not IS_CONTROL:
+        if "--restart-relays" in sys.argv:
             cluster.start_nodes(*cluster.relays)
             has_resumed = wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), timeout) is not None
             violations = [f"the host forwards {timeout} s after its recorded serial was revoked"] * is_forwarding
