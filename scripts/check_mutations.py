@@ -76,6 +76,22 @@ def load_mutations(pattern: str) -> list[Mutation]:
     return selected
 
 
+def format_match(arms: list[tuple[int | str, str]]) -> str:
+    branches = "".join(f"{pattern} => {{\n{body}}},\n" for pattern, body in arms)
+    return f"match *crate::MUTATION {{\n{branches}}}"
+
+
+def format_iterator_match(arms: list[tuple[int | str, str]]) -> str:
+    """Gives the iterators of all arms one type. It stays lazy, because tests count allocated bytes."""
+    indexes = range(len(arms))
+    tuple_arms = [
+        (pattern, "(" + ", ".join(f"Some({{\n{body}}})" if other == index else "None" for other in indexes) + ")")
+        for index, (pattern, body) in enumerate(arms)
+    ]
+    chain = "".join(f".chain(iterators.{index}.into_iter().flatten())" for index in indexes)
+    return f"let iterators = {format_match(tuple_arms)};\nstd::iter::empty(){chain}"
+
+
 def mutate_source(file_name: str, mutations: list[Mutation]) -> tuple[str, list[str]]:
     """Returns the file's text with a branch for each mutation, and an error for each edit that does not apply."""
     path = REPOSITORY / SOURCE_DIRECTORY / file_name
@@ -96,11 +112,9 @@ def mutate_source(file_name: str, mutations: list[Mutation]) -> tuple[str, list[
     def add_branches(function: re.Match[str]) -> str:
         if function.start() not in bodies:
             return function[0]
-        # All branches must have one type.
-        template = "Vec::from_iter({{\n{}}}).into_iter()" if "-> impl Iterator" in function[2] else "{{\n{}}}"
-        arms = [*bodies[function.start()].items(), ("_", function[3])]
-        branches = "".join(f"{pattern} => {template.format(body)},\n" for pattern, body in arms)
-        return f"{text[function.start() : function.start(3)]}match *crate::MUTATION {{\n{branches}}}\n}}"
+        arms: list[tuple[int | str, str]] = [*bodies[function.start()].items(), ("_", function[3])]
+        body = format_iterator_match(arms) if "-> impl Iterator" in function[2] else format_match(arms)
+        return f"{text[function.start() : function.start(3)]}{body}\n}}"
 
     return FUNCTION_PATTERN.sub(add_branches, text), errors
 

@@ -9,7 +9,6 @@ use rand::{Rng, SeedableRng};
 use super::handovers::{create_segment, get_key};
 use super::*;
 use crate::clock::to_milliseconds;
-use crate::tests::fixture::create_id;
 use crate::verdict::Verdict;
 use crate::{FlowCache, PortId, SetBindings, Tiers};
 

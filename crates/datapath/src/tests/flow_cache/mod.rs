@@ -12,7 +12,7 @@ use epochwall_flow_cache_program::layout::{RECORD_COUNT, SLOT_COUNT, stamp};
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::{Action, NicIdentity, Rule};
 
-use super::fixture::{TestVm, allow_port, create_identity, create_rule};
+use super::fixture::{TestVm, allow_port, create_id, create_identity, create_rule};
 use super::flow_logs::{TestLog, set_log};
 use super::frames::{FAMILIES, Packet};
 use crate::clock::TEST_TIME;
@@ -154,6 +154,25 @@ fn a_change_clears_only_the_flows_that_it_revokes() {
 }
 
 #[test]
+fn an_appended_fleet_denial_revokes_the_slots_that_observe_mode_allowed() {
+    let mut vm = CachedVm::new(&[allow_port(Egress, 1)]);
+    vm.change_gate(|plain| {
+        Arc::make_mut(&mut plain.gate.identity).set_observed(true);
+        plain.gate.tiers.fleet_count = 1;
+        plain.publish_gate();
+    });
+    let flows = [1, 2, 3].map(|port| vm.open_flow([9, port]));
+    // No existing position changes, so no entry is marked and no position is stale.
+    vm.change_gate(|plain| {
+        let (_, index) = TestVm::new(&[create_rule(Egress, Action::Deny, 2)]).gate.policies.remove(0);
+        plain.gate.policies.push((create_id("denial"), index));
+        plain.gate.tiers.fleet_count = 2;
+        plain.publish_gate();
+    });
+    assert_eq!(flows.each_ref().map(|[_, reply]| vm.send_packet(reply)), [Hit, Dropped, Hit]);
+}
+
+#[test]
 fn a_large_change_sends_no_permitted_flow_to_the_worker() {
     let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
     let replies = Vec::from_iter((0..2000).map(|index| vm.open_flow([1000 + index, 80 + index % 2])[1].clone()));
@@ -212,8 +231,8 @@ fn nothing_hits_without_the_gate_the_lease_or_the_address() {
     }
 }
 
-#[test]
-fn a_revocation_waits_for_a_run_that_has_read_its_slot() {
+/// `revoke` must deny UDP port 53.
+fn assert_revocation_waits(revoke: impl FnOnce(&mut TestVm)) {
     let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
     let (message, now) = (create_message(&vm.open_flow([9, 53])[0]), vm.port.pipeline.now);
     let (cache, (started, has_started), (revoked, is_revoked)) = (vm.port.cache.clone(), channel(), channel());
@@ -227,9 +246,17 @@ fn a_revocation_waits_for_a_run_that_has_read_its_slot() {
             assert!(cache.simulate_frame(Egress, &message, read_clock));
         });
         has_started.recv().unwrap();
-        vm.change_gate(|plain| plain.set_rules(&[]));
+        vm.change_gate(revoke);
         let _ = revoked.send(());
     });
+}
+
+#[test]
+fn a_revocation_waits_for_a_run_that_has_read_its_slot() {
+    assert_revocation_waits(|plain| plain.set_rules(&[]));
+    // A small change only marks the entry, and starts no review.
+    let denial = Rule { priority: 1, ..create_rule(Egress, Action::Deny, 53) };
+    assert_revocation_waits(|plain| plain.apply_delta(0, &[], &[denial]));
 }
 
 #[test]
