@@ -105,6 +105,28 @@ fn a_repeated_request_neither_ends_the_silence_nor_prolongs_the_wait() {
 }
 
 #[test]
+fn a_repeated_approval_of_one_witness_is_no_majority() {
+    let mut fixture = Fixture::new();
+    let members = Vec::from_iter((0..3).map(|index| Member {
+        id: format!("witness-{index}").parse().unwrap(),
+        address: format!("192.0.2.{}:1", index + 1),
+        ..create_member()
+    }));
+    fixture.apply_command(LeaseCommand::InstallSet { id: Revision(3), kind: SetKind::Store, members });
+    let (mut renewer, mut replies) = (fixture.create_renewer(), Vec::new());
+    // A retry asks every member.
+    for now in [LEASE, LEASE * 3 / 2] {
+        renewer.handle_timeout(Revision(4), now);
+        while let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() {
+            replies.extend(fixture.witness.handle_datagram(&datagram, now));
+        }
+    }
+    assert!(fixture.witness.get_counters().approved > 0);
+    replies.iter().chain(&replies).for_each(|reply| renewer.handle_datagram(reply, LEASE * 3 / 2));
+    assert_eq!(renewer.get_lease_deadline(), Time::ZERO);
+}
+
+#[test]
 fn a_refused_renewer_retries_as_soon_as_it_meets_the_floor_and_stops_when_barred() {
     let mut fixture = Fixture::new();
     let mut renewer = fixture.create_renewer();

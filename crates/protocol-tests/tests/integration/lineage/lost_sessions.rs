@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochwall_protocol::lineage::Lineage;
+use epochwall_protocol::lineage::{Continuity, Lineage};
 use epochwall_protocol::{Revision, SessionId};
 
 use super::*;
@@ -82,4 +82,19 @@ fn a_log_of_a_lower_era_that_lacks_the_host_ends_its_session_only_after_its_leas
     assert!(fixture.agent.has_session() && !fixture.agent.has_lease(fixture.now));
     fixture.send_effect(ChainedEffect { previous: Revision::ZERO, effect });
     assert!(!fixture.agent.has_session());
+}
+
+#[test]
+fn an_agent_enters_only_an_era_that_contains_its_position() {
+    for (lost_entry_count, expected_era) in [(0, 5), (1, 0)] {
+        let mut fixture = AgentFixture::open_session();
+        let era_end = fixture.revision - lost_entry_count;
+        fixture.revision += 10;
+        let mut effect = Effect { era: 5, ..Effect::clone(&fixture.create_state(RuleChanges::default()).effect) };
+        let EffectKind::Host(state) = &mut effect.kind else { unreachable!() };
+        state.lineage.record_term(Term(5 * TERMS_PER_ERA), era_end);
+        state.lineage.continuity = Continuity::Recovered;
+        fixture.send_effect(ChainedEffect { previous: Revision::ZERO, effect: Arc::new(effect) });
+        assert_eq!(fixture.agent.get_position().map(|position| position.era), Some(expected_era));
+    }
 }
