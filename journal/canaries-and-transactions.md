@@ -24,6 +24,8 @@ term start was the simpler choice, but then each election would prolong a bad li
 A first draft let every write cancel the timer. Then a retry without an idempotency key would have confirmed the list silently, so an unchanged list with a timeout leaves the timer running.
 A pinned policy is also closed to its tenant, which could otherwise empty it before it returns to the fleet's tier.
 
+An independent tester, a model, found that a confirmation got 409 while a cut-off host still applied the reverted list. That refusal now waits for the current list's acknowledgement.
+
 ## Transactions
 
 The state's indexes are not persistent, so a transaction cannot run on a copy. It computes each write's final content first, which is cheap because rule sets share their chunks, checks those
@@ -35,3 +37,16 @@ pending detachments, a repeat would have got 404 while a host still used the set
 A transaction that moves rules from one policy to another has no net growth, but the shrunk policy's history keeps its rules. The bound on those therefore counts gross additions.
 
 The new operations shifted the simulation's seeds, and seed 119 failed on a set that had lost 512 members twice. The record had pruned at its documented limit, and the oracle knew only single large removals. It now counts them.
+
+The tester also found a repeated deletion in a transaction that got 404 while two isolated zones still applied the policy. It now gets 504.
+
+## Times
+
+Local, on a shared machine, with one store node and 200,000 unplaced VMs. They were not measured with 2M.
+
+| Call | Time |
+|---|---|
+| The preview, with one share; with 16 | 54 to 62 ms; 845 ms |
+| Reading a policy with a share; listing 16 | 52 ms; 0.6 to 1.0 s |
+| A transaction of 64 writes to policies of 20,000 rules | 33 to 132 ms |
+| The slowest other write meanwhile; without transactions | 114 ms; 74 ms |
