@@ -1,8 +1,15 @@
 # Where the time goes after the redesign
 
-The main job at full size, as in [the baseline's profile](where-the-time-goes.md). [Performance](../docs/performance.md#100000-simulated-hosts) has the command and the machine.
+The main job at full size, as in [the baseline's profile](where-the-time-goes.md). The machine was an idle virtual one with 32 AMD EPYC cores, and the builds had no link-time optimization.
 B is the baseline `5db07d57`, and N is `dcd70c45`; they alternated. N has every change of the control plane at once, so these runs do not say what each gains by itself.
-The rate phases last 5 to 20 s, not the minute that the goal asks for.
+The rate phases last 5 to 20 s, not the minute that the goal asks for. Only N ran the last four.
+
+```sh
+epochwall bench fleet --swarm --scenario region --hosts 100000 --timeout-ms 5000 --json \
+    --phase narrow,changes=1000,seconds=8 --phase narrow,changes=1000,wide-changes=0.5,seconds=10 --phase narrow,changes=2000,seconds=6 \
+    --phase narrow,changes=3000,seconds=8 --phase calm,seconds=8 --phase narrow,changes=10000,seconds=5 \
+    --phase narrow,changes=5000,seconds=20 --phase narrow,changes=7500,seconds=8 --phase narrow,changes=20000,seconds=5 --phase region
+```
 
 ## Against the limits
 
