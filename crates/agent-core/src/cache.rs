@@ -222,8 +222,10 @@ impl<I: RuleIndex> DependencyCache<I> {
             entry.edits.clear();
             self.has_work = true;
         }
-        update.edits.iter().for_each(|edit| entry.patch_index(edit));
-        update.edits.iter().for_each(|edit| entry.record_edit(&update.id, edit));
+        for edit in &update.edits {
+            entry.patch_index(edit);
+            entry.record_edit(&update.id, edit);
+        }
         self.builds.values_mut().for_each(|build| build.record_edits(update));
         if entry.edits.is_empty() {
             self.deferred_ids.push(update.id.clone());

@@ -52,7 +52,11 @@ impl<I: RuleIndex> CachedDependency<I> {
     /// it is of the store's newest version, which a recovery may have lost.
     pub(super) fn record_edit(&mut self, id: &DependencyId, edit: &Edit<Delta>) {
         if (edit.base..edit.version).contains(&self.record.version) {
-            let item_count = self.count_items();
+            // The store counts the members after the edit, which only the index has so far.
+            let item_count = match &self.index {
+                Some((version, Index::Addresses(addresses))) if *version == edit.version => addresses.len(),
+                _ => self.count_items(),
+            };
             edit.delta.add_to_record(&mut self.record.record, edit.version, id, item_count);
             self.record.version = edit.version;
         }
