@@ -7,6 +7,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [Where the time goes](where-the-time-goes.md), and [after the redesign](where-the-time-goes-0.4.md)
 - [The baseline](baseline.md)
+- [100,000 real agents on separate machines](region-on-many-machines.md)
 - [What the fixes of release 0.3 cost](cost-of-the-fixes.md)
 - [Code reviews](code-review.md)
 - [Known issues that are limits](limits-that-are-right.md)

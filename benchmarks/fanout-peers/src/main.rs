@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
+use epochwall_harness::workload::{self as fleet, Scenario, ScenarioConfig};
 
 use crate::processes::{HostArguments, Processes};
 use crate::replay::{Backend, Tracker};
@@ -59,8 +60,13 @@ enum Role {
 #[derive(Args)]
 struct WithReplay<Options: Args> {
     /// A workload directory, as `epochwall bench fleet --write-workload` writes it
-    #[arg(long, value_name = "DIRECTORY")]
-    workload: PathBuf,
+    #[arg(long, value_name = "DIRECTORY", required_unless_present = "scenario", conflicts_with = "ScenarioConfig")]
+    workload: Option<PathBuf>,
+    /// Generate the workload, as `epochwall bench fleet` does with the same options
+    #[arg(long, conflicts_with = "workload")]
+    scenario: Option<Scenario>,
+    #[command(flatten)]
+    scenario_config: ScenarioConfig,
     /// The limit for each change, counted from its scheduled time
     #[arg(long, default_value_t = 30_000, value_parser = clap::value_parser!(u64).range(1..=3_600_000))]
     timeout_ms: u64,
@@ -72,7 +78,11 @@ fn run_benchmark<Options: Args>(
     arguments: WithReplay<Options>,
     start_backend: impl FnOnce(&Options, &Arc<Tracker>, &mut Processes) -> Result<Backend>,
 ) -> Result<()> {
-    let workload = Workload::new(&epochwall_harness::workload::Workload::read_directory(&arguments.workload)?)?;
+    let workload = Workload::new(&match (&arguments.workload, arguments.scenario) {
+        (Some(directory), _) => fleet::Workload::read_directory(directory)?,
+        (None, Some(scenario)) => scenario.generate_workload(&arguments.scenario_config)?,
+        (None, None) => unreachable!("clap requires --workload or --scenario"),
+    })?;
     let tracker = Arc::new(Tracker::new(workload));
     let mut processes = Processes::new()?;
     let replay_workload = || {
