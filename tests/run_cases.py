@@ -17,6 +17,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent
+SCRIPTS = {path.stem: path for path in sorted(DIRECTORY.glob("cases/*/*.py"))}
 TIMEOUT_SECONDS = 600
 # A known issue that depends on a race may need several runs to show.
 ATTEMPT_LIMIT = 3
@@ -29,7 +30,7 @@ def run_case(case, log_directory):
     name, *arguments = case.split()
     log_file, start = log_directory / f"{'_'.join(case.split())}.log", time.monotonic()
     with log_file.open("w") as output:
-        script = DIRECTORY / "cases" / f"{name}.py"
+        script = SCRIPTS[name]
         command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), sys.executable, "-B", script, *arguments]
         exit_code = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output).returncode
     log = log_file.read_text(errors="replace")
@@ -60,8 +61,7 @@ def check_known_issue(case, is_timing_dependent, log_directory):
 
 
 def list_scripts():
-    paths = sorted((DIRECTORY / "cases").glob("*.py"))
-    return [path.stem for path in paths if not path.stem.endswith("_driver") and path.stem != "history_load"]
+    return [name for name in SCRIPTS if name != "history_load"]
 
 
 def compare_with_manual(cases):
@@ -91,6 +91,7 @@ def main():
     os.environ.update(
         EPOCHWALL_BINARY=str(arguments.binary.resolve()), EPOCHWALL_REPOSITORY=str(REPOSITORY), NO_COLOR="1"
     )
+    os.environ["PYTHONPATH"] = str(DIRECTORY / "driver")
     # scripts/check_stored_data.py builds these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from packets_driver import IS_CONTROL, require, run_check
 
-RULES = Path(__file__).resolve().parents[2] / "packaging/alerts.yml"
+RULES = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
 
 
 def run_case():

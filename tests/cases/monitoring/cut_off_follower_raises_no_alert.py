@@ -14,7 +14,7 @@ from operator_driver import OperatorCluster
 
 
 def list_violations():
-    rules = (Path(__file__).resolve().parents[2] / "packaging/alerts.yml").read_text()
+    rules = (Path(__file__).resolve().parents[3] / "packaging/alerts.yml").read_text()
     conditions = re.findall(r"alert: (\w+)\n\s+expr: epochwall_(raft_\w+) == (\d+)\n", rules)
     with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
         follower = next(store for store in cluster.stores if store != cluster.get_status()["leader"])

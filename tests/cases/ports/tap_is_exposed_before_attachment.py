@@ -12,7 +12,7 @@ from pathlib import Path
 from packet_driver import run_local_command, run_shell, start_configured_cluster, wait_until
 from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, run_check
 
-MANUAL = Path(__file__).resolve().parents[2] / "docs/hypervisor.md"
+MANUAL = Path(__file__).resolve().parents[3] / "docs/hypervisor.md"
 
 
 def list_exposed_interfaces():

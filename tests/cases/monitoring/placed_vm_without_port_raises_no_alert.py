@@ -12,7 +12,7 @@ from pathlib import Path
 from fault_driver import build_rule, wait_until
 from operator_driver import OperatorCluster, run_script
 
-RULES = Path(__file__).resolve().parents[2] / "packaging/alerts.yml"
+RULES = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
 ALERT = 'ALERTS{alertname="EpochwallPortNotWorking", alertstate="firing"}'
 
 

@@ -16,7 +16,7 @@ from operator_driver import OperatorCluster, run_script
 
 def evaluate_alert(name, metrics):
     """Evaluates an expression of comparisons, `and` and `or`, which mean the same in Python for the metrics of one node."""
-    rules = (Path(__file__).resolve().parents[2] / "packaging/alerts.yml").read_text()
+    rules = (Path(__file__).resolve().parents[3] / "packaging/alerts.yml").read_text()
     expression = re.search(rf"alert: {name}\n.*?expr: (.*?)\n", rules, re.DOTALL)[1]
     return eval(re.sub(r"epochwall_(\w+)", lambda match: str(metrics.get(match[1], "float('nan')")), expression))
 

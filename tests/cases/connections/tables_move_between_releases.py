@@ -16,7 +16,7 @@ from history_driver import EGRESS, INGRESS, Cluster, run_case
 from known_driver import require
 from packet_driver import EGRESS_RULE
 
-RELEASED_BINARY = Path(__file__).resolve().parents[2] / "target/release-17fa28e8/epochwall"
+RELEASED_BINARY = Path(__file__).resolve().parents[3] / "target/release-17fa28e8/epochwall"
 SYN, SERVICE_PORT = 2, 5000
 
 

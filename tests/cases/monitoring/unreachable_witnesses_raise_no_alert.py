@@ -16,7 +16,7 @@ from operator_driver import OperatorCluster
 
 
 def list_violations():
-    rules = (Path(__file__).resolve().parents[2] / "packaging/alerts.yml").read_text()
+    rules = (Path(__file__).resolve().parents[3] / "packaging/alerts.yml").read_text()
     conditions = re.findall(r"alert: (\w+)\n\s+expr: epochwall_(agent_\w+) == (\d+)\n", rules)
     with OperatorCluster(relay_count=1, host_count=2) as cluster:
 
