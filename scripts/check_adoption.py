@@ -107,7 +107,6 @@ class Cloud:
         host = self.get_host(index).namespace
         guest.namespace.connect_namespace("eth0", host, f"tap{index}", bridge="guests")
         guest.namespace.run_ip(f"link set eth0 address {format_mac(index)}", f"address add {guest.address}/24 dev eth0")
-        host.connect_namespace(f"uplink{index}", host, f"bridge{index}", bridge="guests")
         return guest
 
     def open_flow(
@@ -172,9 +171,8 @@ class Cloud:
         specification = {"tenant": "shop", "policies": ["shop.web"], "mode": "observe", **identity}
         self.cluster.call_api("PUT", f"vms/{guest.id}", specification)
         self.cluster.call_api("POST", f"vms/{guest.id}/place", {"host": host.id})
-        host.namespace.run_ip(f"link set tap{index} nomaster")
         host.run_local_command(
-            *("port", "attach", guest.id, "--tap", f"tap{index}", "--uplink", f"uplink{index}"),
+            *("port", "plug", guest.id, "--tap", f"tap{index}", "--bridge", "guests"),
             *("--adopt-connections", "10m"),
         )
 

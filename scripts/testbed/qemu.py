@@ -58,15 +58,22 @@ class Qemu:
 
 @dataclass(frozen=True)
 class Guest:
-    """Its first NIC has a TAP, and its second a vhost-user socket."""
+    """Its first NIC has a TAP, and any second one a vhost-user socket."""
 
     image: GuestImage
-    macs: tuple[str, str]
+    macs: tuple[str, ...]
     # The variables of guest_init.sh.
     variables: dict[str, str | int]
     accelerator: str = "tcg"
 
-    def start_copy(self, host: Namespace, tap: str, socket_path: Path, name: str, is_incoming: bool) -> Qemu:
+    def list_second_nic_arguments(self, socket_path: Path) -> list[str]:
+        return [
+            *("-chardev", f"socket,id=port,path={socket_path},server=on"),
+            *("-netdev", "vhost-user,id=second,chardev=port"),
+            *("-device", f"virtio-net-pci,netdev=second,mac={self.macs[1]},romfile=,{QUEUE_SIZES}"),
+        ]
+
+    def start_copy(self, host: Namespace, tap: str, socket_path: Path | None, name: str, is_incoming: bool) -> Qemu:
         """QEMU answers only once a back end has connected to `socket_path`."""
         stem = host.directory / name
         variables = " ".join(f"{key}={value}" for key, value in self.variables.items())
@@ -80,9 +87,7 @@ class Guest:
             *("-append", f"console=ttyS0 quiet panic=-1 no_timer_check {variables}"),
             *("-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"),
             *("-device", f"virtio-net-pci,netdev=net,mac={self.macs[0]},romfile="),
-            *("-chardev", f"socket,id=port,path={socket_path},server=on"),
-            *("-netdev", "vhost-user,id=second,chardev=port"),
-            *("-device", f"virtio-net-pci,netdev=second,mac={self.macs[1]},romfile=,{QUEUE_SIZES}"),
+            *(self.list_second_nic_arguments(socket_path) if socket_path else ()),
             *("-object", f"filter-dump,id=capture,netdev=net,maxlen=128,file={stem}.pcap"),
             *("-qmp", f"unix:{stem}.qmp,server=on,wait=off", "-qmp", f"unix:{stem}.observer,server=on,wait=off"),
             *(("-incoming", "defer") if is_incoming else ()),

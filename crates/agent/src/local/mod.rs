@@ -3,7 +3,6 @@
 mod adoption;
 mod flow_caches;
 mod gates;
-mod interfaces;
 mod port_sides;
 mod port_states;
 mod ports;

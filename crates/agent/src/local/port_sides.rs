@@ -1,21 +1,21 @@
 //! Resolves the two sides of a port's specification, and opens their devices.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::PortSpec;
-use epochwall_datapath::{KernelDevice, PortDevice, PortDevices, VhostUserDevice};
-
-use super::interfaces::{FilterCommand, Interface, run_filter_command};
+use epochwall_datapath::{AGENT_MARK, KernelDevice, PortDevice, PortDevices, VhostUserDevice};
+use epochwall_host_network::{FilterCommand, Interface, list_links, run_filter_command};
+use socket2::SockRef;
 
 /// As many as the kernel follows.
 const MAX_SYMBOLIC_LINKS: usize = 40;
 
 #[derive(Clone)]
 enum Side {
-    Interface(Interface),
+    Interface(Box<Interface>),
     Socket(PathBuf),
 }
 
@@ -34,7 +34,7 @@ impl Side {
         known: &[Interface],
     ) -> Result<Self> {
         match (interface, socket) {
-            (Some(name), None) => Interface::inspect(name, known).await.map(Self::Interface),
+            (Some(name), None) => Interface::inspect(name, known).await.map(Box::new).map(Self::Interface),
             (None, Some(path)) => Ok(Self::Socket(path.to_owned())),
             _ => bail!("give exactly one of {fields}"),
         }
@@ -82,7 +82,7 @@ impl PortSides {
         let uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
         let interfaces = self.guest.get_interface().into_iter().chain(uplink);
         let filtered = Vec::from_iter(interfaces.filter(|interface| !known_indexes.contains(&Some(interface.ifindex))));
-        let links = if filtered.is_empty() { Vec::new() } else { super::interfaces::list_links().await? };
+        let links = if filtered.is_empty() { Vec::new() } else { list_links().await? };
         filtered.into_iter().try_for_each(|interface| {
             interface.require_no_ipv4_address()?;
             interface.require_no_upper_interface(&links)
@@ -104,8 +104,8 @@ impl PortSides {
     pub async fn open_devices(&self) -> Result<PortDevices> {
         let Self { guest, uplink } = self.clone();
         let open_both = move || {
-            let guest = guest.open_device(Interface::open_as_guest)?;
-            Ok(PortDevices { guest, uplink: uplink.open_device(Interface::open_as_uplink)? })
+            let guest = guest.open_device(open_as_guest)?;
+            Ok(PortDevices { guest, uplink: uplink.open_device(open_as_uplink)? })
         };
         tokio::task::spawn_blocking(open_both).await?
     }
@@ -125,6 +125,22 @@ impl PortSides {
         }
         Ok(())
     }
+}
+
+fn open_as_guest(interface: &Interface) -> Result<KernelDevice> {
+    let device = KernelDevice::open_interface(&interface.ifname).map_err(describe_error)?;
+    SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
+    Ok(device)
+}
+
+fn open_as_uplink(interface: &Interface) -> Result<KernelDevice> {
+    let open_device = if interface.is_tap() { KernelDevice::open_tap } else { KernelDevice::open_interface };
+    open_device(&interface.ifname).map_err(describe_error)
+}
+
+fn describe_error(error: io::Error) -> anyhow::Error {
+    let is_denied = error.kind() == io::ErrorKind::PermissionDenied;
+    anyhow::anyhow!("{error}{}", if is_denied { "; the agent needs CAP_NET_RAW and CAP_NET_ADMIN" } else { "" })
 }
 
 /// Whether two paths lead to one socket, which need not exist yet.

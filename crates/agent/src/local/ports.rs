@@ -16,11 +16,11 @@ use epochwall_datapath::{
     AdoptionError, Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
 };
+use epochwall_host_network::is_deleted;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::interfaces::is_deleted;
 use super::port_sides::{PortSides, is_same_socket};
 use super::port_states::PortFaults;
 use super::problem::{LocalError, Result};

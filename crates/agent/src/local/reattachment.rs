@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use epochwall_datapath::PortId;
+use epochwall_host_network::{Interface, run_filter_batch};
 use epochwall_transport::Backoff;
 
-use super::interfaces::{Interface, run_filter_batch};
 use super::port_sides::PortSides;
 use super::ports::{PortFile, PortRecord, attach_devices, connect_sides, detach_devices};
 use crate::AgentNode;

@@ -61,7 +61,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() || error.is::<UnknownStateError>() => 7,
-        None if error.is::<RefusalError>() => 4,
+        None if error.is::<RefusalError>() || error.is::<epochwall_host_network::PlugRefusal>() => 4,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

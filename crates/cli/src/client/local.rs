@@ -11,6 +11,7 @@ use epochwall_client::local::{
     AGENT_SOCKET_NAME, AgentClient, AgentStatus, FrameVerdict, GateStatus, Port, PortSpec, ReplayQuery, VmCounters,
 };
 use epochwall_client::{DEFAULT_TIMEOUT_MS, MAX_BODY_BYTES, MAX_TIMEOUT_MS};
+use epochwall_host_network::{PlugSpec, plug_port, unplug_port};
 use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
@@ -19,7 +20,44 @@ use super::traffic::{format_counts, format_drops};
 
 #[derive(Subcommand)]
 pub enum PortCommand {
-    /// Filter the traffic of a VM's NIC, and disconnect the port's interfaces from the host's own network stack
+    /// Connect a VM's NIC to a bridge through its filter: create the TAP and an uplink, attach them, and set them up
+    Plug {
+        vm: Id,
+        /// One of the VM's additional NICs [default: the primary NIC]
+        #[arg(long, value_name = "ID")]
+        nic: Option<Id>,
+        /// The VM's TAP. It is created if it is missing, and taken off the bridge if it is a member
+        #[arg(long, value_name = "INTERFACE")]
+        tap: String,
+        /// A Linux bridge, or one of Open vSwitch
+        #[arg(long)]
+        bridge: String,
+        /// The MTU of the TAP and the uplink [default: the bridge's, or an existing TAP's if that is larger]
+        #[arg(long, value_name = "BYTES")]
+        mtu: Option<u32>,
+        /// With Open vSwitch: the name of the NIC's logical switch port in OVN
+        #[arg(long, value_name = "NAME")]
+        iface_id: Option<String>,
+        /// With Open vSwitch: the VLAN of which the uplink is an access port
+        #[arg(long, value_name = "ID")]
+        vlan: Option<u16>,
+        /// Create the TAP for a NIC with several queues
+        #[arg(long)]
+        multi_queue: bool,
+        /// The user who may open a created TAP without CAP_NET_ADMIN [default: this command's user]
+        #[arg(long, value_name = "USER")]
+        tap_owner: Option<String>,
+        #[command(flatten)]
+        adoption: AdoptionOption,
+    },
+    /// Detach the port of a VM's NIC, and delete the interfaces that `port plug` has created
+    Unplug {
+        vm: Id,
+        /// One of the VM's additional NICs [default: the primary NIC]
+        #[arg(long, value_name = "ID")]
+        nic: Option<Id>,
+    },
+    /// Filter a VM's NIC between existing interfaces or vhost-user sockets, and disconnect them from the host's own network stack
     #[command(group = ArgGroup::new("guest").required(true), group = ArgGroup::new("network").required(true))]
     Attach {
         vm: Id,
@@ -38,10 +76,8 @@ pub enum PortCommand {
         /// The vhost-user socket on which a user-space switch listens for this NIC, as a virtio-user front end
         #[arg(long, group = "network", value_name = "SOCKET")]
         uplink_vhost_user: Option<PathBuf>,
-        /// Keep the permitted connections of a running guest, if it sends on them within this time, of up to 24 hours. Only
-        /// for the NIC's first port, once the VM is placed on this host
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-        adopt_connections: Option<Duration>,
+        #[command(flatten)]
+        adoption: AdoptionOption,
     },
     /// Stop forwarding for a VM's NIC
     Detach {
@@ -63,6 +99,14 @@ pub enum PortCommand {
         #[arg(long, value_name = "ID")]
         nic: Option<Id>,
     },
+}
+
+#[derive(Args)]
+pub struct AdoptionOption {
+    /// Keep the permitted connections of a running guest, if it sends on them within this time, of up to 24 hours. Only
+    /// for the NIC's first port, once the VM is placed on this host
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    adopt_connections: Option<Duration>,
 }
 
 #[derive(Subcommand)]
@@ -94,6 +138,13 @@ pub enum LocalCommand {
     Restart,
 }
 
+#[derive(Serialize)]
+struct Unplugging<'a> {
+    vm: &'a Id,
+    nic: Option<&'a Id>,
+    was_plugged: bool,
+}
+
 /// A family of commands with the options that find the agent.
 #[derive(Args)]
 pub struct LocalGroup<C: Subcommand> {
@@ -108,13 +159,17 @@ pub struct LocalGroup<C: Subcommand> {
 }
 
 impl<C: Subcommand> LocalGroup<C> {
-    fn call_agent<T: Serialize>(
+    fn call_agent<T: Serialize, E: Into<anyhow::Error>>(
         &self,
-        call: impl AsyncFnOnce(AgentClient) -> Result<T, epochwall_client::ClientError>,
+        call: impl AsyncFnOnce(AgentClient) -> Result<T, E>,
         format_text: impl FnOnce(&T) -> String,
     ) -> Result<()> {
         let agent = AgentClient::new(self.data_directory.join(AGENT_SOCKET_NAME));
-        let value = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(call(agent))?;
+        let value = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(call(agent))
+            .map_err(Into::into)?;
         print_line(&if self.json { serde_json::to_string(&value)? } else { format_text(&value) })
     }
 }
@@ -122,21 +177,43 @@ impl<C: Subcommand> LocalGroup<C> {
 impl LocalGroup<PortCommand> {
     pub fn run(&self) -> Result<()> {
         match &self.command {
-            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user, adopt_connections } => {
+            PortCommand::Plug { vm, nic, tap, bridge, mtu, iface_id, vlan, multi_queue, tap_owner, adoption } => {
+                let spec = PlugSpec {
+                    tap: tap.clone(),
+                    bridge: bridge.clone(),
+                    mtu: *mtu,
+                    iface_id: iface_id.clone(),
+                    vlan: *vlan,
+                    is_multi_queue: *multi_queue,
+                    tap_owner: tap_owner.clone(),
+                    adopt_connections: adoption.adopt_connections,
+                };
+                let plug = async |agent| plug_port(&agent, vm, nic.as_ref(), &spec).await.inspect(print_warnings);
+                self.call_agent(plug, |port| format!("{}: plugged into {bridge}", format_port_id(port)))
+            }
+            PortCommand::Unplug { vm, nic } => {
+                let unplug = async |agent| {
+                    let was_plugged = unplug_port(&agent, vm, nic.as_ref()).await?;
+                    anyhow::Ok(Unplugging { vm, nic: nic.as_ref(), was_plugged })
+                };
+                self.call_agent(unplug, |result| {
+                    let outcome = if result.was_plugged { "unplugged" } else { "was not plugged" };
+                    format!("{}: {outcome}", format_nic_id(vm, nic.as_ref()))
+                })
+            }
+            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user, adoption } => {
                 let resolve_path = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
                 let spec = PortSpec {
                     tap: tap.clone(),
                     vhost_user: resolve_path(vhost_user)?,
                     uplink: uplink.clone(),
                     uplink_vhost_user: resolve_path(uplink_vhost_user)?,
-                    adopt_connections_ms: adopt_connections
+                    adopt_connections_ms: adoption
+                        .adopt_connections
                         .map(|period| period.as_millis().try_into().unwrap_or(u64::MAX)),
                 };
-                let attach = async |agent: AgentClient| {
-                    let port = agent.attach_port(vm, nic.as_ref(), &spec).await?;
-                    port.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
-                    Ok(port)
-                };
+                let attach =
+                    async |agent: AgentClient| agent.attach_port(vm, nic.as_ref(), &spec).await.inspect(print_warnings);
                 self.call_agent(attach, |port| format!("{}: attached", format_port_id(port)))
             }
             PortCommand::Detach { vm, nic } => {
@@ -184,8 +261,16 @@ fn read_capture_file(path: &Path) -> Result<Vec<u8>> {
     Ok(capture)
 }
 
+fn print_warnings(port: &Port) {
+    port.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+}
+
 fn format_port_id(port: &Port) -> String {
-    port.nic.as_ref().map_or_else(|| port.vm.to_string(), |nic| format!("{}/{nic}", port.vm))
+    format_nic_id(&port.vm, port.nic.as_ref())
+}
+
+fn format_nic_id(vm: &Id, nic: Option<&Id>) -> String {
+    nic.map_or_else(|| vm.to_string(), |nic| format!("{vm}/{nic}"))
 }
 
 fn format_port_side(interface: &Option<String>, socket: &Option<PathBuf>) -> String {

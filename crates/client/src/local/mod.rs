@@ -4,7 +4,7 @@ mod socket_path;
 mod types;
 
 use std::error::Error;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -41,6 +41,10 @@ pub struct AgentClient {
 impl AgentClient {
     pub fn new(socket: PathBuf) -> Self {
         Self { socket }
+    }
+
+    pub fn get_socket_path(&self) -> &Path {
+        &self.socket
     }
 
     pub async fn get_status(&self) -> Result<AgentStatus> {

@@ -11,13 +11,13 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_datapath::{FlowCache, FlowCacheAttachment, FlowCacheMode, FlowCacheProgram, PortId};
+use epochwall_host_network::Interface;
 use epochwall_protocol::messages::SessionSecret;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::spawn_blocking;
 
 use self::record::{Attachments, read_attachments, write_attachments};
-use super::interfaces::Interface;
 use super::ports::{PortFile, PortRecord};
 use crate::descriptor_store::{list_inherited_maps, remove_map, store_map};
 use crate::{AgentNode, DirectoryLock};

@@ -1,0 +1,263 @@
+//! `port plug` and `port unplug`. They keep no record, and a repeat continues after an interruption at any step.
+//!
+//! Interfaces are created down, and set up only once the agent has installed their filters. A TAP is down before it
+//! leaves its bridge. The uplink joins the bridge last, so a refusal leaves the bridge and OVN's bindings unchanged.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use epochwall_client::local::{AgentClient, Port, PortSpec};
+use epochwall_policy::Id;
+
+use crate::bridge::{Bridge, delete_switch_port};
+use crate::names::{ALIAS_PREFIX, InterfaceNames};
+use crate::program::{change_link, run_program};
+use crate::{Interface, PlugSpec, list_links};
+
+const CARRIER_TIMEOUT: Duration = Duration::from_secs(10);
+const CARRIER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The context of an error that `port plug` has found before its first change.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing was changed")]
+pub struct PlugRefusal;
+
+/// What `port plug` has found on the host.
+struct Plan<'a> {
+    spec: &'a PlugSpec,
+    names: InterfaceNames,
+    bridge: Bridge<'a>,
+    tap: Option<Interface>,
+    is_tap_bridged: bool,
+    has_uplink: bool,
+    has_port: bool,
+}
+
+/// Connects a VM's NIC to a bridge through a port of `agent`. A `nic` of `None` is the primary NIC.
+///
+/// The caller needs `CAP_NET_ADMIN` in the agent's network namespace, and access to Open vSwitch for one of its bridges.
+pub async fn plug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>, spec: &PlugSpec) -> Result<Port> {
+    spec.validate().context(PlugRefusal)?;
+    let (_lock, names) = lock_interfaces(agent, vm, nic).await?;
+    let is_own_port = |port: &Port| port.vm == *vm && port.nic.as_ref() == nic;
+    let (own_ports, other_ports): (Vec<_>, Vec<_>) = agent.list_ports().await?.into_iter().partition(is_own_port);
+    let plan = Plan::inspect_host(spec, names, own_ports.first(), &other_ports).await.context(PlugRefusal)?;
+    let adoption_period = spec.adopt_connections.filter(|_| !plan.has_port);
+    let port_spec = PortSpec {
+        adopt_connections_ms: adoption_period.map(|period| period.as_millis().try_into().unwrap_or(u64::MAX)),
+        ..create_port_spec(spec, &plan.names)
+    };
+    if let Err(error) = plan.prepare_interfaces().await {
+        return Err(plan.roll_back(error).await);
+    }
+    let warnings = match agent.attach_port(vm, nic, &port_spec).await {
+        Ok(port) => port.warnings,
+        Err(error) if error.get_problem().is_some() => return Err(plan.roll_back(error.into()).await),
+        // The agent may have attached the port, so the TAP must not return to its bridge.
+        Err(error) => return Err(anyhow::Error::new(error).context("the port is not plugged; repeat the command")),
+    };
+    plan.connect_interfaces().await.context("the port is attached but not connected; repeat the command")?;
+    let port = agent.list_ports().await?.into_iter().find(is_own_port);
+    let mut port = Port { warnings, ..port.context("another command has detached the port")? };
+    if spec.adopt_connections.is_some() && port.adoption.is_none() {
+        port.warnings.push("no connections are adopted, because the NIC already had a port".to_owned());
+    }
+    Ok(port)
+}
+
+/// Detaches the NIC's port, and deletes the interfaces that [`plug_port`] has created. Returns whether there was any.
+pub async fn unplug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>) -> Result<bool> {
+    let (_lock, names) = lock_interfaces(agent, vm, nic).await?;
+    let had_port = match agent.detach_port(vm, nic).await {
+        Err(error) if error.get_problem().is_some_and(|problem| problem.status == 404) => false,
+        result => result.map(|_| true)?,
+    };
+    let had_uplink = delete_uplink(&names).await?;
+    Ok(delete_created_taps(&names).await? || had_uplink || had_port)
+}
+
+/// The returned file excludes the other commands for this agent until it is closed.
+async fn lock_interfaces(agent: &AgentClient, vm: &Id, nic: Option<&Id>) -> Result<(File, InterfaceNames)> {
+    let names = InterfaceNames::new(&agent.get_status().await?.host, vm, nic);
+    let directory = std::path::absolute(agent.get_socket_path())?.with_file_name("");
+    let lock_directory = move || {
+        let file = File::open(&directory).and_then(|file| file.lock().map(|()| file));
+        file.with_context(|| format!("cannot lock {}", directory.display()))
+    };
+    Ok((tokio::task::spawn_blocking(lock_directory).await??, names))
+}
+
+fn create_port_spec(spec: &PlugSpec, names: &InterfaceNames) -> PortSpec {
+    let (tap, uplink) = (Some(spec.tap.clone()), Some(names.format_uplink()));
+    PortSpec { tap, uplink, vhost_user: None, uplink_vhost_user: None, adopt_connections_ms: None }
+}
+
+impl<'a> Plan<'a> {
+    async fn inspect_host(
+        spec: &'a PlugSpec,
+        names: InterfaceNames,
+        port: Option<&Port>,
+        other_ports: &[Port],
+    ) -> Result<Self> {
+        ensure!(
+            port.is_none_or(|port| port.spec == create_port_spec(spec, &names)),
+            "the NIC has a port with another TAP or uplink; run `port unplug` first"
+        );
+        let tap = Interface::find(&spec.tap).await?;
+        let related_names = [Some(&spec.tap), tap.as_ref().and_then(|tap| tap.link.as_ref())];
+        let has_tap = |port: &&Port| {
+            [&port.spec.tap, &port.spec.uplink].into_iter().flatten().any(|name| related_names.contains(&Some(name)))
+        };
+        if let Some(other) = other_ports.iter().find(has_tap) {
+            bail!("a port of VM {} has {}; ports cannot share one", other.vm, spec.tap);
+        }
+        ensure!(spec.tap != spec.bridge, "--tap and --bridge are both {}", spec.tap);
+        let bridge = Bridge::inspect(spec).await?;
+        let has_uplink = Interface::find(&names.format_uplink()).await?.is_some();
+        if has_uplink {
+            let advice = "the NIC is plugged into another bridge; run `port unplug` first";
+            let peer = Interface::find(&names.format_peer(bridge.is_open_vswitch())).await?.context(advice)?;
+            bridge.has_member(&peer).await.context(advice)?;
+        }
+        let mut is_tap_bridged = false;
+        if let Some(tap) = &tap {
+            require_guest_interface(tap, spec, &names).await?;
+            is_tap_bridged = bridge.has_member(tap).await?;
+        }
+        if is_tap_bridged {
+            bridge.require_same_network(&spec.tap).await?;
+        }
+        Ok(Self { spec, names, bridge, tap, is_tap_bridged, has_uplink, has_port: port.is_some() })
+    }
+
+    /// Returns the TAP, the uplink and its peer.
+    fn list_names(&self) -> [String; 3] {
+        [self.spec.tap.clone(), self.names.format_uplink(), self.names.format_peer(self.bridge.is_open_vswitch())]
+    }
+
+    async fn prepare_interfaces(&self) -> Result<()> {
+        let [tap, uplink, peer] = &self.list_names();
+        if !self.has_uplink {
+            let mac = self.names.format_peer_mac();
+            change_link(&["add", "name", uplink, "type", "veth", "peer", "name", peer, "address", &mac]).await?;
+        }
+        self.bridge.prepare_uplink(uplink, &Interface::inspect(peer, &[]).await?).await?;
+        if self.tap.is_none() {
+            self.create_tap().await?;
+        }
+        let mtu = self.spec.select_mtu(self.bridge.mtu, self.tap.as_ref().map(|tap| tap.mtu)).to_string();
+        for name in [uplink, peer, tap] {
+            change_link(&["set", "dev", name, "mtu", &mtu]).await?;
+        }
+        if self.is_tap_bridged {
+            change_link(&["set", "dev", tap, "down"]).await?;
+            self.bridge.remove_member(tap).await?;
+        }
+        Ok(())
+    }
+
+    /// The kernel applies a new name before an alias of the same request, so the alias has a request of its own.
+    async fn create_tap(&self) -> Result<()> {
+        delete_created_taps(&self.names).await?;
+        let temporary_name = self.names.format_temporary_tap();
+        // Any user can open a TAP without an owner.
+        let owner = self.spec.tap_owner.clone().unwrap_or_else(|| rustix::process::geteuid().as_raw().to_string());
+        let mut command = vec!["tuntap", "add", "dev", &temporary_name, "mode", "tap", "vnet_hdr", "user", &owner];
+        command.extend(self.spec.is_multi_queue.then_some("multi_queue"));
+        run_program("ip", &command).await.with_context(|| format!("cannot create the TAP {}", self.spec.tap))?;
+        change_link(&["set", "dev", &temporary_name, "alias", &self.names.format_tap_alias()]).await?;
+        change_link(&["set", "dev", &temporary_name, "name", &self.spec.tap]).await
+    }
+
+    async fn connect_interfaces(&self) -> Result<()> {
+        let names = self.list_names();
+        let [_, uplink, peer] = &names;
+        self.bridge.add_member(peer).await?;
+        for name in &names {
+            // The kernel refuses the option for an interface without IPv6.
+            let has_ipv6 = Path::new("/proc/sys/net/ipv6/conf").join(name).exists();
+            if has_ipv6 {
+                change_link(&["set", "dev", name, "addrgenmode", "none"]).await?;
+            }
+            change_link(&["set", "dev", name, "up"]).await?;
+        }
+        let deadline = Instant::now() + CARRIER_TIMEOUT;
+        for name in [uplink, peer] {
+            while !Interface::inspect(name, &[]).await?.is_operational() {
+                ensure!(Instant::now() < deadline, "{name} has no carrier after {CARRIER_TIMEOUT:?}");
+                tokio::time::sleep(CARRIER_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Undoes [`Self::prepare_interfaces`] unless the NIC had a port. Returns `error`, with any further one.
+    async fn roll_back(&self, error: anyhow::Error) -> anyhow::Error {
+        let restore_host = async {
+            if self.has_port {
+                return Ok(());
+            }
+            delete_uplink(&self.names).await?;
+            let Some(tap) = &self.tap else { return delete_created_taps(&self.names).await.map(drop) };
+            change_link(&["set", "dev", &tap.ifname, "mtu", &tap.mtu.to_string()]).await?;
+            if self.is_tap_bridged {
+                self.bridge.add_member(&tap.ifname).await?;
+                change_link(&["set", "dev", &tap.ifname, if tap.is_up() { "up" } else { "down" }]).await?;
+            }
+            Ok(())
+        };
+        match restore_host.await {
+            Ok(()) => error,
+            Err(rollback_error) => anyhow::anyhow!("{error:#}; the rollback failed too: {rollback_error:#}"),
+        }
+    }
+}
+
+/// Repeats the agent's checks for a TAP, because taking a wrong interface off its bridge would already do harm.
+async fn require_guest_interface(tap: &Interface, spec: &PlugSpec, names: &InterfaceNames) -> Result<()> {
+    let name = &tap.ifname;
+    ensure!(tap.is_tap() || tap.has_kind("veth"), "interface {name} is neither a TAP nor one end of a veth pair");
+    tap.require_no_routable_address()?;
+    tap.require_no_ipv4_address()?;
+    if tap.master.is_some() {
+        tap.require_no_upper_interface(&list_links().await?)?;
+    }
+    if let Some(alias) = tap.ifalias.as_ref().filter(|alias| alias.starts_with(ALIAS_PREFIX)) {
+        ensure!(
+            *alias == names.format_tap_alias(),
+            "`port plug` has created {name} for another NIC; unplug that first"
+        );
+        ensure!(
+            *tap.get_detail("multi_queue") == spec.is_multi_queue,
+            "{name} was created with another value of --multi-queue; run `port unplug` first"
+        );
+    }
+    Ok(())
+}
+
+async fn delete_uplink(names: &InterfaceNames) -> Result<bool> {
+    let switch_port = names.format_peer(true);
+    let uplink = Interface::find(&names.format_uplink()).await?;
+    if Interface::find(&switch_port).await?.is_some() {
+        delete_switch_port(&switch_port).await?;
+    } else if uplink.is_none() {
+        // The record of a port outlives a reboot. The command fails on a host without Open vSwitch.
+        let _ = delete_switch_port(&switch_port).await;
+    }
+    if let Some(uplink) = &uplink {
+        change_link(&["delete", "dev", &uplink.ifname]).await?;
+    }
+    Ok(uplink.is_some())
+}
+
+async fn delete_created_taps(names: &InterfaceNames) -> Result<bool> {
+    let (alias, temporary_name) = (Some(names.format_tap_alias()), names.format_temporary_tap());
+    let mut taps = Interface::list_interfaces().await?;
+    taps.retain(|tap| tap.is_tap() && (tap.ifalias == alias || tap.ifname == temporary_name));
+    for tap in &taps {
+        change_link(&["delete", "dev", &tap.ifname]).await?;
+    }
+    Ok(!taps.is_empty())
+}
