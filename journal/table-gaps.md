@@ -179,6 +179,22 @@ may have allowed any port. `epochwall check` expects these drops and no other; o
 The argument does not cover a gap that began before the restore on a host that kept running: it has had every rule that matters. A port bitmap of those rules would have to be stored with the gap, and move with the table. That is not built, and stays a known issue.
 It needs a gap and a complete restore within 3 minutes.
 
+## A placement of a running guest
+
+A placement told a host that its guest has no connections. A tester, a model, placed a running guest that a restore had lost, on a host that had lost its tables too, and a revoked outbound flow continued as an inbound one
+(`guest_lost_by_restore_keeps_revoked_flow`). Reading found the same without a restore, when a VM is placed again on its stopped host, and for a staged copy whose guest a lost migration had brought.
+
+Such a guest is known to the store or has a table, unless both have lost it. Each of them knows of its own loss.
+
+| Option | Result |
+|---|---|
+| Every placement after a restore has a loss | Not built. Each new VM of the fleet would drop DNS for 3 minutes |
+| Every placement after a start of the agent has one | Not built. The same, after each graceful restart and on each new host |
+| A flag of `place` for running guests | Not built. The caller that forgets it gets the wrong answer |
+| A marker beside the files says that none is missing, and the store says whether it was restored within 16 minutes | Built. Without the marker, a placement has a loss dated at the process's start, so it ends when the lost flows would have |
+
+The marker returns with the first view of a store that knows every guest. A guest can also reach a host without a table if its hypervisor migrates it before the staging is acknowledged, which the manual forbids.
+
 ## TCP in a late gap
 
 Any new version made every untracked TCP segment suspect whose reverse is denied, so an unrelated UDP rule cut direct server return for 16 minutes.

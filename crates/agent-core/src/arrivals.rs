@@ -20,6 +20,8 @@ pub(super) struct KeptTable {
     pub is_from_other_history: bool,
     /// The host had the right to forward at `epoch`: in the last view before a restore, or else in the current session.
     pub is_permitted: bool,
+    /// Another host had yet to deliver entries.
+    pub is_late: bool,
 }
 
 impl KeptTable {
@@ -32,7 +34,9 @@ impl KeptTable {
             return if has_source(view, own) { Staleness::Outdated } else { Staleness::OutdatedWithLoss };
         }
         match resolve_arrival(view, own, Some(self.epoch)).0 {
-            // The backup's host may have run the guest. A placement causes no gap, with or without a table.
+            // The guest may have followed its staged copy, in a migration that the restore has lost.
+            _ if self.is_from_other_history && self.is_late && !self.is_permitted => Staleness::OutdatedWithLoss,
+            // The backup's host may have run the guest. A guest that has stayed here has its whole table.
             Some(Arrival::Placement) if self.is_from_other_history => Staleness::Outdated,
             // The restored store does not know where the VM went after this host.
             _ if self.is_from_other_history && !self.is_permitted => Staleness::OutdatedWithLoss,

@@ -18,6 +18,7 @@ mod grants;
 mod hosted_vms;
 mod inventory;
 mod lookup_map;
+mod lost_tables;
 mod predecessors;
 mod relay_ranking;
 mod report;
@@ -179,8 +180,11 @@ pub enum AgentAction<I> {
     },
     /// Tell the source on this link that the gate is open.
     ConfirmHandoff(LinkId),
-    /// The VM may have flows that its table lacks, and that no host will deliver.
-    RecordLoss(Id),
+    /// The VM may have had flows until `time` that its table lacks, and that no host will deliver.
+    RecordLoss {
+        vm: Id,
+        time: Time,
+    },
     /// Another host may have run the VM before `epoch`, and seen the ports of this table's TCP entries reused.
     MarkOutdated {
         vm: Id,
@@ -220,6 +224,7 @@ pub struct Agent<I> {
     completed_releases: CompletedReleases,
     /// The guests of the grants through this revision have ended with the host's previous boot.
     previous_boot_revision: Revision,
+    table_loss: Option<lost_tables::TableLoss>,
     /// This process's previous session, and the last revision that it received. Unlike an inherited position, it does not lag.
     previous_session: Option<(SessionKey, Revision)>,
     /// The earliest time at which a table may become unused.
@@ -270,6 +275,7 @@ impl<I: RuleIndex> Agent<I> {
             inherited_sources: Default::default(),
             completed_releases: CompletedReleases::default(),
             previous_boot_revision: Revision::ZERO,
+            table_loss: None,
             previous_session: None,
             table_deadline: None,
             outage: report::OutageMeter::new(now),

@@ -19,6 +19,7 @@ use super::dependency_graph::DependencyGraph;
 use super::grants::GrantTracker;
 use super::hosted_vms::HostedVm;
 use super::inventory::FinalViews;
+use super::lost_tables::TableLoss;
 use super::predecessors::Predecessors;
 use super::report::OutageMeter;
 use super::session::Session;
@@ -42,6 +43,7 @@ pub struct SavedAgent {
     table_records: BTreeMap<Id, ConnectionTableRecord>,
     outage: OutageMeter,
     records: Extension<SavedRecords, { tags::SAVED_RECORDS }>,
+    table_loss: Extension<TableLoss, { tags::SAVED_TABLE_LOSS }>,
     /// Encoded separately.
     #[serde(skip)]
     pub additions: SavedAdditions,
@@ -105,6 +107,7 @@ impl<I: RuleIndex> Agent<I> {
             table_records: self.table_records.clone(),
             outage: self.outage.clone(),
             records: Extension(self.session.as_ref().map(|_| (self.cache.list_records(), self.timelines.clone()))),
+            table_loss: Extension(self.table_loss),
             additions: SavedAdditions {
                 predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
                 table_states: self
@@ -141,6 +144,7 @@ impl<I: RuleIndex> Agent<I> {
         let mut agent = Self::create(config, saved.secrets, now);
         agent.reported_description = HostDescription::from_zone(agent.config.zone.clone());
         (agent.session, agent.table_records, agent.outage) = (saved.session, saved.table_records, saved.outage);
+        agent.table_loss = saved.table_loss.0;
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         let SavedAdditions {
             mut predecessors,

@@ -209,6 +209,7 @@ impl<I: RuleIndex> Agent<I> {
             Some((key, received)) if key == (SessionKey { history, id }) => received + 1,
             _ => end,
         });
+        self.table_loss.iter_mut().for_each(|loss| loss.may_store_lack_guests = offer.may_lack_guests.is_some());
         self.set_witness_view(&offer.witnesses);
         true
     }

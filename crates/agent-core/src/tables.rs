@@ -295,7 +295,8 @@ impl<I: RuleIndex> Agent<I> {
                         true => record.state.label.is_permitted(),
                         false => vm.grants.permitted_epoch == Some(record.epoch),
                     };
-                    let table = KeptTable { epoch: record.epoch, is_from_other_history, is_permitted };
+                    let is_late = record.state.label.get_delivery_deadline().is_some();
+                    let table = KeptTable { epoch: record.epoch, is_from_other_history, is_permitted, is_late };
                     let staleness = table.compute_staleness(&vm.view, own);
                     if is_from_other_history && arrival == Some(Arrival::Placement) {
                         record.state.restored_epoch = Some(arrival_epoch);
@@ -304,7 +305,7 @@ impl<I: RuleIndex> Agent<I> {
                         self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
                     }
                     if staleness == Staleness::OutdatedWithLoss {
-                        self.actions.push_back(AgentAction::RecordLoss(id.clone()));
+                        self.actions.push_back(AgentAction::RecordLoss { vm: id.clone(), time: now });
                     }
                     record.epoch = own.epoch;
                     (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
@@ -320,6 +321,11 @@ impl<I: RuleIndex> Agent<I> {
                                 || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
                         }
                     };
+                    let lost_table_time = self
+                        .table_loss
+                        .filter(|_| own.state != GrantState::Staged)
+                        .and_then(|loss| loss.find_time(arrival_epoch.to_revision(), session_id));
+                    let loss_time = has_loss.then_some(now).or(lost_table_time);
                     let old_label = record.map(|record| &record.state.label);
                     if old_label.is_some_and(|label| label.delivery.is_some()) {
                         self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
@@ -335,10 +341,11 @@ impl<I: RuleIndex> Agent<I> {
                     }
                     self.table_records.insert(id.clone(), new_record);
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
-                    self.actions.extend(has_loss.then(|| AgentAction::RecordLoss(id.clone())));
+                    self.actions.extend(loss_time.map(|time| AgentAction::RecordLoss { vm: id.clone(), time }));
                 }
             }
         }
+        self.table_loss.take_if(|loss| !loss.outlasts_view(now));
         departed_vms.iter().for_each(|id| self.edit_table_label(id, |label| *label.is_permitted = Some(false)));
         obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
         // The migration may have been aborted while this host had no session. Otherwise its source refuses the table.

@@ -19,6 +19,7 @@ impl AgentNode {
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
         let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
+        let had_every_table = core.agent.has_every_table();
         let result = handle_event(&mut core.agent, now);
         if let Some(position) = core.agent.get_position() {
             self.position_file.set_position(position);
@@ -29,6 +30,9 @@ impl AgentNode {
         while let Some(action) = core.agent.poll_action() {
             has_changed_transfer |= action.changes_transfer();
             self.perform_action(&mut core, action);
+        }
+        if !had_every_table {
+            core.write_complete_marker();
         }
         if let Some(delay) = self.position_file.schedule_writing() {
             self.position_timer.set_delay(delay);
@@ -79,7 +83,7 @@ impl AgentNode {
             }
             AgentAction::ApplyDelta(job) => drop(tokio::spawn(self.clone().apply_delta(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
-            AgentAction::RecordLoss(vm) => core.tables[&vm].record_loss(),
+            AgentAction::RecordLoss { vm, time } => core.tables[&vm].record_loss_at(time),
             AgentAction::MarkOutdated { vm, epoch } => core.tables[&vm].mark_outdated(epoch.0),
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),

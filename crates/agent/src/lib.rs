@@ -194,10 +194,16 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
+        let has_every_table =
+            node.resources.lock.is_from_earlier_boot() || node.core.lock().table_files.has_complete_marker();
         node.update(|_, _| ());
         node.restore_tables();
         // As late as possible, because it stops the cached flows. No link exists before the first `await`.
         node.adopt_flow_caches(inherited_caches);
+        if !has_every_table {
+            node.update(Agent::record_table_loss);
+        }
+        node.core.lock().write_complete_marker();
         descriptor_store::discard_inherited_sockets();
         node.spawn_tasks();
         tokio::spawn(node.clone().accept_sources(listener));

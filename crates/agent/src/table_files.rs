@@ -4,6 +4,7 @@
 //! also outlives a container. A file is removed only once another has its connections, or the state machine drops it.
 //! A table without a label has a name that no process restores: it is empty, or its import or takeover can still fail.
 //! Every labeled table has a file, so a VM whose file is missing has lost its connections.
+//! A marker beside the files says that none is missing, which matters for a guest that the store does not know.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -31,6 +32,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 /// The file in the data directory that names the runtime directory of the last process.
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
+/// Says that each guest of this boot has a table among the files. See [`epochwall_agent_core::Agent::has_every_table`].
+const COMPLETE_MARKER_NAME: &str = "complete";
 /// Release 0.3 kept this file in its runtime directory while every table there was whole.
 const RELEASED_MARKER_NAME: &str = "in-use";
 /// Of the directories in which release 0.3 recorded rule versions.
@@ -47,6 +50,8 @@ pub(crate) struct TableFiles {
     earlier_directories: Vec<PathBuf>,
     saved_directory: PathBuf,
     labels: BTreeMap<Id, TableLabel>,
+    /// The runtime directory has refused the file of a labeled table.
+    has_missing_file: bool,
 }
 
 /// A table that an earlier process left.
@@ -76,7 +81,13 @@ impl TableFiles {
             .filter(|path| identify_file(path) != runtime_directory.as_ref().and_then(identify_file))
             .collect();
         earlier_directories.dedup();
-        Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new() }
+        Self {
+            runtime_directory,
+            earlier_directories,
+            saved_directory,
+            labels: BTreeMap::new(),
+            has_missing_file: false,
+        }
     }
 
     /// Returns the runtime directory of this process, and the others that an earlier one may have used.
@@ -102,6 +113,15 @@ impl TableFiles {
             Some((vm, label.unwrap_or(name_label), TableFile { path, is_complete }))
         };
         self.list_inherited_paths().filter_map(describe_file).collect()
+    }
+
+    /// Whether [`Self::list_table_files`] has the table of each guest that has run since the boot.
+    pub fn has_complete_marker(&self) -> bool {
+        self.list_inherited_paths().any(|path| path.ends_with(COMPLETE_MARKER_NAME))
+    }
+
+    fn remove_complete_marker(&self) {
+        self.runtime_directory.iter().for_each(|directory| drop(fs::remove_file(directory.join(COMPLETE_MARKER_NAME))));
     }
 
     fn list_inherited_paths(&self) -> impl Iterator<Item = PathBuf> {
@@ -260,14 +280,29 @@ impl AgentCore {
             remove_label(path.clone());
         }
         if old_path.as_ref() != Some(&path) {
-            table.set_file_path(Some(path));
+            table.set_file_path(Some(path.clone()));
             old_path.into_iter().for_each(remove_label);
+            if !path.exists() {
+                files.has_missing_file = true;
+                files.remove_complete_marker();
+            }
+        }
+    }
+
+    /// Without the marker, the next process only assumes a loss. So an error is ignored.
+    pub(crate) fn write_complete_marker(&self) {
+        let files = &self.table_files;
+        if let Some(directory) = &files.runtime_directory
+            && self.agent.has_every_table()
+            && !files.has_missing_file
+        {
+            let _ = create_private_file(&directory.join(COMPLETE_MARKER_NAME));
         }
     }
 
     /// For an agent that stops, and whose ports are closed. A table that cannot be saved stays in the runtime directory.
     pub(crate) fn save_tables(&mut self) {
-        let files = &mut self.table_files;
+        let (files, mut are_all_saved) = (&mut self.table_files, true);
         for (vm, label) in &files.labels {
             let table = &self.tables[vm];
             match files.save_table(vm, label, table) {
@@ -275,7 +310,17 @@ impl AgentCore {
                     table.set_file_path(None);
                     files.get_labeled_path(vm).into_iter().for_each(remove_label);
                 }
-                Err(error) => tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory"),
+                Err(error) => {
+                    tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory");
+                    are_all_saved = false;
+                }
+            }
+        }
+        if are_all_saved && self.agent.has_every_table() {
+            let marker_path = files.saved_directory.join(COMPLETE_MARKER_NAME);
+            if create_private_directory(&files.saved_directory).and_then(|()| create_private_file(&marker_path)).is_ok()
+            {
+                files.remove_complete_marker();
             }
         }
         // This fails unless the directory is empty.
@@ -287,9 +332,10 @@ impl AgentCore {
         let paths =
             self.tables.keys().filter_map(|vm| files.get_labeled_path(vm).or_else(|| files.get_temporary_path(vm)));
         let used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
+        let kept_names = [crate::position_record::RECORD_FILE_NAME, COMPLETE_MARKER_NAME];
         let paths = files.runtime_directory.iter().flat_map(|directory| list_paths(directory));
         paths
-            .filter(|path| !used_paths.contains(path) && !path.ends_with(crate::position_record::RECORD_FILE_NAME))
+            .filter(|path| !used_paths.contains(path) && !kept_names.contains(&get_file_name(path)))
             .for_each(|path| drop(fs::remove_file(path)));
     }
 }

@@ -27,7 +27,13 @@ fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
     };
     let vms = (0..vm_count).map(|index| (format!("vm-{index}").parse().unwrap(), view.clone())).collect();
     let (session, rules) = (
-        Some(SessionOffer { nonce, terms, witnesses, previous_end: Default::default() }),
+        Some(SessionOffer {
+            nonce,
+            terms,
+            witnesses,
+            previous_end: Default::default(),
+            may_lack_guests: Default::default(),
+        }),
         RuleChanges { vms, ..Default::default() },
     );
     let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));

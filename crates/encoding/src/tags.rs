@@ -24,6 +24,8 @@ define_tags! {
     TABLE_IS_PERMITTED = 13,
     HOST_SESSION_END = 14,
     PREVIOUS_SESSION_END = 15,
+    STORE_MAY_LACK_GUESTS = 300,
+    SAVED_TABLE_LOSS = 301,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,

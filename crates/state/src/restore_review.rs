@@ -34,6 +34,12 @@ impl Tables {
         self.restore_review.is_some_and(|review| review.are_sessions_held)
     }
 
+    /// Whether a gate of the history that a restore has replaced may have been open within the retention of revocations.
+    pub fn is_recently_restored(&self) -> bool {
+        (self.restore_review.is_some() || self.restore.is_some())
+            && self.get_expired_revision() < Some(Revision(self.history))
+    }
+
     /// Returns what has given `host` its newest grant on the VM `id`.
     pub fn get_arrival(&self, id: &Id, vm: &Vm, host: HostIndex) -> Arrival {
         let arrival = vm.get_arrival(host);

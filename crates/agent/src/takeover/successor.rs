@@ -139,6 +139,7 @@ impl AgentNode {
         node.update(|_, _| ());
         // A predecessor of an earlier release passes on no table that it has yet to restore.
         node.restore_tables();
+        node.core.lock().write_complete_marker();
         node.spawn_tasks();
         node.serve_local_sockets();
         Ok(Takeover::Complete { node, listen_address })

@@ -46,9 +46,10 @@ impl Injector<'_> {
             Action::PartitionOutbound => self.partition_nodes(plan, PartitionDirection::Outbound).await,
             Action::Pause => self.pause_nodes(plan).await.map(|()| Effect::Outage),
             Action::Stop => self.stop_nodes(plan).await.map(|()| Effect::GracefulRestart),
-            Action::Kill | Action::PowerLoss | Action::EmptyDisk | Action::OldDisk | Action::DamagedDisk => {
+            Action::Kill | Action::PowerLoss | Action::DamagedDisk => {
                 self.kill_nodes(plan).await.map(|()| Effect::Outage)
             }
+            Action::EmptyDisk | Action::OldDisk => self.kill_nodes(plan).await.map(|()| Effect::TableLoss),
             Action::StalledDisk => self.stall_disks(plan, None).await,
             Action::StalledDiskAndFlood => self.flood_store(plan).await,
             Action::FullDisk => self.fill_disks(plan).await.map(|()| Effect::Outage),

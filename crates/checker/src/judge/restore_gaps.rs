@@ -62,7 +62,9 @@ impl RestoredTables {
             !matches!(fault.effect, Effect::Transparent | Effect::GracefulRestart)
                 && (fault.nodes.contains(&grant.host) || fault.peers.contains(&grant.host))
                 && fault.start <= end
-                && grant.sent.max(self.sent) <= fault.recovered
+                && self.sent <= fault.recovered
+                // A host without its tables cannot tell a new guest from a running one that the restore has lost.
+                && (grant.sent <= fault.recovered || fault.effect == Effect::TableLoss && grant.staging.is_none())
         });
         has_failed
             || match grant.staging {

@@ -26,6 +26,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 use std::{fmt, fs};
 
 use bytes::Bytes;
@@ -46,7 +47,7 @@ pub use pins::CopyHolder;
 pub use released::{convert_to_released_chunk, decode_released_notice, encode_released_notice};
 pub(crate) use store::ConnectionStore;
 
-use crate::clock::read_table_time;
+use crate::clock::{read_table_time, to_milliseconds};
 use crate::filter::{FlowRecorder, SavedFilterState, VmState};
 use crate::{ConnectionConfig, DropRecord, Gate, VmCounters};
 
@@ -243,6 +244,11 @@ impl ConnectionTable {
     /// Says that the VM has flows which this table lacks, and which no host will deliver.
     pub fn record_loss(&self) {
         self.lock().connections.record_loss(read_table_time());
+    }
+
+    /// Like [`Self::record_loss`], for flows that have been idle since `time` of [`crate::read_clock`].
+    pub fn record_loss_at(&self, time: Duration) {
+        self.lock().connections.record_loss(to_milliseconds(time));
     }
 
     /// Says that the table's gate has been open at `version`. A host that gets the next export and no later one then

@@ -164,7 +164,13 @@ impl AgentFixture {
     pub fn create_state(&self, rules: RuleChanges) -> ChainedEffect {
         let (terms, witnesses) =
             (self.table.get_session_terms(0, SessionId(4)).unwrap(), self.table.get_witness_view());
-        let session = Some(SessionOffer { nonce: self.nonce, terms, witnesses, previous_end: Default::default() });
+        let session = Some(SessionOffer {
+            nonce: self.nonce,
+            terms,
+            witnesses,
+            previous_end: Default::default(),
+            may_lack_guests: Default::default(),
+        });
         let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: Default::default() }));
         ChainedEffect {
             previous: Revision::ZERO,
@@ -379,7 +385,7 @@ impl AgentFixture {
                     self.agent.handle_lease_datagram(&reply, self.now);
                     self.agent.handle_timeout(self.now);
                 }
-                AgentAction::RecordLoss(vm) => drop(self.losses.insert(vm)),
+                AgentAction::RecordLoss { vm, .. } => drop(self.losses.insert(vm)),
                 AgentAction::ApplyDelta(job) => self.agent.handle_delta_applied(job.run(), self.now),
                 AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
                 AgentAction::SetGates { gates, .. } => {

@@ -60,6 +60,7 @@ fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
                     terms,
                     witnesses: table.get_witness_view(),
                     previous_end: Default::default(),
+                    may_lack_guests: Default::default(),
                 });
                 send_effect(
                     &mut agent,

@@ -139,6 +139,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
         terms: table.get_session_terms(29, SessionId(30)).unwrap(),
         witnesses: table.get_witness_view(),
         previous_end: Default::default(),
+        may_lack_guests: Default::default(),
     };
     [
         EffectKind::Rules(rules.clone()),

@@ -34,6 +34,8 @@ pub(super) struct AgentNode {
     outdated_tables: Vec<Id>,
     /// The connection tables that a crash or a stop has left.
     table_files: ConnectionTables,
+    /// The value of [`Agent::has_every_table`] that is kept with `table_files`.
+    has_every_table: bool,
     /// The encoded state and the connection tables that a graceful restart passes on.
     saved: Option<(Vec<u8>, ConnectionTables)>,
     connection_attempt_count: u64,
@@ -84,6 +86,9 @@ impl Cluster {
                 let (mut agent, tables) =
                     (Agent::new(config, machine.secrets.clone(), now), std::mem::take(&mut machine.table_files));
                 tables.keys().for_each(|vm| agent.inherit_table(vm.clone(), machine.table_labels[vm].clone(), now));
+                if !machine.has_every_table {
+                    agent.record_table_loss(now);
+                }
                 (agent, tables)
             }
         };
@@ -112,6 +117,7 @@ impl Cluster {
         let tables = self.oracle.record_exit(node);
         let machine = self.get_agent_node(node);
         let agent = machine.process.take().expect("the node is running").agent;
+        machine.has_every_table = agent.has_every_table() && exit != Exit::PowerLoss;
         match exit {
             Exit::Upgrade => {
                 let saved = agent.save();
@@ -124,7 +130,8 @@ impl Cluster {
 
     /// Removes the connection tables that the stopped agent of `node` has left, as the restart of a container does.
     pub fn clear_runtime_directory(&mut self, node: NodeId) {
-        self.get_agent_node(node).table_files.clear();
+        let machine = self.get_agent_node(node);
+        (machine.table_files, machine.has_every_table) = Default::default();
     }
 
     /// Discards every later write of the staged VMs of `node`, as a stalled disk or a crash before the write does.
@@ -322,7 +329,7 @@ impl Cluster {
                 self.schedule(node, delay, Input::DeltaApplied(Box::new(body)));
             }
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
-            AgentAction::RecordLoss(vm) => self.get_agent_node(node).table_losses.push(vm),
+            AgentAction::RecordLoss { vm, .. } => self.get_agent_node(node).table_losses.push(vm),
             AgentAction::MarkOutdated { vm, .. } => self.get_agent_node(node).outdated_tables.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),

@@ -168,7 +168,7 @@ impl Host {
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::LabelTable { .. }
             | AgentAction::MarkOutdated { .. }
-            | AgentAction::RecordLoss(_)
+            | AgentAction::RecordLoss { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

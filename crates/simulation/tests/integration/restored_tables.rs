@@ -165,6 +165,48 @@ fn incomplete_copy_has_a_gap_after_a_restore() {
     }
 }
 
+#[test]
+fn running_guest_that_a_restore_has_lost_gets_a_gap_when_it_is_placed() {
+    for (is_lost, next_exit) in [(false, None), (true, None), (true, Some(Exit::Crash)), (true, Some(Exit::Upgrade))] {
+        run_scenario(Config::default(), |scenario| {
+            let source = scenario.source;
+            delete_vm(scenario);
+            let backup = scenario.take_backup();
+            create_vm(scenario);
+            scenario.inject(Fault::Stopped(source, Exit::Crash));
+            if is_lost {
+                scenario.clear_runtime_directory(source);
+            }
+            scenario.restore_with_attestation(backup);
+            scenario.repair_all();
+            scenario.wait_for_convergence();
+            next_exit.into_iter().for_each(|exit| scenario.restart_node(source, exit));
+            scenario.wait_for_convergence();
+            create_vm(scenario);
+            assert!(has_gap(scenario, source), "is_lost={is_lost}, next_exit={next_exit:?}");
+            // Only a host that has lost its tables takes each new VM for a running guest.
+            scenario.accept(put_vm("new", &["web"]));
+            scenario.place("new", source);
+            scenario.wait_for_convergence();
+            assert_eq!(scenario.count_table_losses(source, "new") > 0, is_lost);
+        });
+    }
+}
+
+#[test]
+fn staged_copy_has_a_gap_if_its_vm_is_placed_there_after_a_restore() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+        scenario.stage(target);
+        scenario.restore_with_attestation(backup);
+        scenario.wait_for_convergence();
+        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
+        scenario.place("vm", target);
+        scenario.wait_for_gate(TIMEOUT, target);
+        assert!(has_gap(scenario, target));
+    });
+}
+
 fn is_source_table_outdated(scenario: &Scenario) -> bool {
     scenario.has_outdated_table(scenario.source, "vm")
 }

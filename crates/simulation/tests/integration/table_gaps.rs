@@ -1,7 +1,7 @@
 //! Only a placement opens a gate with neither a complete table nor a gap.
 
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
-use epochwall_simulation::workload::parse_id;
+use epochwall_simulation::workload::{parse_id, put_vm};
 use epochwall_state::Decision::{Abort, Cutover};
 use epochwall_state::command::Command;
 
@@ -51,6 +51,25 @@ fn placement_on_a_stopped_host_leaves_no_gap() {
         scenario.restart_node(target, Exit::PowerLoss);
         scenario.wait_for_gate(LEASE * 3, target);
         assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
+fn guest_that_is_placed_again_while_its_table_is_lost_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.inject(Fault::Stopped(source, Exit::Shutdown));
+        scenario.clear_runtime_directory(source);
+        scenario.wait(millis(100));
+        scenario.place("vm", source);
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE * 3, source);
+        assert!(has_gap(scenario, source));
+        // The store has named every running guest, so a later one is new.
+        scenario.accept(put_vm("new", &["web"]));
+        scenario.place("new", source);
+        scenario.wait_for_convergence();
+        assert_eq!(scenario.count_table_losses(source, "new"), 0);
     });
 }
 

@@ -57,6 +57,19 @@ fn a_restore_excuses_only_a_new_udp_flow_in_a_table_that_may_lack_it() {
 }
 
 #[test]
+fn a_placement_after_a_restore_has_a_gap_only_on_a_host_that_has_lost_its_tables() {
+    for (effect, expected) in [(Effect::TableLoss, &[][..]), (Effect::Outage, &[P2])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(4);
+            restore_history(history);
+            history.add_fault("b", 7200, 7300).effect = effect;
+            history.add_write(8000, 102, create_placement("b", Some(100)));
+            history.add_probe(8100, "b", crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (102, 101));
+        });
+    }
+}
+
+#[test]
 fn a_read_after_a_restore_shows_the_backup() {
     for (value, expected) in [(create_policy_value(1, 80), &[][..]), (create_policy_value(4, 81), &[Linearizability])] {
         assert_doctored(expected, |history| {

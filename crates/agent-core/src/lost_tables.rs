@@ -1,0 +1,43 @@
+//! Follows a loss of the host's tables until each running guest has a table again.
+//!
+//! A placement says that a guest starts, but the caller can also place one that is running: again on its host, or after a
+//! restore has lost it. A host that has its tables notices that. One that has lost them cannot, so it records a loss.
+
+use epochwall_protocol::{Revision, SessionId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Agent, RuleIndex, TABLE_DELIVERY_TIMEOUT};
+
+/// Guests that an earlier process has served may be running without a table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct TableLoss {
+    /// No packet of those guests has passed since then.
+    time: Time,
+    /// Whether the session's store may not know all of them.
+    pub may_store_lack_guests: bool,
+}
+
+impl TableLoss {
+    /// Returns the time of the loss, if the guest of a placement at `revision` may be one whose table was lost.
+    pub fn find_time(&self, revision: Revision, session_id: SessionId) -> Option<Time> {
+        (self.may_store_lack_guests || revision < session_id.to_revision()).then_some(self.time)
+    }
+
+    /// Whether a guest can still lack its table after the session's view has been applied.
+    pub fn outlasts_view(&self, now: Time) -> bool {
+        self.may_store_lack_guests && now < self.time + TABLE_DELIVERY_TIMEOUT
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// Says that this process may not have inherited every table of this boot, and that no earlier one forwards after `now`.
+    pub fn record_table_loss(&mut self, now: Time) {
+        self.table_loss = Some(TableLoss { time: now, may_store_lack_guests: true });
+    }
+
+    /// Whether each guest of this host that can have unexpired flows has a table. Keep that fact with the tables' files. A
+    /// process that does not find it calls [`Self::record_table_loss`], unless it is the first since the boot.
+    pub fn has_every_table(&self) -> bool {
+        self.table_loss.is_none()
+    }
+}
