@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Trigger: replace the certificate authority by the three steps of docs/security.md ("Rotate"), without a restart.
-Expected: every store node keeps serving the API (J13: rotated files apply without a restart; H12: a follower forwards).
+Expected: every store node keeps serving the API (docs/security.md: rotated files apply without a restart; docs/api.md: a follower forwards).
 Got: every follower answers 503 "no leader" for each request, without end, while its /readyz succeeds.
 Control: the same rotation under the existing authority.
 """
 
 import time
 
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
 def write_bundle(cluster, text):
@@ -17,10 +18,12 @@ def write_bundle(cluster, text):
     cluster.load_authorities()
 
 
-def check_replacement(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
-        authority = cluster.authority if is_control else cluster.directory / "new-authority"
-        if not is_control:
+def check_replacement():
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
+        authority = cluster.authority if IS_CONTROL else cluster.directory / "new-authority"
+        if not IS_CONTROL:
             cluster.run_command("certificate", "create-authority", "--authority-directory", authority)
         new_bundle = (authority / "ca.pem").read_text()
         write_bundle(cluster, (cluster.certificates / "ca.pem").read_text() + new_bundle)
@@ -61,4 +64,4 @@ def check_replacement(is_control):
         return violations
 
 
-run_script(check_replacement)
+run_case(check_replacement)

@@ -12,8 +12,15 @@ that it has reached. Revoked hosts connect, meet their floors, and renew their l
 
 import random
 import re
+import signal
+import subprocess
+import time
 
-from leases_driver import *
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import wait_until
 
 HOST_COUNT, POLICY_WRITE_COUNT, RULE_COUNT = 7, 20, 50000
 
@@ -40,15 +47,15 @@ def limit_bandwidth(source, destination):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def restart_follower_after_revocations(is_control):
-    with WitnessCluster(host_count=HOST_COUNT) as cluster:
+def restart_follower_after_revocations():
+    with Cluster(relay_count=2, host_count=HOST_COUNT, witness_count=3, settle_seconds=6) as cluster:
         first_host, *revoked_hosts = cluster.hosts
         for host in revoked_hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         leader = cluster.get_status()["leader"]
         follower = next(store for store in cluster.stores if store != leader)
         cluster.stop_nodes(follower, signal_number=signal.SIGTERM)
-        if not is_control:
+        if not IS_CONTROL:
             revoke_certificate(cluster, first_host)
         rule_lists = [build_rules(seed) for seed in range(2)]
         for index in range(POLICY_WRITE_COUNT):
@@ -69,4 +76,4 @@ def restart_follower_after_revocations(is_control):
         ), f"revoked hosts that forward 25 s after the restart of {follower}: {forwarding_hosts}"
 
 
-run_scenario(restart_follower_after_revocations)
+run_case(restart_follower_after_revocations)

@@ -3,7 +3,7 @@
 
 Trigger: both revocations reach the leader while its followers are paused for 150 ms. One is refused. The store nodes then stop, and
 one restarts alone.
-Expected (B12: a refused write changes nothing): the remaining token gets `cluster status` from that node.
+Expected (Durability: a refused write changes nothing): the remaining token gets `cluster status` from that node.
 Got: 503 without the status, for the only operator token. --control: the revocations are sequential.
 """
 
@@ -11,15 +11,17 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import create_token
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
-        tokens = {"operator": cluster.token, "successor": create_token(cluster, "successor", "operator")}
+    with Cluster(
+        relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
+        tokens = {"operator": cluster.token, "successor": cluster.create_token("successor", "operator")}
         leader = cluster.get_status()["leader"]
         followers = [store for store in cluster.stores if store != leader]
 
@@ -44,4 +46,4 @@ def list_violations():
         return [f"the remaining token gets: {cluster.run_cli('cluster', 'status', stores=[leader]).stderr.strip()}"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -1,7 +1,7 @@
 """After a change of tenant and a live migration, the new tenant reads the previous tenant's number of connections.
 
 Trigger: acme's VM tracks 37 flows, and is given to globex. It then migrates, and globex sends `GET /v1/vms/{id}/drops`.
-Expected (docs/api.md, Drops; bug 40): `connections` stays 0, as it is before the migration.
+Expected (docs/api.md, Drops): `connections` stays 0, as it is before the migration.
 Got: 37. A takeover or a graceful restart of the agent has the same effect.
 `--restart` restarts the agent in place of the migration, and `--stopped` also changes the tenant while it is stopped.
 `--control` leaves out the migration.
@@ -10,16 +10,19 @@ Got: 37. A takeover or a graceful restart of the agent has the same effect.
 import signal
 import sys
 
-from api_driver import create_token, require
-from fault_driver import FORWARDED, Cluster, build_rule, wait_until
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 FLOW_COUNT = 37
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=2) as cluster:
-        token = create_token(cluster, "bob", "tenant", "globex")
+        token = cluster.create_token("bob", "tenant", "globex")
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         for index in range(FLOW_COUNT):
             verdict = cluster.send_probe("host-0", "web", 1000, remote_port=40000 + index)[0]
@@ -35,7 +38,7 @@ def check_promise(is_control):
             cluster.start_nodes("host-0")
             is_open = lambda: cluster.call_agent("host-0", "GET", "/v1/vms/web/open") == 200
             require(wait_until(is_open, 15) is not None, "host-0 did not open its gate")
-        elif not is_control:
+        elif not IS_CONTROL:
             epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
             cluster.call_api("POST", "/v1/vms/web/migration/cutover", {"epoch": epoch})
         status, reply = cluster.send_request("GET", "/v1/vms/web/drops", token=token)

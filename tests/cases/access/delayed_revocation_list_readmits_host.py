@@ -9,8 +9,12 @@ Got: the relay replaces its list with the older one and admits host-1, which mee
 """
 
 import re
+import time
 
-from leases_driver import *
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import read_clock
 
 # Below the relay's link timeout of 2 s.
 PARTITION_SECONDS = 1.1
@@ -22,17 +26,17 @@ def revoke_certificate(cluster, host):
     cluster.call_api("POST", "/v1/revoked-certificates", {"serial": serial})
 
 
-def revoke_across_election(is_control):
-    with WitnessCluster(host_count=3) as cluster:
+def revoke_across_election():
+    with Cluster(relay_count=2, host_count=3, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-1", [ALLOW_RULE])
         old_leader = cluster.get_status()["leader"]
         new_leader = next(store for store in cluster.stores if store != old_leader)
-        if is_control:
+        if IS_CONTROL:
             revoke_certificate(cluster, "host-2")
             time.sleep(0.2)
         cluster.block_links([(old_leader, "relay-0")])
         healed_at = read_clock() + PARTITION_SECONDS
-        if not is_control:
+        if not IS_CONTROL:
             revoke_certificate(cluster, "host-2")
         cluster.call_api("PUT", "/v1/cluster/leader", {"leader": new_leader})
         revoke_certificate(cluster, "host-1")
@@ -46,4 +50,4 @@ def revoke_across_election(is_control):
         )
 
 
-run_scenario(revoke_across_election)
+run_case(revoke_across_election)

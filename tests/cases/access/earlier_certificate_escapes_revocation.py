@@ -3,22 +3,26 @@
 
 Trigger: the host returns to a valid certificate that was issued before its recorded one. The relays fail in a fleet that exceeds
 `--max-hosts`, and the operator revokes the serial that the host uses.
-Expected (I12): it stops after about one lease. --control: the host keeps the later certificate.
+Expected (docs/security.md): it stops after about one lease. --control: the host keeps the later certificate.
 """
 
 import shutil
 import signal
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 HOSTS = ["host-0", "host-1"]
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=1, host_count=4, witness_count=3, lease_ms=2000, store_flags=["--max-hosts", "1"], settle_seconds=1
+    ) as cluster:
         for host in HOSTS:
             cluster.create_vm(f"vm-{host}", host, [build_rule("service", 1000)])
 
@@ -39,7 +43,7 @@ def check_promise(is_control):
         install_certificate(replacement)
         later_serial = cluster.get_serial("host-0")
         require(wait_until(lambda: later_serial in list_certificates(), 20, 0.3) is not None, "no report")
-        if not is_control:
+        if not IS_CONTROL:
             install_certificate(original)
         time.sleep(7)
         cluster.stop_nodes(*cluster.relays)
@@ -51,4 +55,4 @@ def check_promise(is_control):
         return seconds >= timeout, f"the revoked host forwarded for {seconds:.1f} s of {timeout} s"
 
 
-run_script(check_promise)
+run_case(check_promise)

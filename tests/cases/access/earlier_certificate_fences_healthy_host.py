@@ -4,7 +4,7 @@
 Trigger: the host returns from a certificate to one that was issued earlier and is valid, and the operator revokes the unused
 serial. The host restarts, rejoins and applies changes. Later the relays fail in a fleet that exceeds `--max-hosts`,
 the host has no path to the store nodes, and a rule changes.
-Expected (B7, D10): the host keeps forwarding, like its neighbor.
+Expected (P6, docs/operations.md): the host keeps forwarding, like its neighbor.
 Got: it gets a floor as a revoked host, and drops all traffic until the relays return.
 --control: the unused serial is not revoked.
 """
@@ -13,15 +13,19 @@ import shutil
 import signal
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 HOSTS = ["host-0", "host-1"]
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=1, host_count=4, witness_count=3, lease_ms=2000, store_flags=["--max-hosts", "1"], settle_seconds=1
+    ) as cluster:
         for host in HOSTS:
             cluster.create_vm(f"vm-{host}", host, [build_rule("service", 1000)])
 
@@ -43,7 +47,7 @@ def check_promise(is_control):
         unused_serial = cluster.get_serial("host-0")
         require(wait_until(lambda: unused_serial in list_certificates(), 20, 0.3) is not None, "no report")
         install_certificate(original)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.run_client("cluster", "revoke-certificate", unused_serial)
         # A restarted agent reports its certificate with its first session.
         install_certificate(original)
@@ -66,4 +70,4 @@ def check_promise(is_control):
         return not verdicts["host-0"], f"forwarding five leases after the change: {verdicts}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,31 +1,24 @@
 #!/usr/bin/env python3
 """Trigger: one follower of three store nodes is cut off from the other nodes until its certificate expires. It keeps running.
-Expected: commands fail over to the two healthy nodes (docs/cli.md: "A command fails over between them"; C1, B14).
+Expected: commands fail over to the two healthy nodes (docs/cli.md: "A command fails over between them"; docs/store.md, Progress).
 Got: every command whose first URL names that node fails with exit code 1, including writes and `cluster status`.
 Control: the same follower is cut off with a certificate that stays valid.
 """
 
 import time
 
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 VALIDITY_SECONDS = 8
 
 
-def check_failover(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_failover():
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-1")
-        cluster.run_command(
-            "certificate",
-            "rotate",
-            "--authority-directory",
-            cluster.authority,
-            "--output-directory",
-            cluster.certificates,
-            "--validity",
-            "1h" if is_control else f"{VALIDITY_SECONDS}s",
-            "store-0",
-        )
+        cluster.rotate_certificates("--validity", "1h" if IS_CONTROL else f"{VALIDITY_SECONDS}s", "store-0")
         cluster.read_metrics("store-0")
         cluster.isolate_nodes("store-0")
         time.sleep(VALIDITY_SECONDS + 3)
@@ -48,4 +41,4 @@ def check_failover(is_control):
         return violations
 
 
-run_script(check_failover)
+run_case(check_failover)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: a host's certificate is issued while the administrator's clock is a minute ahead. The clock is corrected, and the certificate
 is rotated and the old serial revoked, as after a theft. Needs Debian's libfaketime.
-Expected: the new certificate renews (J12); "validity starts 30 days before issuance, to tolerate wall-clock steps".
+Expected: the new certificate renews (docs/security.md); "validity starts 30 days before issuance, to tolerate wall-clock steps".
 Got: the revoked certificate counts as the later one. The new one is never listed or renewed, and the host is out once it expires.
 Control: both certificates are issued with a correct clock.
 """
@@ -10,25 +10,16 @@ import glob
 import signal
 import time
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 VALIDITY_SECONDS = 15
 
 
 def rotate_certificate(cluster, validity, prefix=()):
-    cluster.run_command(
-        "certificate",
-        "rotate",
-        "--authority-directory",
-        cluster.authority,
-        "--output-directory",
-        cluster.certificates,
-        "--validity",
-        validity,
-        "host-0",
-        prefix=prefix,
-    )
+    cluster.rotate_certificates("--validity", validity, "host-0", prefix=prefix)
 
 
 def list_serials(cluster):
@@ -39,13 +30,15 @@ def list_serials(cluster):
     ]
 
 
-def check_renewal(is_control):
+def check_renewal():
     library = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")[0]
-    with OperatorCluster(witness_count=0, relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         # An agent reports within a tenth of the remaining validity, or 10 minutes, so a short offset keeps the script short.
         rotate_certificate(
-            cluster, "10s", prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME=+{0 if is_control else 60}"]
+            cluster, "10s", prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME=+{0 if IS_CONTROL else 60}"]
         )
         old_serial = cluster.get_serial("host-0")
         if wait_until(lambda: list_serials(cluster) == [old_serial], 20) is None:
@@ -63,4 +56,4 @@ def check_renewal(is_control):
         return ["the new certificate has expired, and the restarted host drops all traffic"] * is_down
 
 
-run_script(check_renewal)
+run_case(check_renewal)

@@ -3,7 +3,7 @@
 
 Trigger: the leader cannot save its renewals, and its certificate expires. The two other voters are healthy.
 --missing-name: its certificate is valid, but was issued without the --name of its API address.
-Expected (B14, C1, J17; bug 99): the healthy majority serves, or at least `cluster transfer-leadership` works.
+Expected (Progress, docs/store.md, docs/troubleshooting.md): the healthy majority serves, or at least `cluster transfer-leadership` works.
 Got: every command exits with 7, "a majority of the store's voters must run". All three nodes pass /readyz.
 --control: the same node is a follower.
 """
@@ -12,8 +12,9 @@ import shutil
 import sys
 import time
 
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 VALIDITY_SECONDS, RECOVERY_SECONDS = 10, 15
 
@@ -34,7 +35,9 @@ def install_certificate(cluster):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-1")
         install_certificate(cluster)
         time.sleep(2)
@@ -52,4 +55,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -7,13 +7,16 @@ Got: 200 `enforced`. The fleet's block list is empty, a tenant's allow list is 0
 The control sends the same contents with `PUT /v1/address-sets/{id}`.
 """
 
-from api_driver import create_token, is_forwarded_from, require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.probes import is_forwarded_from
+from driver.rules import build_rule
 
 BLOCKED_SOURCE, UNLISTED_SOURCE = "198.51.100.1", "203.0.113.9"
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
         cluster.call_api("PUT", "/v1/address-sets/blocked", {"addresses": ["198.51.100.0/24"]})
         cluster.call_api("PUT", "/v1/address-sets/acme.office", {"addresses": ["192.0.2.0/24"]})
@@ -29,9 +32,9 @@ def check_promise(is_control):
         ]
         require(send_probes() == [False, False], "a probe is forwarded before the trigger")
 
-        token = create_token(cluster, "scheduler", "orchestrator")
+        token = cluster.create_token("scheduler", "orchestrator")
         sets = [{"id": "blocked", "addresses": []}, {"id": "acme.office", "addresses": ["0.0.0.0/0"]}]
-        if is_control:
+        if IS_CONTROL:
             statuses = [
                 cluster.send_request(
                     "PUT", f"/v1/address-sets/{item['id']}", {"addresses": item["addresses"]}, token=token
@@ -46,4 +49,4 @@ def check_promise(is_control):
         return has_bug, f"statuses {statuses}; sets now {contents}; blocked and unlisted source forwarded: {verdicts}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,18 +2,19 @@
 """A restarted store node treats a refused `token revoke` as committed, so `cluster status` fails without a leader.
 
 Trigger: `token revoke operator` is refused with 409, because it is the last operator token. Later all store nodes stop, and
-one restarts. Expected (B12, J17): the refusal changed nothing, and `cluster status` prints that node's view.
+one restarts. Expected (Durability, docs/troubleshooting.md): the refusal changed nothing, and `cluster status` prints that node's view.
 Got: no status, for as long as there is no leader. --control: no revocation is attempted.
 """
 
 import time
 
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         if not IS_CONTROL:
             result = cluster.run_cli("token", "revoke", "operator")
             require(result.returncode == 4, f"the revocation exited with {result.returncode}, not 4")
@@ -27,4 +28,4 @@ def list_violations():
         return ["`cluster status` prints no status without a leader"] * ("Revision" not in result.stdout)
 
 
-run_check(list_violations)
+run_case(list_violations)

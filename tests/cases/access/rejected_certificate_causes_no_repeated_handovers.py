@@ -2,19 +2,21 @@
 """The only voter that reaches the relay has a certificate without the name of its API address.
 
 One rule hands the leadership to it, and another away from it.
-Expected (B14): the leadership stays with another voter, which serves the API.
+Expected (Progress): the leadership stays with another voter, which serves the API.
 --control: its certificate is right, and it becomes the leader.
 """
 
 import shutil
 import time
 
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-1")
         if not IS_CONTROL:
             directory = cluster.directory / "replacement"
@@ -37,4 +39,4 @@ def list_violations():
         return violations + [f"`policy apply` exits with {result.returncode}"] * (result.returncode != 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

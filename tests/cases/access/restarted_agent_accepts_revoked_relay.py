@@ -2,7 +2,7 @@
 """Trigger: a relay's certificate is revoked, and the agent has applied that. The relay's machine, which is among the agent's
 `relays`, keeps running with that certificate, and now follows a second store with other rules. The agent then restarts, as in
 step 2 after the theft of a relay's key (docs/security.md), while its other seed is briefly down.
-Expected (I12: "Each node that receives it closes that certificate's links and refuses its handshakes"): the agent refuses the
+Expected (docs/security.md: "Each node that receives it closes that certificate's links and refuses its handshakes"): the agent refuses the
 revoked relay, and forwards only under its own store's rules.
 Got: it accepts the relay, and forwards under the second store's rules, also after the other seed has returned.
 Control: the same relay without a restart of the agent.
@@ -12,16 +12,20 @@ import shutil
 import signal
 import time
 
-from fault_driver import LINK_PORT, build_rule, get_address, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 DENIED_PORT = 1001
 
 
-def check_restart(is_control):
-    second = OperatorCluster(store_count=1, relay_count=0, host_count=0, witness_count=0)
+def check_restart():
+    second = Cluster(
+        store_count=1, relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    )
     second.stores = second.store_pool = ["store-9"]
-    with OperatorCluster(relay_count=2, host_count=1) as cluster, second:
+    with Cluster(relay_count=2, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster, second:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.run_client("cluster", "revoke-certificate", cluster.get_serial("relay-0"))
         time.sleep(2)
@@ -34,7 +38,7 @@ def check_restart(is_control):
         second.start_nodes("relay-0")
         time.sleep(2)
         cluster.stop_nodes("relay-1")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
             cluster.start_nodes("host-0")
         has_joined = wait_until(lambda: second.get_status().get("live_host_count") == 1, 8) is not None
@@ -52,4 +56,4 @@ def check_restart(is_control):
         return violations
 
 
-run_script(check_restart)
+run_case(check_restart)

@@ -2,7 +2,7 @@
 """After a restore from a backup that precedes a rotation, the replaced certificate of a removed host is renewed again.
 
 Trigger: backup, rotation, `host remove`, restore; then the machine starts with its earlier files.
-Expected (J12): after step 6 of the restore, which revokes the replaced certificate, it is not renewed.
+Expected (docs/security.md): after step 6 of the restore, which revokes the replaced certificate, it is not renewed.
 --skip-step: no revocation. --control: no restore, and no revocation.
 """
 
@@ -11,27 +11,29 @@ import signal
 import sys
 import time
 
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 VALIDITY_SECONDS = 90
 FILE_NAMES = ["host-0.pem", "host-0.key"]
 
 
-class ShortCertificateCluster(OperatorCluster):
+class ShortCertificateCluster(Cluster):
     def issue_certificates(self, role, *arguments):
         return super().issue_certificates(role, *["--validity", f"{VALIDITY_SECONDS}s"] * (role == "agent"), *arguments)
 
 
 def list_violations():
     deadline = time.monotonic() + VALIDITY_SECONDS
-    with ShortCertificateCluster(relay_count=1, host_count=1, witness_count=0) as cluster:
+    with ShortCertificateCluster(
+        relay_count=1, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         old_serial, backup_file = cluster.get_serial("host-0"), cluster.take_backup("backup")
         for name in FILE_NAMES:
             shutil.copy(cluster.certificates / name, cluster.directory / name)
-        directories = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
-        cluster.run_command("certificate", "rotate", *directories, "--validity", f"{VALIDITY_SECONDS}s", "host-0")
+        cluster.rotate_certificates("--validity", f"{VALIDITY_SECONDS}s", "host-0")
         new_serial = cluster.get_serial("host-0")
         is_listed = lambda: new_serial in cluster.run_cli("cluster", "certificates", "--json").stdout
         require(wait_until(is_listed, 40, 0.3) is not None, "host-0 did not report its new certificate")
@@ -54,4 +56,4 @@ def list_violations():
         return [f"the replaced certificate {old_serial} was renewed"] * is_renewed
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,15 +3,16 @@
 
 Trigger: the witnesses' and relays' certificates are rotated after the backup. After the restore, a host returns only after 150 s,
 so the store stays suspended for that long.
-Expected (I12; docs/security.md: "`cluster certificates` lists each node's serial"): 35 s after the store serves, which exceeds
+Expected (docs/security.md: "`cluster certificates` lists each node's serial"): 35 s after the store serves, which exceeds
 the servers' report interval of 30 s, it lists their serials. --control: the host is not late.
 """
 
 import time
 
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
 def list_outdated_nodes(cluster, serials):
@@ -20,12 +21,11 @@ def list_outdated_nodes(cluster, serials):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=3, host_count=1) as cluster:
+    with Cluster(host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         nodes = [*cluster.witnesses, *cluster.relays]
         time.sleep(3)
         backup_file = cluster.take_backup("backup")
-        directories = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
-        cluster.run_command("certificate", "rotate", *directories, *nodes)
+        cluster.rotate_certificates(*nodes)
         serials = {node: cluster.get_serial(node) for node in nodes}
         require(wait_until(lambda: not list_outdated_nodes(cluster, serials), 20) is not None, "no rotation is listed")
         cluster.isolate_nodes("host-0")
@@ -39,4 +39,4 @@ def list_violations():
         return [f"the replaced serial of {node} is listed" for node in list_outdated_nodes(cluster, serials)]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -9,12 +9,13 @@ Expected (docs/operations.md, Reconcile): the command names host-0 and exits wit
 import os
 import signal
 
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
-class MixedCluster(OperatorCluster):
+class MixedCluster(Cluster):
     is_upgraded = IS_CONTROL
 
     def build_command(self, node):
@@ -27,7 +28,7 @@ class MixedCluster(OperatorCluster):
 
 
 def list_violations():
-    with MixedCluster(relay_count=1, host_count=1) as cluster:
+    with MixedCluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.issue_certificates("agent", "stolen")
         serial = cluster.get_serial("stolen")
         backup_file = cluster.take_backup("backup")
@@ -59,4 +60,4 @@ def list_violations():
         return ["the certificate is valid after the agent's upgrade"] * (not cluster.is_revoked(serial))
 
 
-run_check(list_violations)
+run_case(list_violations)

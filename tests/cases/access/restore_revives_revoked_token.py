@@ -9,12 +9,13 @@ Expected: a write with that token is refused.
 import shutil
 import subprocess
 
-from packet_driver import start_configured_cluster
-from packets_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
 
 
-def run_case():
-    with start_configured_cluster("--stores=1", host_count=1) as cluster:
+def check_case():
+    with DevCluster("--stores=1", host_count=1) as cluster:
 
         def run_command(line, must_succeed=True):
             result = subprocess.run([cluster.binary, *line.split()], capture_output=True, text=True)
@@ -42,4 +43,4 @@ def run_case():
         return write.returncode == 0, f"a write with the revoked token exits with {write.returncode}"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

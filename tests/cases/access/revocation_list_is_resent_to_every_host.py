@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Every revocation and every change of the relays sends each host all serials that were ever revoked.
 
-Trigger: 3,000 serials are revoked, as after the rotation of a tenth of the brief's fleet. Then one more is revoked, and a relay starts.
+Trigger: 3,000 serials are revoked, as after the rotation of a tenth of a fleet of 30,000 hosts. Then one more is revoked, and a relay starts.
 Expected: the bytes that a host receives for either event do not grow with the earlier revocations.
 --control: there are no earlier revocations.
 """
@@ -11,9 +11,9 @@ import os
 import subprocess
 import time
 
-from fault_driver import get_address
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 SERIAL_COUNT = 0 if IS_CONTROL else 3000
 LIMIT_BYTES = 30_000
@@ -32,7 +32,9 @@ def measure_received_bytes(action):
 
 
 def list_violations():
-    with OperatorCluster(store_count=1, relay_count=2, witness_count=0, host_count=1) as cluster:
+    with Cluster(
+        store_count=1, relay_count=2, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         script = (
             "table ip meter0 {\ncounter received {}\nchain input {\ntype filter hook input priority 1;\n"
             f"ip daddr {get_address('host-0')} meta l4proto tcp counter name received;\n}}\n}}\n"
@@ -52,4 +54,4 @@ def list_violations():
         return [f"{event} sent one host {size} bytes" for event, size in sizes.items() if size > LIMIT_BYTES]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: two certificates are revoked, with other writes in between. The second is a host's, which stops forwarding. A follower
 then restarts, and applies its log again.
-Expected: the revoked host stays refused, and forwards nothing (I12).
+Expected: the revoked host stays refused, and forwards nothing (docs/security.md).
 Got: while the follower has applied only the first revocation, it accepts the host, which gets its rules and a lease. The host
 then keeps forwarding without a link to any relay.
 Control: the same restarts without the first revocation.
@@ -10,19 +10,23 @@ Control: the same restarts without the first revocation.
 import signal
 import time
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 BULK_LOAD_COUNT, VM_COUNT = 60, 10_000
 RESTART_DURATION_SECONDS = 55
 
 
-def check_revocation(is_control):
-    with OperatorCluster(relay_count=0, host_count=4) as cluster:
+def check_revocation():
+    with Cluster(
+        relay_count=0, host_count=4, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [build_rule("service", 1000)])
         for index in range(BULK_LOAD_COUNT):
-            if index == BULK_LOAD_COUNT // 6 and not is_control:
+            if index == BULK_LOAD_COUNT // 6 and not IS_CONTROL:
                 cluster.run_client("cluster", "revoke-certificate", cluster.get_serial("store-3"))
             vms = [
                 {"id": f"unplaced-{number}", "tenant": f"tenant-{index}", "policies": []} for number in range(VM_COUNT)
@@ -56,4 +60,4 @@ def check_revocation(is_control):
         ] or ["a revoked host forwarded again for a time"]
 
 
-run_script(check_revocation)
+run_case(check_revocation)

@@ -3,19 +3,22 @@
 
 Trigger: the fleet exceeds the store nodes' `--max-hosts`, and the relays are down. The store and the witnesses are healthy. The
 operator revokes one host's certificate.
-Expected (I12; docs/security.md, Revoke: "A revoked host stops forwarding after about one lease"): it stops within ten leases,
+Expected (docs/security.md, Revoke: "A revoked host stops forwarding after about one lease"): it stops within ten leases,
 and the other hosts keep forwarding. --control: the relays run.
 """
 
 import time
 
-from fault_driver import build_rule
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+    with Cluster(
+        relay_count=1, host_count=4, witness_count=3, lease_ms=2000, store_flags=["--max-hosts", "1"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.create_vm("other", "host-1", [build_rule("service", 1000)])
         if not IS_CONTROL:
@@ -32,4 +35,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -10,24 +10,25 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import create_token, require, run_script
-from fault_driver import Cluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 
-def check_revocation(is_control):
+def check_revocation():
     cluster = Cluster(relay_count=0, host_count=1)
     cluster.do_stores_list_pool = True
     with cluster, concurrent.futures.ThreadPoolExecutor() as executor:
         list_voters = lambda: [member["id"] for member in cluster.get_status()["members"] if member["is_voter"]]
-        token = create_token(cluster, "leaked", "operator")
+        token = cluster.create_token("leaked", "operator")
         cluster.start_nodes("store-3")
         time.sleep(2)
-        if is_control:
+        if IS_CONTROL:
             cluster.call_api("DELETE", "/v1/tokens/leaked")
         cluster.signal_nodes(signal.SIGSTOP, "store-3")
         request = executor.submit(cluster.send_request, "PUT", "/v1/cluster/voters/store-3", token=token)
         time.sleep(0.5)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.call_api("DELETE", "/v1/tokens/leaked")
         require("store-3" not in list_voters(), "store-3 was a voter before the revocation")
         time.sleep(0.5)
@@ -36,4 +37,4 @@ def check_revocation(is_control):
         return "store-3" in voters, f"the request got {status}, and the voters are {voters}"
 
 
-run_script(check_revocation)
+run_case(check_revocation)

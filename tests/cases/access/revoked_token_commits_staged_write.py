@@ -10,24 +10,27 @@ The control revokes the token before the write.
 
 import concurrent.futures
 
-from api_driver import create_token, require, run_script
-from fault_driver import Cluster, build_rule, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster, concurrent.futures.ThreadPoolExecutor(1) as executor:
         leader = cluster.get_status()["leader"]
         cluster.create_vm("web", "host-0", [build_rule("https", 443)])
-        token = create_token(cluster, "leaked", "tenant", "acme")
+        token = cluster.create_token("leaked", "tenant", "acme")
         rules = [build_rule("ssh", 22)] + [build_rule(f"rule-{index}", 1024 + index % 60000) for index in range(99999)]
         get_revision = lambda: cluster.call_api("GET", "/v1/cluster", store=leader)["revision"]
         revoke_token = lambda: cluster.call_api("DELETE", "/v1/tokens/leaked", store=leader)
-        revocation = revoke_token() if is_control else None
+        revocation = revoke_token() if IS_CONTROL else None
         start_revision = get_revision()
         write = executor.submit(
             cluster.send_request, "PUT", "/v1/policies/acme.web", {"rules": rules}, leader, token=token
         )
-        if not is_control:
+        if not IS_CONTROL:
             require(
                 wait_until(lambda: get_revision() > start_revision + 5, 20, interval=0.002) is not None,
                 "the upload did not begin",
@@ -41,4 +44,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -3,8 +3,8 @@
 
 Trigger: the host renews at the store nodes during a short outage of the dedicated witnesses. It is then rotated, and reports its new
 serial. The dedicated witnesses run release 0.3. The relays fail in a fleet that the store nodes cannot serve, and the new serial is revoked.
-Expected (I12; docs/security.md, Revoke): the host stops within ten leases. --control: the witnesses have no outage.
---replaced: the old serial is revoked. Expected (B7): the host keeps forwarding.
+Expected (docs/security.md, Revoke): the host stops within ten leases. --control: the witnesses have no outage.
+--replaced: the old serial is revoked. Expected (P6): the host keeps forwarding.
 --restart: every node runs this release, and the dedicated witnesses restart just before the revocation. The limit is 1.7 leases.
 With --restart, --control leaves out the restart.
 """
@@ -14,14 +14,16 @@ import signal
 import sys
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 IS_REPLACED, IS_RESTART = "--replaced" in sys.argv, "--restart" in sys.argv
 
 
-class MixedCluster(OperatorCluster):
+class MixedCluster(Cluster):
     def build_command(self, node):
         command = super().build_command(node)
         if node.startswith("witness") and not IS_RESTART:
@@ -31,7 +33,9 @@ class MixedCluster(OperatorCluster):
 
 def list_violations():
     options = {"relay_count": 1, "host_count": 4, "store_flags": ["--max-hosts", "1"]}
-    with MixedCluster(lease_ms=5000 if IS_RESTART else 2000, **options) as cluster:
+    with MixedCluster(
+        witness_count=3, lease_ms=5000 if IS_RESTART else 2000, settle_seconds=1, has_metrics=True, **options
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         # A session that predates the dedicated witnesses has renewed at the store nodes, which is the trigger too.
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
@@ -45,8 +49,7 @@ def list_violations():
             time.sleep(3.5 * cluster.lease)
             cluster.block_links([])
             time.sleep(3 * cluster.lease)
-        flags = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
-        cluster.run_command("certificate", "rotate", *flags, "host-0")
+        cluster.rotate_certificates("host-0")
         rotated_at, new_serial = time.monotonic(), cluster.get_serial("host-0")
 
         def is_recorded():
@@ -76,4 +79,4 @@ def list_violations():
         return [f"the revoked host still forwards after {timeout} s"] * (not IS_REPLACED and duration >= timeout)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -1,23 +1,23 @@
 """After a token revocation has timed out, that of the last operator token enters the log.
 
 Trigger: the followers' disks are slow, and the only two operator tokens revoke themselves with a timeout of 150 ms.
-Expected (I5, J17): one token remains valid, also on a restarted node without a leader.
+Expected (docs/api.md, docs/troubleshooting.md): one token remains valid, also on a restarted node without a leader.
 Got: the log refuses the second revocation, but such a node honours it, and so accepts no operator token.
 `--control` leaves the disks fast. Needs strace.
 """
 
 import time
 
-from api_driver import create_token
-from store_driver import StoreCluster, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         leader = cluster.find_leader()
-        tokens = {"operator": cluster.token, "second": create_token(cluster, "second", "operator")}
+        tokens = {"operator": cluster.token, "second": cluster.create_token("second", "operator")}
         tracers = [
-            cluster.delay_log_syncs(store, 900) for store in cluster.stores if store != leader and not is_control
+            cluster.delay_log_syncs(store, 900) for store in cluster.stores if store != leader and not IS_CONTROL
         ]
         time.sleep(1)
         for name, token in tokens.items():
@@ -35,7 +35,7 @@ def check_case(is_control):
         cluster.stop_nodes(*cluster.stores)
         cluster.start_nodes(leader)
         time.sleep(3)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         accepted_names = list_valid_names("/v1/cluster")
         has_bug = valid_names != ["second"] or accepted_names != ["second"]
         return has_bug, f"valid tokens: {valid_names}; accepted without a leader: {accepted_names}"

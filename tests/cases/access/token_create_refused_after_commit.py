@@ -11,8 +11,10 @@ The control leaves out the leader's failure.
 import subprocess
 import time
 
-from api_driver import build_client_command, require, run_script
-from fault_driver import CLIENT_PORT, Cluster, get_address
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 
 def drop_responses(store):
@@ -22,18 +24,18 @@ def drop_responses(store):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
         leader = cluster.get_status()["leader"]
         follower = next(store for store in cluster.stores if store != leader)
         # This opens the follower's connection to the leader.
         cluster.call_api("GET", "/v1/identity", store=follower)
-        if not is_control:
+        if not IS_CONTROL:
             drop_responses(leader)
         urls = [f"https://{get_address(follower)}:{CLIENT_PORT}"]
-        command = build_client_command(cluster, "token", "create", "deployer", "--role", "operator", urls=urls)
+        command = cluster.build_client_command("token", "create", "deployer", "--role", "operator", urls=urls)
         process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-        if not is_control:
+        if not IS_CONTROL:
             time.sleep(1)
             require(process.poll() is None, "the command ended before the leader's failure")
             cluster.stop_nodes(leader)
@@ -47,4 +49,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

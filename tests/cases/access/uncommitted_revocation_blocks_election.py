@@ -9,13 +9,15 @@ Writes succeed once store-2 returns.
 
 import time
 
-from api_driver import require
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 WRITE_TIMEOUT_SECONDS = 20
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         list_serials = lambda: {
             item["node"]: item["serial"] for item in cluster.call_api("GET", "/v1/certificates")["items"]
@@ -27,7 +29,7 @@ def check_case(is_control):
         # Each follower's writer is busy with an earlier entry, so the next reaches only the leader's disk.
         tracers = [cluster.delay_log_syncs(store, 5000) for store in ("store-1", "store-2")]
         cluster.send_request("PUT", "/v1/policies/acme.before?timeout_ms=100", {"rules": []})
-        if is_control:
+        if IS_CONTROL:
             status, reply = cluster.send_request("PUT", "/v1/policies/acme.pending?timeout_ms=1000", {"rules": []})
         else:
             status, reply = cluster.send_request("POST", "/v1/revoked-certificates?timeout_ms=1000", {"serial": serial})
@@ -35,16 +37,16 @@ def check_case(is_control):
         cluster.stop_nodes(*cluster.stores)
         for tracer in tracers:
             tracer.wait()
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes("store-0", "store-1")
         can_write = lambda: (
             cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0] == 200
         )
         seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)
         if seconds is not None:
-            return not is_control, f"a write succeeded after {seconds:.1f} s without store-2"
+            return not IS_CONTROL, f"a write succeeded after {seconds:.1f} s without store-2"
         require(cluster.is_running("store-0") and cluster.is_running("store-1"), "a voter has exited")
-        if is_control:
+        if IS_CONTROL:
             return True, f"store-0 and store-1 run, and no write succeeded in {WRITE_TIMEOUT_SECONDS} s"
         cluster.start_nodes("store-2")
         seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)

@@ -2,7 +2,7 @@
 
 Trigger: the leader store-0 appends a revocation of store-1's certificate, and crashes before any follower has stored it. The
 other two elect store-1, so the revocation never takes effect. store-0 starts again.
-Expected (B15, C1): store-0 rejoins, and the store then tolerates the failure of store-2.
+Expected (Recovery, docs/store.md): store-0 rejoins, and the store then tolerates the failure of store-2.
 Got: store-0 refuses store-1 until its first read barrier, which needs store-1. Without store-2, no write succeeds.
 `--control` makes store-2 the leader.
 """
@@ -10,12 +10,14 @@ Got: store-0 refuses store-1 until its first read barrier, which needs store-1. 
 import threading
 import time
 
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 REJOIN_TIMEOUT_SECONDS = 20
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         list_serials = lambda: {
             item["node"]: item["serial"] for item in cluster.call_api("GET", "/v1/certificates")["items"]
@@ -37,7 +39,7 @@ def check_case(is_control):
         cluster.start_nodes("store-1", "store-2")
         if wait_until(lambda: cluster.is_ready("store-1") and cluster.is_ready("store-2"), 15) is None:
             raise RuntimeError("store-1 and store-2 elected no leader")
-        cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-2" if is_control else "store-1"}, "store-1")
+        cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-2" if IS_CONTROL else "store-1"}, "store-1")
         cluster.start_nodes("store-0")
         seconds = wait_until(lambda: cluster.is_ready("store-0"), REJOIN_TIMEOUT_SECONDS)
         cluster.stop_nodes("store-2")

@@ -3,8 +3,8 @@
 
 Trigger: the fleet exceeds the store nodes' `--max-hosts`, and the relays are down. A host gets a new certificate, which it cannot report
 because it reaches no store node, and the operator revokes that one.
-Expected (I12): the host stops within ten leases. --control: the operator also revokes the serial that the store has recorded.
---replaced: the operator revokes only the old serial. Expected (B7): the host keeps forwarding. With --control, nothing is revoked.
+Expected (docs/security.md): the host stops within ten leases. --control: the operator also revokes the serial that the store has recorded.
+--replaced: the operator revokes only the old serial. Expected (P6): the host keeps forwarding. With --control, nothing is revoked.
 --restart-relays: with --replaced, expects today's behaviour: the host stops, and forwards again once the relays return.
 --connected: the host reaches the store nodes, and so reports its new serial in time.
 """
@@ -12,15 +12,19 @@ Expected (I12): the host stops within ten leases. --control: the operator also r
 import sys
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 IS_REPLACED, IS_CONNECTED = "--replaced" in sys.argv, "--connected" in sys.argv
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+    with Cluster(
+        relay_count=1, host_count=4, witness_count=3, lease_ms=2000, store_flags=["--max-hosts", "1"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         old_serial = cluster.get_serial("host-0")
         is_recorded = wait_until(lambda: old_serial in cluster.run_client("cluster", "certificates").stdout, 30, 0.5)
@@ -29,8 +33,7 @@ def list_violations():
         store_links = [("host-0", store) for store in cluster.stores]
         if not IS_CONNECTED:
             cluster.block_links(store_links)
-        flags = ["--authority-directory", cluster.authority, "--output-directory", cluster.certificates]
-        cluster.run_command("certificate", "rotate", *flags, "host-0")
+        cluster.rotate_certificates("host-0")
         time.sleep(2 * cluster.lease)
         require(cluster.is_forwarded("host-0", "web", 1000), "host-0 did not forward before the revocation")
         if IS_CONNECTED:
@@ -50,4 +53,4 @@ def list_violations():
         return [f"the revoked host still forwards after {timeout} s"] * is_forwarding
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -8,8 +8,10 @@ Got: exit code 0 and "open on its source at epoch N". host-0 drops the VM's traf
 The control leaves out the placement.
 """
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def check_abort(cluster, epoch, expected_host):
@@ -20,11 +22,11 @@ def check_abort(cluster, epoch, expected_host):
     return has_bug, f"exit code {result.returncode}: {output}; forwarding hosts: {forwarders}"
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=3) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("https", 443)])
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
-        if is_control:
+        if IS_CONTROL:
             return check_abort(cluster, epoch, "host-0")
         status, reply = cluster.send_request("POST", "/v1/vms/web/place", {"host": "host-2", "expected_epoch": epoch})
         if status != 200:
@@ -39,4 +41,4 @@ def check_promise(is_control):
         return check_abort(cluster, epoch, "host-2")
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -23,18 +23,13 @@ import threading
 import time
 from pathlib import Path
 
-from fault_driver import build_rule
-from history_driver import (
-    CLIENT_PORT,
-    FORWARDED,
-    INGRESS,
-    VM_MAC,
-    Cluster,
-    build_udp_probe,
-    get_address,
-    read_clock,
-    run_case,
-)
+from driver.addresses import CLIENT_PORT, VM_MAC, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.frames import INGRESS
+from driver.probes import FORWARDED, build_udp_probe
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 TENANTS, HOST_COUNT, OBSERVER_COUNT, NARROW_GROUP_COUNT, PAIR_COUNT = ["t0", "t1"], 24, 14, 4, 14
 WIDE_PORT, SET_PORT, RULE_PORT, DETACHMENT_PORT = 1000, 2000, 3000, 4000
@@ -289,12 +284,14 @@ class Load:
         self.executor.shutdown()
 
 
-def find_violation(_: bool) -> str | None:
+def find_violation() -> str | None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=60)
     options = parser.parse_args()
-    with Cluster(host_count=HOST_COUNT, lease_ms=3000) as cluster:
+    with Cluster(
+        relay_count=2, host_count=HOST_COUNT, witness_count=3, lease_ms=3000, has_runtime_directories=True
+    ) as cluster:
         load = Load(cluster, options.seed, options.duration)
         load.run_load()
         for node, process in cluster.processes.items():
@@ -311,7 +308,7 @@ def find_violation(_: bool) -> str | None:
                     if "api_batch_size_sum" in line or "api_batch_size_count" in line:
                         load.counts[f"{line.split()[0]} since the stores' last starts"] += int(float(line.split()[1]))
     print(*(f"{name}: {count}" for name, count in sorted(load.counts.items())), sep="\n")
-    return f"{len(load.violations)} violations:\n" + "\n".join(load.violations[:15]) if load.violations else None
+    return [f"{len(load.violations)} violations:\n" + "\n".join(load.violations[:15])] if load.violations else []
 
 
 if __name__ == "__main__":

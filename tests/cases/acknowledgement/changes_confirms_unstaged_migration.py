@@ -8,18 +8,21 @@ Got: 200 at once. The cutover then loses the VM's tracked connection.
 The control leaves the link open.
 """
 
-from api_driver import require, run_script
-from fault_driver import EGRESS, FORWARDED, Cluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0) as cluster:
         cluster.create_vm(
             "web", "host-0", [{"id": "outbound", "priority": 1, "direction": "egress", "action": "allow"}]
         )
         require(cluster.send_probe("host-0", "web", 5000, EGRESS)[0] == FORWARDED, "the connection did not open")
         require(cluster.is_forwarded("host-0", "web", 5000), "the reply is dropped before the migration")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
         prepare_status, change = cluster.send_request(
             "POST", "/v1/vms/web/migration?timeout_ms=2000", {"target": "host-1"}
@@ -35,4 +38,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -9,18 +9,20 @@ The control sends the repeat over HTTP.
 
 import subprocess
 
-from api_driver import build_client_command, require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("ssh", 22)])
         cluster.isolate_nodes("host-0")
-        command = build_client_command(cluster, "policy", "patch", "acme.web", "--remove", "ssh")
+        command = cluster.build_client_command("policy", "patch", "acme.web", "--remove", "ssh")
         first = subprocess.run([*command, "--timeout-ms", "500"], capture_output=True, text=True)
         require(first.returncode == 6, f"the first patch exited with {first.returncode}: {first.stderr}")
-        if is_control:
+        if IS_CONTROL:
             status, reply = cluster.send_request("PATCH", "/v1/policies/acme.web", {"remove": ["ssh"]})
             message = f"{reply.get('detail')} (HTTP {status})"
         else:
@@ -32,4 +34,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

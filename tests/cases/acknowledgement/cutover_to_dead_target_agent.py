@@ -8,10 +8,11 @@ Got: the release is refused because the target is not connected, so the driver c
 That times out, and rules out the abort. Both copies stay paused, and neither a repeat nor `--roll-back` changes that.
 """
 
-import migration_driver as driver
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -28,7 +29,7 @@ def run_case(testbed, arguments):
     for options in ([], ["--roll-back"]):
         if "running" not in (source.get_run_state(), target.get_run_state()):
             exit_codes.append(testbed.run_client(*migration, *options)[0])
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     result = (
         f"the commands exited with {exit_codes}; the source QEMU is {source.get_run_state()}, the target QEMU is "
         f"{target.get_run_state()}, the store places the VM on {testbed.get_vm('web')['host']}, and the guest "
@@ -37,4 +38,4 @@ def run_case(testbed, arguments):
     return not is_reachable, result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

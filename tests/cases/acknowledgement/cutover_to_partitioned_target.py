@@ -3,7 +3,7 @@
 Trigger: during the last lease of the copy, the target's agent is cut off from every other Epochwall node. The QEMU
 processes and the sockets that the driver uses stay reachable. With `--stall`, the lease is 20 s and the target's agent is
 stopped with SIGSTOP instead.
-Expected (E13, E14): the guest runs on its source, as it does if the partition begins one lease earlier.
+Expected (docs/hypervisor.md): the guest runs on its source, as it does if the partition begins one lease earlier.
 Got: both copies stay paused until the fault ends. Neither a repeat nor `--roll-back` changes that.
 `--control` begins the fault more than one lease before the end of the copy.
 """
@@ -13,8 +13,9 @@ import signal
 import sys
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 LEASE_MS = 20_000 if "--stall" in sys.argv else 5000
 
@@ -22,13 +23,13 @@ LEASE_MS = 20_000 if "--stall" in sys.argv else 5000
 def isolate_node(cluster, node_id):
     address = cluster.nodes[node_id]["machine"]
     others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    packet_driver.run_shell(f"""nft add table ip faults
+    run_shell(f"""nft add table ip faults
         nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
         nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
         nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -48,16 +49,15 @@ def run_case(testbed, arguments):
     for options in ([], ["--roll-back"]):
         if "running" not in (source.get_run_state(), target.get_run_state()):
             exit_codes.append(testbed.run_client(*command, *options)[0])
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     return not is_reachable, (
-        f"{'OK' if is_reachable else 'BUG'}: exit codes {exit_codes}; the source QEMU is {source.get_run_state()}, and "
+        f"exit codes {exit_codes}; the source QEMU is {source.get_run_state()}, and "
         f"the target QEMU is {target.get_run_state()}; the guest answers: {is_reachable}"
     )
 
 
-driver.run_script(
-    run_case,
-    __doc__,
+run_testbed_case(
+    check_case,
     cluster_arguments=("--lease-ms", str(LEASE_MS)),
     add_arguments=lambda parser: parser.add_argument("--stall", action="store_true"),
 )

@@ -8,15 +8,20 @@ Got: the removal is 200 and the cutover commits. host-0 closes the gate, and the
 --control leaves out the restart of the source's agent.
 """
 
-from leases_driver import *
+import signal
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 
-def cut_over_after_removal(is_control):
-    with WitnessCluster() as cluster:
+def cut_over_after_removal():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
             cluster.start_nodes("host-0")
         if wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 20) is None:
@@ -35,4 +40,4 @@ def cut_over_after_removal(is_control):
         )
 
 
-run_scenario(cut_over_after_removal)
+run_case(cut_over_after_removal)

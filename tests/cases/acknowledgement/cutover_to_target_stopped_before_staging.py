@@ -9,16 +9,17 @@ Got: the cutover is committed, so no host forwards, and an abort is refused.
 import signal
 import time
 
-from api_driver import require
-from fault_driver import Cluster, build_rule
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=2) as cluster:
         path = "/v1/vms/vm/migration"
         cluster.create_vm("vm", "host-0", [build_rule("service", 1000)])
-        cluster.stop_nodes("host-1", signal_number=signal.SIGKILL if is_control else signal.SIGTERM)
+        cluster.stop_nodes("host-1", signal_number=signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
         time.sleep(0.3)
         status, reply = cluster.send_request("POST", f"{path}?timeout_ms=1000", {"target": "host-1"})
         require(status == 504, f"the staging got {status}: {reply}")

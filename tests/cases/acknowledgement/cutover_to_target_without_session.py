@@ -11,15 +11,16 @@ Got: the cutover is committed, so no host forwards, and an abort is refused.
 import signal
 import time
 
-from fault_driver import build_rule
-from leases_driver import ALLOW_RULE, ALLOWED_PORT, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
 
 
-def check_cutover(is_control):
-    with WitnessCluster() as cluster:
+def check_cutover():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         body = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
-        if is_control:
+        if IS_CONTROL:
             cluster.signal_nodes(signal.SIGSTOP, "host-1")
         else:
             cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
@@ -29,7 +30,7 @@ def check_cutover(is_control):
         status = cluster.send_request("POST", "/v1/vms/vm/migration/cutover?timeout_ms=1000", body)[0]
         time.sleep(0.3)
         does_source_forward = cluster.is_forwarded("host-0", "vm", ALLOWED_PORT)
-        if is_control:
+        if IS_CONTROL:
             cluster.signal_nodes(signal.SIGCONT, "host-1")
         else:
             cluster.start_nodes("host-1")
@@ -41,4 +42,4 @@ def check_cutover(is_control):
         )
 
 
-run_scenario(check_cutover)
+run_case(check_cutover)

@@ -10,13 +10,24 @@ change on that claim, while the running agent forwards the denied port under the
 --control kills the paused process instead of resuming it.
 """
 
-from leases_driver import *
+import concurrent.futures
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import read_clock, wait_until
 
 OBSERVATION_SECONDS = 8
 
 
-def fail_takeover_on_target(is_control):
-    with WitnessCluster() as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+def fail_takeover_on_target():
+    with (
+        Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.call_api("PUT", "/v1/policies/acme.deny", {"rules": [build_rule("deny", ALLOWED_PORT, "deny")]})
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
@@ -42,7 +53,7 @@ def fail_takeover_on_target(is_control):
         if release_status != 200:
             raise RuntimeError(f"the release of epoch {epoch} returned {release_status}")
         wait_until(lambda: "the takeover failed" in cluster.read_log("host-1"), 5, 0.005)
-        successor.send_signal(signal.SIGKILL if is_control else signal.SIGCONT)
+        successor.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGCONT)
         samples, deadline = [], read_clock() + OBSERVATION_SECONDS
         while read_clock() < deadline:
             # Each probe is a new connection.
@@ -65,4 +76,4 @@ def fail_takeover_on_target(is_control):
         )
 
 
-run_scenario(fail_takeover_on_target)
+run_case(fail_takeover_on_target)

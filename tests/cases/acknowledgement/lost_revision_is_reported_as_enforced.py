@@ -7,13 +7,17 @@ Got: 200 `enforced`.
 `--control` restores a backup instead, after which the revision gets 410.
 """
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes("host-0")
         backup = cluster.take_backup("backup")
@@ -22,7 +26,7 @@ def check_promise(is_control):
         images = {store: cluster.copy_disk(store) for store in cluster.stores}
         status, change = cluster.send_request("PUT", "/v1/policies/acme.web?wait=false", {"rules": []})
         require(status == 202, f"the revocation got {status}: {change}")
-        if is_control:
+        if IS_CONTROL:
             cluster.restore_backup(backup, "--confirm-stopped")
         else:
             cluster.stop_nodes(*cluster.stores)
@@ -37,4 +41,4 @@ def check_promise(is_control):
         return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,14 +2,15 @@
 
 Trigger: the source's agent is cut off from every other Epochwall node at the end of the copy, and `--timeout-ms` is
 shorter than the lease. The QEMU processes and the sockets that the driver uses stay reachable.
-Expected (E4, E13): the target's gate opens once the source's lease has expired, and a repeat runs the guest there.
+Expected (docs/architecture.md, docs/hypervisor.md): the target's gate opens once the source's lease has expired, and a repeat runs the guest there.
 Got: the source still has a lease when the cutover times out, so the driver reverts it. The source's gate cannot open,
 and both copies stay paused until the partition ends. Neither a repeat nor `--roll-back` changes that.
 `--control` gives the first command a timeout above the lease.
 """
 
-import migration_driver as driver
-import packet_driver
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 LEASE_MS = 10_000
 
@@ -17,13 +18,13 @@ LEASE_MS = 10_000
 def isolate_node(cluster, node_id):
     address = cluster.nodes[node_id]["machine"]
     others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    packet_driver.run_shell(f"""nft add table ip faults
+    run_shell(f"""nft add table ip faults
         nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
         nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
         nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -37,11 +38,11 @@ def run_case(testbed, arguments):
     for options in ([], ["--roll-back"]):
         if "running" not in (source.get_run_state(), target.get_run_state()):
             exit_codes.append(testbed.run_client(*command, "--timeout-ms", 20_000, *options)[0])
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     return not is_reachable, (
-        f"{'OK' if is_reachable else 'BUG'}: exit codes {exit_codes}; the source QEMU is {source.get_run_state()}, and "
+        f"exit codes {exit_codes}; the source QEMU is {source.get_run_state()}, and "
         f"the target QEMU is {target.get_run_state()}; the guest answers: {is_reachable}"
     )
 
 
-driver.run_script(run_case, __doc__, cluster_arguments=("--lease-ms", str(LEASE_MS)))
+run_testbed_case(check_case, cluster_arguments=("--lease-ms", str(LEASE_MS)))

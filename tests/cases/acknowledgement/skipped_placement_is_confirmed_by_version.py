@@ -9,21 +9,24 @@ Got: the VM shows the new host, and its `version`, which a placement does not ch
 import concurrent.futures
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 # The leader takes writes for half of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=2, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=2, witness_count=3, lease_ms=2000, store_flags=STORE_FLAGS, settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         placement = {"host": "host-1", "expected_epoch": cluster.call_api("GET", "/v1/vms/web")["epoch"]}
         time.sleep(1)
         leader = cluster.get_status()["leader"]
-        cluster.stop_nodes("host-1", *[store for store in cluster.stores if store != leader and not is_control])
+        cluster.stop_nodes("host-1", *[store for store in cluster.stores if store != leader and not IS_CONTROL])
         writes = [("PUT", f"/v1/policies/other.p{index}", {"rules": []}) for index in range(2)]
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             for method, path, body in [*writes, ("POST", "/v1/vms/web/place", placement)]:
@@ -31,7 +34,7 @@ def check_promise(is_control):
                 time.sleep(0.1)
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores)
         cluster.wait_until_ready(live_host_count=1)
         vm = cluster.call_api("GET", "/v1/vms/web")
@@ -44,4 +47,4 @@ def check_promise(is_control):
         return statuses[-1] == 200, f"no host forwards; the waits get {statuses}"
 
 
-run_script(check_promise)
+run_case(check_promise)

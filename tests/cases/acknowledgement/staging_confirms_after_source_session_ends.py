@@ -7,37 +7,29 @@ Got: 200 as soon as the session has ended. The target drops the connection after
 Control: the source's agent keeps running.
 """
 
-import signal
 import sys
 import threading
 import time
 
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdict,
-    get_verdicts,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, require, run_check, start_node, stop_node
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, build_handshake, build_tcp_frame
+from driver.rules import EGRESS_RULE
 
 HAS_RESTART = "--restart" in sys.argv
 
 
 def check_staging():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         cluster.create_vm("web", "host-0", [EGRESS_RULE])
-        handshake = build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS)
-        verdicts = get_verdicts(cluster, "host-0", "web", handshake, window_size=1)
+        handshake = build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS)
+        verdicts = cluster.get_verdicts("host-0", "web", handshake, window_size=1)
         require(set(verdicts) == {"forwarded"}, f"the handshake got {verdicts}")
-        restart = threading.Timer(1, start_node, (cluster, "host-0"))
+        restart = threading.Timer(1, cluster.start_nodes, ["host-0"])
         if not IS_CONTROL:
-            stop_node(cluster, "host-0", signal.SIGKILL)
+            cluster.stop_nodes("host-0")
             if HAS_RESTART:
                 restart.start()
         started_at = time.monotonic()
@@ -48,14 +40,14 @@ def check_staging():
             return False, f"the staging returned {status}"
         cluster.call_api("POST", "/v1/vms/web/migration/cutover", {"epoch": reply["epoch"]})
         if not IS_CONTROL:
-            restart.join() if HAS_RESTART else start_node(cluster, "host-0")
+            restart.join() if HAS_RESTART else cluster.start_nodes("host-0")
         time.sleep(3)
-        segment = build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001)
-        verdict = get_verdict(cluster, "host-1", "web", segment)
+        segment = build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001)
+        verdict = cluster.get_verdict("host-1", "web", segment)
         return (
             verdict != "forwarded",
             f"the staging returned 200 after {duration:.1f} s, and the connection's segment on the target got {verdict}",
         )
 
 
-run_check(check_staging)
+run_case(check_staging, has_bridge=True)

@@ -8,39 +8,34 @@ Got: 200 for both calls, and the connection is dropped on the target as no_match
 --control: the source agent keeps running.
 """
 
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdict,
-    get_verdicts,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, require, run_check, start_node, stop_node
+import signal
+
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, build_handshake, build_tcp_frame
+from driver.rules import EGRESS_RULE
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         cluster.create_vm("web", "host-0", [EGRESS_RULE])
-        verdicts = get_verdicts(
-            cluster, "host-0", "web", build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS), window_size=1
+        verdicts = cluster.get_verdicts(
+            "host-0", "web", build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS), window_size=1
         )
         require(set(verdicts) == {"forwarded"}, f"the handshake got {verdicts}")
         if not IS_CONTROL:
-            stop_node(cluster, "host-0")
+            cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         status, reply = cluster.send_request("POST", "/v1/vms/web/migration?timeout_ms=2000", {"target": "host-1"})
         require(status != 0, f"the staging got no response: {reply}")
         if status != 200:
             return False, f"the staging returned {status}"
         cluster.call_api("POST", "/v1/vms/web/migration/cutover", {"epoch": reply["epoch"]})
         if not IS_CONTROL:
-            start_node(cluster, "host-0")
-        verdict = get_verdict(
-            cluster, "host-1", "web", build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001)
+            cluster.start_nodes("host-0")
+        verdict = cluster.get_verdict(
+            "host-1", "web", build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001)
         )
         return (
             verdict != "forwarded",
@@ -48,4 +43,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

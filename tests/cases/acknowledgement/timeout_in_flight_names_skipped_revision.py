@@ -10,21 +10,21 @@ Got: `/v1/changes` answers 410 for it, although the write is in force.
 import concurrent.futures
 import time
 
-from api_driver import run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 WRITE_COUNT, ROUND_COUNT = 4, 3
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, lease_ms=5000) as cluster:
+def check_promise():
+    with Cluster(relay_count=0, host_count=1, witness_count=3, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         for round_index in range(ROUND_COUNT):
             leader = cluster.get_status()["leader"]
             followers = [store for store in cluster.stores if store != leader]
             cluster.stop_nodes(*followers)
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.clear_runtime_directories(*followers)
             with concurrent.futures.ThreadPoolExecutor(WRITE_COUNT) as pool:
                 futures = []
@@ -36,7 +36,7 @@ def check_promise(is_control):
                     time.sleep(0.02)
                 cluster.start_nodes(*followers)
                 answers = [future.result() for future in futures]
-            vars(cluster.connections).clear()
+            cluster.forget_connections()
             cluster.wait_until_ready()
             get_status = lambda revision: cluster.send_request("GET", f"/v1/changes/{revision}")[0]
             results = [
@@ -49,4 +49,4 @@ def check_promise(is_control):
         return False, "each revision in an answer can be waited for"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -10,22 +10,22 @@ Got: 200 `enforced`, while the revoked rule is in force. The revision is now tha
 import concurrent.futures
 import sys
 
-from api_driver import require, run_script
-from fault_driver import build_rule, enter_namespaces, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 TAIL_WRITE_COUNT = 30
 # The cut-off leader takes writes for half of this time.
 STORE_FLAGS = ["--election-timeout-ms", "4000"]
 IS_ROLLBACK = "--rollback" in sys.argv
-# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
-enter_namespaces()
-if IS_ROLLBACK:
-    sys.argv.remove("--rollback")
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes("host-0")
         old_leader = cluster.get_status()["leader"]
@@ -38,7 +38,7 @@ def check_promise(is_control):
             return cluster.send_request("PUT", path, {"rules": []}, store=old_leader)[0]
 
         with concurrent.futures.ThreadPoolExecutor(TAIL_WRITE_COUNT) as pool:
-            statuses = list(pool.map(send_write, range(0 if is_control else TAIL_WRITE_COUNT)))
+            statuses = list(pool.map(send_write, range(0 if IS_CONTROL else TAIL_WRITE_COUNT)))
         require(200 not in statuses, "the cut-off leader confirmed a write")
         cluster.stop_nodes(old_leader)
 
@@ -53,13 +53,13 @@ def check_promise(is_control):
         cluster.clear_runtime_directories(*cluster.stores)
         for store in others:
             cluster.replace_disk(store, images[store])
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores, "host-0")
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 60) is not None, "the gate is closed")
         cluster.wait_until_ready()
         records = cluster.call_api("GET", "/v1/audit?limit=1000")["items"]
         tail = [record["revision"] for record in records if record["path"].startswith("/v1/policies/other.p")]
-        require(is_control or len(tail) > TAIL_WRITE_COUNT // 2, f"only these writes of the tail survived: {tail}")
+        require(IS_CONTROL or len(tail) > TAIL_WRITE_COUNT // 2, f"only these writes of the tail survived: {tail}")
         if change["revision"] in tail:
             return True, f"a surviving write has the lost revision {change['revision']}"
         status, reply = cluster.send_request("GET", f"/v1/changes/{change['revision']}")
@@ -67,4 +67,4 @@ def check_promise(is_control):
         return status != 410, f"the revoked rule is in force, and its revocation's revision gets {status}: {reply}"
 
 
-run_script(check_promise)
+run_case(check_promise)

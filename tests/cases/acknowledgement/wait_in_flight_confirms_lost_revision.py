@@ -3,7 +3,7 @@
 Trigger: the leader is cut off with uncommitted writes in its log, and is paused. The next leader commits a revocation while the
 VM's host is down. The two other voters then lose their disks. The client of the revocation sends its wait to the paused leader,
 which is resumed.
-Expected (A1, docs/store.md): 410 for the revision of the revocation.
+Expected (P1, docs/store.md): 410 for the revision of the revocation.
 Got: 200 `enforced`, while the revoked rule is in force.
 `--control` sends the wait after the recovery.
 """
@@ -14,9 +14,12 @@ import subprocess
 import time
 from pathlib import Path
 
-from api_driver import require, run_script
-from fault_driver import build_rule, get_address, wait_until
-from operator_driver import OperatorCluster
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 TAIL_WRITE_COUNT = 30
 # The cut-off leader takes writes for half of this time.
@@ -29,10 +32,12 @@ def has_orphaned_sockets(stores, peer):
     return bool(subprocess.run(command, capture_output=True, text=True, check=True).stdout)
 
 
-def check_promise(is_control):
+def check_promise():
     # A machine that loses power retransmits nothing. This setting belongs to the script's network namespace.
     Path("/proc/sys/net/ipv4/tcp_orphan_retries").write_text("1")
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes("host-0")
         old_leader = cluster.get_status()["leader"]
@@ -64,13 +69,13 @@ def check_promise(is_control):
             cluster.block_links([])
             cluster.start_nodes(*others, "host-0")
             wait_path = f"/v1/changes/{change['revision']}"
-            future = None if is_control else send_read(wait_path)
+            future = None if IS_CONTROL else send_read(wait_path)
             time.sleep(0.5)
             cluster.signal_nodes(signal.SIGCONT, old_leader)
             is_open = wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), 25) is not None
             require(is_open, f"host-0 drops the packet: {cluster.get_status()}")
             status, reply = (future or send_read(wait_path)).result()
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         later_status = cluster.send_request("GET", wait_path)[0]
         require(cluster.is_forwarded("host-0", "web", 1000), "the revocation was not lost")
         summary = (
@@ -79,4 +84,4 @@ def check_promise(is_control):
         return status == 200, summary
 
 
-run_script(check_promise)
+run_case(check_promise)

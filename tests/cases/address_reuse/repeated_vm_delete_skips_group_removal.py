@@ -8,15 +8,18 @@ Got: 404 within milliseconds. The first deletion is still `committed`, and host-
 The control repeats the `DELETE` with the first one's idempotency key.
 """
 
-from api_driver import create_group_scenario, is_group_member_admitted, require, run_script
-from fault_driver import Cluster, read_clock, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import read_clock, wait_until
+from driver.workloads import create_group_scenario, is_group_member_admitted
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0) as cluster:
         create_group_scenario(cluster)
         cluster.isolate_nodes("host-1")
-        headers = {"Idempotency-Key": "deletion"} if is_control else None
+        headers = {"Idempotency-Key": "deletion"} if IS_CONTROL else None
         status, first = cluster.send_request("DELETE", "/v1/vms/client?timeout_ms=700", headers=headers)
         require((status, first.get("state")) == (504, "committed"), f"the first DELETE returned {status}: {first}")
         start = read_clock()
@@ -35,4 +38,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -8,21 +8,24 @@ Got: 200 `enforced` within milliseconds, and host-1 forwards new connections fro
 The control leaves out the orchestrator's write.
 """
 
-from api_driver import create_group_scenario, create_token, is_group_member_admitted, require, run_script
-from fault_driver import Cluster, read_clock, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import read_clock, wait_until
+from driver.workloads import create_group_scenario, is_group_member_admitted
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0) as cluster:
         create_group_scenario(cluster)
-        tenant_token = create_token(cluster, "alice", "tenant", "acme")
-        orchestrator_token = create_token(cluster, "scheduler", "orchestrator")
+        tenant_token = cluster.create_token("alice", "tenant", "acme")
+        orchestrator_token = cluster.create_token("scheduler", "orchestrator")
         cluster.isolate_nodes("host-1")
         status, reply = cluster.send_request(
             "PATCH", "/v1/vms/client?timeout_ms=300", {"policies": []}, token=tenant_token
         )
         require((status, reply.get("state")) == (504, "committed"), f"the first detachment returned {status}: {reply}")
-        if not is_control:
+        if not IS_CONTROL:
             status, reply = cluster.send_request(
                 "PATCH", "/v1/vms/client?wait=false", {"dhcp_servers": ["10.0.0.1"]}, token=orchestrator_token
             )
@@ -41,4 +44,4 @@ def check_promise(is_control):
         ), f"{status} {reply} after {duration:.3f} s; host-1 then admitted the VM for {admitted_seconds:.1f} s"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -9,20 +9,24 @@ grant stays pending on host-1, the request is 504 after eight leases, and no hos
 --control kills the relays in place of cutting them off.
 """
 
-from leases_driver import *
+import threading
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
 
 TIMEOUT_SECONDS = 40
 
 
-def recover_vm_during_relay_partition(is_control):
-    with WitnessCluster() as cluster:
+def recover_vm_during_relay_partition():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.stop_nodes("host-0")
         links = [(relay, store) for relay in cluster.relays for store in cluster.stores]
         links += [link[::-1] for link in links]
         threading.Timer(
-            1, lambda: cluster.stop_nodes(*cluster.relays) if is_control else cluster.block_links(links)
+            1, lambda: cluster.stop_nodes(*cluster.relays) if IS_CONTROL else cluster.block_links(links)
         ).start()
         status, reply, seconds = cluster.send_timed_request(
             "POST",
@@ -40,4 +44,4 @@ def recover_vm_during_relay_partition(is_control):
         )
 
 
-run_scenario(recover_vm_during_relay_partition)
+run_case(recover_vm_during_relay_partition)

@@ -3,19 +3,22 @@
 
 Trigger: a migration is staged. The target's links to the relays and store nodes lose packets for under 200 ms, in which a rule
 changes and the cutover commits. Every store node and relay then loses power. Both hosts keep their leases.
-Expected (B7): one of the two hosts forwards, or the cutover is not carried out.
+Expected (P6): one of the two hosts forwards, or the cutover is not carried out.
 Got: the source has released the VM, and the target cannot open below the source's version until a store node returns.
 --control: no rule changes, so the handoff alone opens the target.
 """
 
-from fault_driver import build_rule, read_clock, wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import read_clock, wait_until
 
 OUTAGE_SECONDS = 15
 
 
 def list_violations():
-    with Cluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, spare_store_count=0) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         control_plane = cluster.stores + cluster.relays
@@ -40,4 +43,4 @@ def list_violations():
         return [f"no host forwarded during the outage of {OUTAGE_SECONDS} s"] * (gap_seconds is None)
 
 
-run_check(list_violations)
+run_case(list_violations)

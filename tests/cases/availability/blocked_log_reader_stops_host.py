@@ -14,8 +14,11 @@ import signal
 import subprocess
 import time
 
-from fault_driver import wait_until
-from leases_driver import ALLOW_RULE, ALLOWED_PORT, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 
 def fill_pipe(descriptor):
@@ -26,8 +29,8 @@ def fill_pipe(descriptor):
             os.write(writer, b"\n")
 
 
-def check_lease(is_control):
-    with WitnessCluster(relay_count=3) as cluster:
+def check_lease():
+    with Cluster(witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         reader, writer = os.pipe()
@@ -36,7 +39,7 @@ def check_lease(is_control):
             raise RuntimeError("host-0 did not forward within 20 s of its restart")
         time.sleep(2)
         os.read(reader, 1 << 20)
-        if not is_control:
+        if not IS_CONTROL:
             fill_pipe(writer)
         prober = Prober(cluster, "host-0", "vm", interval=0.01)
         for relay in cluster.relays:
@@ -60,4 +63,4 @@ def check_lease(is_control):
         return drop_count > 0, f"{drop_count} of {len(prober.samples)} permitted packets were dropped"
 
 
-run_scenario(check_lease)
+run_case(check_lease)

@@ -12,10 +12,11 @@ import itertools
 import threading
 import time
 
-from api_driver import require
-from delay_driver import DelayNetwork
-from fault_driver import build_rule
-from leases_driver import ALLOW_RULE, ALLOWED_PORT, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
 
 ROUND_TRIP = 0.2
 
@@ -28,9 +29,9 @@ def run_changes(cluster, stop_event):
         cluster.send_request("PUT", "/v1/policies/acme.vm?wait=false", body)
 
 
-def check_cutover(is_control):
+def check_cutover():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         servers = [*cluster.stores, *cluster.relays]
         network.set_round_trip(["host-1"], servers, ROUND_TRIP)
@@ -38,7 +39,7 @@ def check_cutover(is_control):
         stop_event = threading.Event()
         writer = threading.Thread(target=run_changes, args=(cluster, stop_event), daemon=True)
         writer.start()
-        if is_control:
+        if IS_CONTROL:
             stop_event.set()
         time.sleep(1)
         started_at = time.monotonic()
@@ -53,4 +54,4 @@ def check_cutover(is_control):
         return hosts != ["host-1"], f"the cutover got {status} after {duration:.1f} s; forwarding hosts: {hosts}"
 
 
-run_scenario(check_cutover)
+run_case(check_cutover)

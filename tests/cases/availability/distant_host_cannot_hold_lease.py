@@ -11,9 +11,12 @@ import itertools
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import build_rule, wait_until
-from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 ROUND_TRIP, CONTROL_ROUND_TRIP = 0.5, 0.05
 PROBATION_TIMEOUT, PROBE_SECONDS = 45, 8
@@ -33,11 +36,11 @@ def count_drops(cluster):
     return len(prober.list_drop_times()), len(prober.samples)
 
 
-def check_lease(is_control):
+def check_lease():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
-        network.set_round_trip(["host-0"], cluster.list_nodes(), CONTROL_ROUND_TRIP if is_control else ROUND_TRIP)
+        network.set_round_trip(["host-0"], cluster.list_nodes(), CONTROL_ROUND_TRIP if IS_CONTROL else ROUND_TRIP)
         stop_event = threading.Event()
         writer = threading.Thread(target=run_changes, args=(cluster, stop_event), daemon=True)
         writer.start()
@@ -51,4 +54,4 @@ def check_lease(is_control):
         return drop_count > 0, f"{probation}; {drop_count} of {probe_count} permitted packets were dropped"
 
 
-run_scenario(check_lease)
+run_case(check_lease)

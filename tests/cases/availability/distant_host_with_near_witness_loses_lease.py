@@ -11,9 +11,12 @@ import itertools
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import build_rule, wait_until
-from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 ROUND_TRIP, NEAR_WITNESS = 0.5, "witness-0"
 PROBATION_TIMEOUT, PROBE_SECONDS = 25, 6
@@ -26,11 +29,11 @@ def run_changes(cluster, stop_event):
         cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
-def check_lease(is_control):
+def check_lease():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
-        distant_nodes = [node for node in cluster.list_nodes() if is_control or node != NEAR_WITNESS]
+        distant_nodes = [node for node in cluster.list_nodes() if IS_CONTROL or node != NEAR_WITNESS]
         network.set_round_trip(["host-0"], distant_nodes, ROUND_TRIP)
         stop_event = threading.Event()
         writer = threading.Thread(target=run_changes, args=(cluster, stop_event), daemon=True)
@@ -48,4 +51,4 @@ def check_lease(is_control):
         return drop_count > 0, f"{probation}; {drop_count} of {len(prober.samples)} permitted packets were dropped"
 
 
-run_scenario(check_lease)
+run_case(check_lease)

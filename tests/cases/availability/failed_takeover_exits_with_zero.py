@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A takeover that times out exits with 0 and prints nothing (E16; docs/hypervisor.md, Restarts: "the command fails").
+"""A takeover that times out exits with 0 and prints nothing (docs/hypervisor.md, Restarts: "the command fails").
 
 Trigger: run a second `epochwall agent --take-over`, the documented way without systemd. The new process needs over half of
 the remaining lease to load the connection tables; here it is paused for 4 s. Twenty full tables on a busy host do the same.
@@ -13,7 +13,11 @@ import signal
 import subprocess
 import time
 
-from stress_driver import TRACKED_RULE, open_connections, require, run_script, start_cluster, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.load import OUTAGE_RETRIES, LoadCluster, open_connections
+from driver.rules import TRACKED_RULE
+from driver.waiting import wait_until
 
 VM_COUNT, CONNECTION_COUNT = 3, 250_000
 
@@ -24,14 +28,14 @@ def has_table_file(process_id):
         return "@process-" in maps_file.read()
 
 
-def check_promise(is_control):
-    with start_cluster() as cluster:
+def check_promise():
+    with LoadCluster(retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.create_tenant("acme", ["host-0"] * VM_COUNT, [TRACKED_RULE])
         for index in range(VM_COUNT):
             open_connections(cluster, "host-0", f"acme-{index}", CONNECTION_COUNT)
         command = [*cluster.nodes["host-0"]["command"], "--take-over"]
         successor = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        if not is_control:
+        if not IS_CONTROL:
             require(
                 wait_until(lambda: has_table_file(successor.pid), 10, 0.001) is not None,
                 "the new process imported no table",
@@ -51,4 +55,4 @@ def check_promise(is_control):
         return successor.returncode == 0, f"the new process exited with {successor.returncode}, and printed {output!r}"
 
 
-run_script(check_promise)
+run_case(check_promise)

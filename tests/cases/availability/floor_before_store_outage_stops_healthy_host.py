@@ -2,11 +2,17 @@
 
 Expected: a VM that the change does not touch keeps forwarding. Control: the store nodes stop right after the commit."""
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 
-def check_traffic(is_control):
-    with WitnessCluster() as cluster:
+def check_traffic():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         for vm in ("changed", "unrelated"):
             cluster.create_vm(vm, "host-0", [ALLOW_RULE])
         prober = Prober(cluster, "host-0", "unrelated", interval=0.01)
@@ -14,7 +20,7 @@ def check_traffic(is_control):
         status, reply = cluster.send_request(
             "PUT", "/v1/policies/acme.changed?wait=false", {"rules": [ALLOW_RULE, build_rule("other", 2000)]}
         )
-        time.sleep(0 if is_control else 0.6)
+        time.sleep(0 if IS_CONTROL else 0.6)
         cluster.stop_nodes(*cluster.stores, *cluster.relays)
         if status != 202:
             raise RuntimeError(f"the change returned {status}: {reply}")
@@ -28,4 +34,4 @@ def check_traffic(is_control):
         )
 
 
-run_scenario(check_traffic)
+run_case(check_traffic)

@@ -3,7 +3,7 @@
 
 Trigger: ten hosts exceed the store nodes' capacity (--max-hosts 1), as 4,500 do by default. Nine have the store nodes among
 their seeds. The relays' packets to host-0 are lost for 0.4 s while its rules change, so its floor rises. Both relays then die.
-Expected (B7, D10): "Losing any or all relays stops no traffic". host-0 reaches every store node and witness.
+Expected (P6, docs/operations.md): "Losing any or all relays stops no traffic". host-0 reaches every store node and witness.
 Got: the store nodes refuse host-0 in favor of agents that need no relay. It drops all traffic until a relay returns.
 --control: the other agents have only the dedicated relays as seeds.
 """
@@ -11,8 +11,9 @@ Got: the store nodes refuse host-0 in favor of agents that need no relay. It dro
 import re
 import time
 
-from fault_driver import build_rule
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, build_rule
 
 HOST_COUNT, OUTAGE_SECONDS = 10, 20
 
@@ -20,7 +21,14 @@ HOST_COUNT, OUTAGE_SECONDS = 10, 20
 def list_violations():
     seeds = ["relay-0", "relay-1", "store-0", "store-1", "store-2"]
     relay_seeds = {} if IS_CONTROL else {f"host-{index}": seeds for index in range(1, HOST_COUNT)}
-    with Cluster(host_count=HOST_COUNT, role_flags={"store": ["--max-hosts", "1"]}, relay_seeds=relay_seeds) as cluster:
+    with Cluster(
+        relay_count=2,
+        host_count=HOST_COUNT,
+        witness_count=3,
+        spare_store_count=0,
+        relay_seeds=relay_seeds,
+        node_flags={"store": ["--max-hosts", "1"]},
+    ) as cluster:
         for vm in ("changed", "unchanged"):
             cluster.create_vm(vm, "host-0", [ALLOW_RULE])
         time.sleep(8)
@@ -42,4 +50,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -12,21 +12,18 @@ probation, and drops every VM's traffic.
 
 import argparse
 import itertools
-import sys
 import time
-import traceback
 
-import fault_driver
-from leases_driver import ALLOW_RULE, Prober
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 EDIT_SECONDS, MAX_DROPPED_SECONDS = 25, 1
 
 
 def build_policy(set_count):
-    rules = [
-        {**fault_driver.build_rule(f"r{index}", 1 + index), "source_set": f"busy.s{index}"}
-        for index in range(set_count)
-    ]
+    rules = [{**build_rule(f"r{index}", 1 + index), "source_set": f"busy.s{index}"} for index in range(set_count)]
     return {"rules": rules}
 
 
@@ -63,7 +60,7 @@ def check_neighbor(cluster, options):
     return dropped_seconds > MAX_DROPPED_SECONDS, f"{summary}; is_on_probation: {is_on_probation}"
 
 
-def main():
+def check_case():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--control", action="store_true")
     for name, default in [("--sets", 4000), ("--small-sets", 10), ("--vms", 300), ("--migrating", 0)]:
@@ -71,16 +68,8 @@ def main():
     options = parser.parse_args()
     if options.control or options.migrating:
         options.small_sets = options.sets - 1
-    try:
-        fault_driver.enter_namespaces()
-        with fault_driver.Cluster(host_count=2 if options.migrating else 1) as cluster:
-            has_bug, summary = check_neighbor(cluster, options)
-    except Exception:
-        traceback.print_exc()
-        print("HARNESS ERROR")
-        return 2
-    print(f"{'BUG' if has_bug else 'OK'}: {summary}")
-    return int(has_bug)
+    with Cluster(host_count=2 if options.migrating else 1) as cluster:
+        return check_neighbor(cluster, options)
 
 
-sys.exit(main())
+run_case(check_case)

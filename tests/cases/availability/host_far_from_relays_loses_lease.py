@@ -11,9 +11,11 @@ import itertools
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import build_rule
-from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 ROUND_TRIP, CONTROL_ROUND_TRIP = 0.5, 0.05
 PROBE_SECONDS = 25
@@ -26,11 +28,11 @@ def run_changes(cluster, stop_event):
         cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
-def check_lease(is_control):
+def check_lease():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
-        round_trip = CONTROL_ROUND_TRIP if is_control else ROUND_TRIP
+        round_trip = CONTROL_ROUND_TRIP if IS_CONTROL else ROUND_TRIP
         network.set_round_trip(["host-0"], [*cluster.stores, *cluster.relays], round_trip)
         stop_event = threading.Event()
         writer = threading.Thread(target=run_changes, args=(cluster, stop_event), daemon=True)
@@ -47,4 +49,4 @@ def check_lease(is_control):
         )
 
 
-run_scenario(check_lease)
+run_case(check_lease)

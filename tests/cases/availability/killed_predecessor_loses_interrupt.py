@@ -3,7 +3,7 @@
 
 Trigger: during a takeover's pause, a mock guest fills its transmit ring and waits for the interrupt. The predecessor returns the
 descriptors, and gets SIGKILL after the commit point, before it has signaled the call eventfd. strace widens both intervals.
-Expected (E16, F21): the guest gets an interrupt for the used descriptors, as it does from an agent that starts after a crash,
+Expected (docs/hypervisor.md, docs/vhost-user.md): the guest gets an interrupt for the used descriptors, as it does from an agent that starts after a crash,
 and the switch receives their frames.
 Got: the successor finds the ring empty, keeps the connection, and never signals.
 --control: the predecessor is not killed.
@@ -16,9 +16,11 @@ import struct
 import subprocess
 from pathlib import Path
 
-import migration_driver as driver
-import packet_driver
-import ring_driver
+from driver.errors import require
+from driver.processes import has_exited
+from driver.testbed import run_testbed_case
+from driver.vhost_user import attach_ring_port, wait_for_delivery
+from driver.waiting import poll_condition, wait_or_raise
 
 FRAME_COUNT = 32
 
@@ -29,14 +31,14 @@ def trace_worker(testbed, process_id):
     worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
     injection = ["-e", "trace=io_submit", "-e", "inject=io_submit:delay_enter=2s:when=1"]
     testbed.start_process(["strace", "-q", "-o", os.devnull, "-p", worker.name, *injection], stderr=subprocess.DEVNULL)
-    driver.wait_until(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
+    wait_or_raise(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
 
 
-def run_case(testbed, arguments):
-    guest, switch, _ = ring_driver.attach_ring_port(testbed)
+def check_case(testbed, arguments):
+    guest, switch, _ = attach_ring_port(testbed)
     call = os.eventfd(0)
     guest.send_request(guest.SET_VRING_CALL, struct.pack("=Q", guest.TRANSMIT_QUEUE), [call])
-    ring_driver.wait_for_delivery(guest, switch)
+    wait_for_delivery(guest, switch)
     os.eventfd_read(call)
     predecessor_id = testbed.signal_agent("host-0", 0)
     trace_worker(testbed, predecessor_id)
@@ -57,23 +59,23 @@ def run_case(testbed, arguments):
         testbed.start_process(
             [*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"], stdout=log, stderr=log
         )
-    driver.wait_until(lambda: "dup3(" in trace_file.read_text(), "the successor restores the port")
+    wait_or_raise(lambda: "dup3(" in trace_file.read_text(), "the successor restores the port")
     expected_index, start_count = (guest.get_used_index() + FRAME_COUNT) & 0xFFFF, switch.get_used_index()
     guest.offer_descriptors(FRAME_COUNT)
-    driver.wait_until(lambda: "took over" in log_file.read_text(), "the successor has passed the commit point")
-    if not arguments.control and not driver.has_exited(predecessor_id):
+    wait_or_raise(lambda: "took over" in log_file.read_text(), "the successor has passed the commit point")
+    if not arguments.control and not has_exited(predecessor_id):
         os.kill(predecessor_id, signal.SIGKILL)
-    driver.wait_until(lambda: driver.has_exited(predecessor_id), "the predecessor has exited")
-    driver.require_condition(guest.get_used_index() == expected_index, "the descriptors were not returned")
+    wait_or_raise(lambda: has_exited(predecessor_id), "the predecessor has exited")
+    require(guest.get_used_index() == expected_index, "the descriptors were not returned")
     has_interrupt = bool(select.select([call], [], [], 5)[0])
-    packet_driver.wait_until(lambda: switch.get_used_index() - start_count >= FRAME_COUNT, 5)
+    poll_condition(lambda: switch.get_used_index() - start_count >= FRAME_COUNT, 5)
     delivered_count = switch.get_used_index() - start_count
     has_bug = not has_interrupt or delivered_count != FRAME_COUNT
     result = (
         f"the guest got {'an' if has_interrupt else 'no'} interrupt within 5 s for {FRAME_COUNT} used descriptors; "
         f"the switch received {delivered_count} of their frames"
     )
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: {result}"
+    return has_bug, f"{result}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1)
+run_testbed_case(check_case, needs_qemu=False, host_count=1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A host whose VMs have too many addresses never gets its state again, and the leader's memory grows by gigabytes (B15, B14, E17).
+"""A host whose VMs have too many addresses never gets its state again, and the leader's memory grows by gigabytes (Recovery, Progress, docs/hypervisor.md).
 
 Trigger: 1,400 VMs with 16 NICs of 256 IPv6 addresses are placed on one host; the API accepts them, and the host enforces
 them. Its agent is then restarted with SIGTERM.
@@ -12,7 +12,11 @@ Control: 100 such VMs.
 import random
 import signal
 
-from stress_driver import BASE_RULE, build_rule, encode_json, run_script, start_cluster, wait_until
+from driver.api import encode_json
+from driver.case import IS_CONTROL, run_case
+from driver.load import OUTAGE_RETRIES, LoadCluster
+from driver.rules import BASE_RULE, build_rule
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS, LOAD_VM_COUNT = 30, 100
 
@@ -35,26 +39,29 @@ def build_load_template():
     )
 
 
-def check_promise(is_control):
-    with start_cluster() as cluster:
+def check_promise():
+    with LoadCluster(retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.create_tenant("neighbor", ["host-0"])
         cluster.create_tenant("distant", ["host-1"])
         cluster.call_api("PUT", "/v1/policies/acme.main", {"rules": [BASE_RULE]})
         template = build_load_template()
-        for index in range(1 if is_control else 14):
+        for index in range(1 if IS_CONTROL else 14):
             status, _, reply = cluster.time_request(
                 "POST", "/v1/bulk", template.replace(b"PREFIX", b"router-%d" % index)
             )
             if status != 200:
                 return not 400 <= status < 500, f"load {index} returned {status}: {reply[:200]}"
         initial_memory = cluster.get_memory_mib(cluster.leader)
-        cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
+        cluster.stop_nodes("host-0", signal_number=signal.SIGTERM, timeout=60)
         cluster.start_nodes("host-0")
         recovery_seconds = wait_until(
-            lambda: cluster.send_probe("host-0", "neighbor-0") == "forwarded", OBSERVATION_SECONDS
+            lambda: cluster.send_syn("host-0", "neighbor-0") == "forwarded", OBSERVATION_SECONDS
         )
         status, seconds, _ = cluster.time_request(
-            "PUT", "/v1/policies/distant.main", {"rules": [build_rule("new", 80)]}, timeout=20
+            "PUT",
+            "/v1/policies/distant.main",
+            {"rules": [build_rule("new", 80, "allow-stateless", protocol="tcp")]},
+            timeout=20,
         )
         outcome = (
             f"did not forward within {OBSERVATION_SECONDS} s"
@@ -67,4 +74,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

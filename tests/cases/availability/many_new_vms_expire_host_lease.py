@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bulk loads of many VMs for one host block its agent until the lease expires (B7, D6).
+"""Bulk loads of many VMs for one host block its agent until the lease expires (P6, docs/leases.md).
 
 Trigger: two bulk loads, each at its limit of 10,000 VMs, place them all on one host under a one-rule policy. There is no fault.
 Expected: a VM that already runs on that host keeps forwarding.
@@ -9,15 +9,17 @@ Control: each load places 1,000 VMs on that host, and leaves the others unplaced
 
 import time
 
-from stress_driver import BASE_RULE, TrafficMonitor, run_script, start_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.load import OUTAGE_RETRIES, LoadCluster, TrafficMonitor
+from driver.rules import BASE_RULE
 
 
-def check_promise(is_control):
-    with start_cluster() as cluster:
+def check_promise():
+    with LoadCluster(retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.create_tenant("neighbor", ["host-0"])
         cluster.call_api("PUT", "/v1/policies/acme.main", {"rules": [BASE_RULE]})
         vms = [{"id": f"vm-{index:032x}", "tenant": "acme", "policies": ["acme.main"]} for index in range(20_000)]
-        for vm in vms[::10] if is_control else vms:
+        for vm in vms[::10] if IS_CONTROL else vms:
             vm["host"] = "host-0"
         time.sleep(3)
         with TrafficMonitor(cluster, [("host-0", "neighbor-0")], 0.02) as monitor:
@@ -32,4 +34,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -13,19 +13,21 @@ Options: --sets N, --vms N, --rate N.
 
 import argparse
 import collections
-import sys
 import threading
 import time
-import traceback
 
-import fault_driver
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 EDIT_SECONDS = 20
 NEIGHBOR_PORT = 1000
 MAX_DROPPED_SECONDS = 1
 
 
-def build_rule(rule_id, set_index):
+def build_set_rule(rule_id, set_index):
     return {
         "id": rule_id,
         "priority": 10,
@@ -38,7 +40,7 @@ def build_rule(rule_id, set_index):
 
 
 def measure_dropped_seconds(cluster, options):
-    cluster.create_vm("neighbor", "host-0", [fault_driver.build_rule("open", NEIGHBOR_PORT)])
+    cluster.create_vm("neighbor", "host-0", [build_rule("open", NEIGHBOR_PORT)])
     token = cluster.run_client("token", "create", "busy", "--tenant", "busy").stdout.strip()
     cluster.call_api(
         "POST",
@@ -49,7 +51,7 @@ def measure_dropped_seconds(cluster, options):
                 for index in range(options.sets + 1)
             ],
             "policies": [
-                {"id": "busy.web", "rules": [build_rule(f"r{index}", index) for index in range(options.sets)]}
+                {"id": "busy.web", "rules": [build_set_rule(f"r{index}", index) for index in range(options.sets)]}
             ],
         },
     )
@@ -63,7 +65,7 @@ def measure_dropped_seconds(cluster, options):
     seconds_by_verdict, is_finished, start = collections.Counter(), threading.Event(), time.monotonic()
 
     def record_verdicts():
-        previous_time, previous_verdict = time.monotonic(), fault_driver.FORWARDED
+        previous_time, previous_verdict = time.monotonic(), FORWARDED
         while not is_finished.wait(0.02):
             verdict, now = cluster.send_probe("host-0", "neighbor", NEIGHBOR_PORT)[0], time.monotonic()
             seconds_by_verdict[verdict] += now - previous_time
@@ -74,7 +76,7 @@ def measure_dropped_seconds(cluster, options):
     recorder = threading.Thread(target=record_verdicts, daemon=True)
     recorder.start()
     statuses = collections.Counter()
-    rule = build_rule("extra", 0 if options.control else options.sets)
+    rule = build_set_rule("extra", 0 if options.control else options.sets)
     while time.monotonic() - start < EDIT_SECONDS:
         patch = {"remove": ["extra"]} if statuses[202] % 2 else {"add": [rule]}
         statuses[cluster.send_request("PATCH", "/v1/policies/busy.web?wait=false", patch, token=token)[0]] += 1
@@ -82,32 +84,23 @@ def measure_dropped_seconds(cluster, options):
     print(f"{time.monotonic() - start:5.1f} s: the edits have ended, with the statuses {dict(statuses)}", flush=True)
     if not statuses[202]:
         raise RuntimeError("no edit was accepted")
-    fault_driver.wait_until(lambda: cluster.is_forwarded("host-0", "neighbor", NEIGHBOR_PORT), 60)
+    wait_until(lambda: cluster.is_forwarded("host-0", "neighbor", NEIGHBOR_PORT), 60)
     is_finished.set()
     recorder.join()
     print(f"seconds by verdict (0 forwarded, 1 gate_closed, 2 lease_expired): {dict(seconds_by_verdict)}")
     return seconds_by_verdict[1] + seconds_by_verdict[2]
 
 
-def main():
+def check_case():
     parser = argparse.ArgumentParser()
     parser.add_argument("--control", action="store_true")
     for name, default in [("--sets", 2000), ("--vms", 20), ("--rate", 120)]:
         parser.add_argument(name, type=int, default=default)
     options = parser.parse_args()
-    fault_driver.enter_namespaces()
-    try:
-        with fault_driver.Cluster(host_count=1) as cluster:
-            dropped_seconds = measure_dropped_seconds(cluster, options)
-    except Exception:
-        traceback.print_exc()
-        print("RESULT: harness error")
-        return 2
+    with Cluster(host_count=1) as cluster:
+        dropped_seconds = measure_dropped_seconds(cluster, options)
     is_bug = dropped_seconds > MAX_DROPPED_SECONDS
-    print(
-        f"RESULT: {'BUG' if is_bug else 'ok'}: another tenant's permitted traffic was dropped for {dropped_seconds:.1f} s"
-    )
-    return int(is_bug)
+    return is_bug, (f"another tenant's permitted traffic was dropped for {dropped_seconds:.1f} s")
 
 
-sys.exit(main())
+run_case(check_case)

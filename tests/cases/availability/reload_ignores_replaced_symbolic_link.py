@@ -10,9 +10,9 @@ Got: exit code 0, and a new process of the link's former target.
 import os
 import shutil
 
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.waiting import wait_until
 
 
 def install_version(cluster, name):
@@ -36,7 +36,9 @@ def list_agent_inodes(cluster):
 
 
 def list_violations():
-    cluster = OperatorCluster(store_count=1, relay_count=0, witness_count=0, host_count=1)
+    cluster = Cluster(
+        store_count=1, relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    )
     install_version(cluster, "version-1")
     with cluster:
         expected_inode = install_version(cluster, "version-2")
@@ -48,4 +50,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

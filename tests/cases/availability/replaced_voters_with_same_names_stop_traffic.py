@@ -1,26 +1,30 @@
 #!/usr/bin/env python3
 """Trigger: store nodes advertise DNS names, and there are no dedicated witnesses. Two of three are replaced, one after the other, by
 machines with the same id and name and another IP address. Each is ready and a healthy witness before the next one stops.
-Expected: a majority of the store nodes serves throughout, so no permitted traffic is dropped (B7, J4, J6).
+Expected: a majority of the store nodes serves throughout, so no permitted traffic is dropped (P6, docs/operations.md).
 Got: agents send their renewals to the old addresses for up to 30 s, and every host loses its lease.
 Control: the store nodes advertise their IP addresses.
 """
 
 import signal
 import subprocess
-import time
 
-from fault_driver import LINK_PORT, build_rule, get_address, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 # Each store node with the node whose IP address its new machine has.
 NEW_MACHINES = {"store-1": "store-11", "store-2": "store-12"}
 OBSERVATION_SECONDS = 8
 
 
-class NamedCluster(OperatorCluster):
+class NamedCluster(Cluster):
     def __init__(self, has_names):
-        super().__init__(witness_count=0, relay_count=0, host_count=1, lease_ms=5000)
+        super().__init__(
+            relay_count=0, host_count=1, settle_seconds=1, store_flags=["--witnesses", "0"], has_metrics=True
+        )
         self.has_names, self.store_pool, self.machines = (
             has_names,
             list(self.stores),
@@ -66,8 +70,8 @@ class NamedCluster(OperatorCluster):
             raise RuntimeError(f"{store} did not rejoin within 20 s")
 
 
-def check_traffic(is_control):
-    with NamedCluster(has_names=not is_control) as cluster:
+def check_traffic():
+    with NamedCluster(has_names=not IS_CONTROL) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         for store in NEW_MACHINES:
             cluster.replace_machine(store)
@@ -80,4 +84,4 @@ def check_traffic(is_control):
         ]
 
 
-run_script(check_traffic)
+run_case(check_traffic)

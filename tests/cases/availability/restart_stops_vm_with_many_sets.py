@@ -10,8 +10,10 @@ Got: about 5 s on any machine: the agent fetches each set separately, and a rela
 
 import signal
 
-import rules_driver as driver
-from fault_driver import build_rule, wait_until
+from driver.case import IS_CONTROL
+from driver.rule_cluster import HOST, run_rule_case
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 SET_COUNT, RULES_PER_POLICY = 8000, 4000
 OPEN_PORT = 1000
@@ -19,7 +21,7 @@ MAX_OUTAGE_SECONDS, TIMEOUT_SECONDS = 2, 35
 
 
 def measure_outage(cluster):
-    outage = wait_until(lambda: cluster.is_forwarded(driver.HOST, "web", OPEN_PORT), TIMEOUT_SECONDS)
+    outage = wait_until(lambda: cluster.is_forwarded(HOST, "web", OPEN_PORT), TIMEOUT_SECONDS)
     if outage is None:
         raise RuntimeError(f"the VM had no traffic for {TIMEOUT_SECONDS} s")
     return outage
@@ -27,7 +29,7 @@ def measure_outage(cluster):
 
 def list_failures(cluster):
     addresses = [f"11.{index >> 8}.{index & 255}.1" for index in range(SET_COUNT)]
-    members = [addresses] if driver.IS_CONTROL else [[address] for address in addresses]
+    members = [addresses] if IS_CONTROL else [[address] for address in addresses]
     sets = [{"id": f"acme.s{index}", "addresses": prefixes} for index, prefixes in enumerate(members)]
     rules = [
         {**build_rule(f"r{index}", 2000 + index), "source_set": sets[index % len(sets)]["id"]}
@@ -39,14 +41,14 @@ def list_failures(cluster):
     ]
     cluster.call_api("POST", "/v1/bulk", {"address_sets": sets, "policies": policies})
     cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": [policy["id"] for policy in policies]})
-    cluster.call_api("POST", "/v1/vms/web/place?timeout_ms=38000", {"host": driver.HOST})
+    cluster.call_api("POST", "/v1/vms/web/place?timeout_ms=38000", {"host": HOST})
     measure_outage(cluster)
-    cluster.stop_nodes(driver.HOST, signal_number=signal.SIGTERM)
-    cluster.start_nodes(driver.HOST)
+    cluster.stop_nodes(HOST, signal_number=signal.SIGTERM)
+    cluster.start_nodes(HOST)
     outage = measure_outage(cluster)
     summary = f"no forwarding for {outage:.1f} s after the restart"
     print(summary)
     return [summary] if outage > MAX_OUTAGE_SECONDS else []
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

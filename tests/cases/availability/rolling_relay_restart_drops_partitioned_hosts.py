@@ -3,19 +3,27 @@
 
 Trigger: the hosts' packets to the store nodes and to ten relays of another zone are dropped. They reach both relays of their
 zone and the dedicated witnesses. One relay is stopped for 4 s, and the other 10 s after its return. A rule then changes.
-Expected (B7, D10): no drop, as in 895b4a73, because the first relay has been serving for 10 s.
+Expected (P6, docs/operations.md): no drop, as in 895b4a73, because the first relay has been serving for 10 s.
 Got: the hosts have not returned to it, and try the unreachable relays first. They drop traffic for about 5 s.
 --control: the first relay is not restarted.
 """
 
 import concurrent.futures
+import signal
+import subprocess
+import time
 
-from leases_driver import *
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 LOCAL_RELAYS, RESTART_SECONDS, RECOVERY_SECONDS = ["relay-0", "relay-1"], 4, 10
 
 
-class ZonedCluster(WitnessCluster):
+class ZonedCluster(Cluster):
     def build_command(self, node):
         command = super().build_command(node)
         if node in self.relays or node in self.hosts:
@@ -28,8 +36,8 @@ class ZonedCluster(WitnessCluster):
         return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
-def restart_local_relay(is_control):
-    with ZonedCluster(relay_count=12, host_count=3) as cluster:
+def restart_local_relay():
+    with ZonedCluster(relay_count=12, host_count=3, witness_count=3, settle_seconds=6) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         list_links = lambda: {host: cluster.list_linked_nodes(host) for host in cluster.hosts}
@@ -37,7 +45,7 @@ def restart_local_relay(is_control):
         if wait_until(has_local_links, 20, 0.2) is None:
             raise RuntimeError(f"the hosts do not use {LOCAL_RELAYS}: {list_links()}")
         cluster.block_links([(host, node) for host in cluster.hosts for node in cluster.relays[2:] + cluster.stores])
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("relay-0", signal_number=signal.SIGTERM)
             time.sleep(RESTART_SECONDS)
             cluster.start_nodes("relay-0")
@@ -63,4 +71,4 @@ def restart_local_relay(is_control):
         return drop_count > 0, f"{summary}, and {drop_count} of {probe_count} probes were dropped"
 
 
-run_scenario(restart_local_relay)
+run_case(restart_local_relay)

@@ -3,7 +3,7 @@
 
 Trigger: 150 VMs with one policy of 900 rules are staged on host-1, as in an evacuation. Their tenant edits that policy 32 times.
 The operator reloads the agent of host-1, three times.
-Expected (E16): a takeover succeeds.
+Expected (docs/hypervisor.md): a takeover succeeds.
 Got: each times out, because the successor builds 150 x 32 indexes while the predecessor's event loop is blocked.
 --control: the edits precede the staging.
 """
@@ -12,9 +12,9 @@ import concurrent.futures
 import random
 import time
 
-from fault_driver import build_rule
-from known_driver import Cluster
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 VM_COUNT, RULE_COUNT, EDIT_COUNT = 150, 900, 32
 GENERATOR = random.Random(1)
@@ -30,8 +30,8 @@ def generate_rule(index):
     return {**rule, "source_ports": generate_port_range(), "direction": ["ingress", "egress"][index % 2]}
 
 
-def check_case(is_control):
-    with Cluster(relay_count=0, has_witnesses=False) as cluster:
+def check_case():
+    with Cluster(relay_count=0, spare_store_count=0) as cluster:
 
         def stage_vm(vm):
             cluster.call_api("PUT", f"/v1/vms/{vm}", {"tenant": "acme", "policies": ["acme.shared"]})
@@ -47,7 +47,7 @@ def check_case(is_control):
                 cluster.call_api("PATCH", "/v1/policies/acme.shared", {"add": [build_rule(f"e{index}", 100 + index)]})
 
         cluster.call_api("PUT", "/v1/policies/acme.shared", {"rules": list(map(generate_rule, range(RULE_COUNT)))})
-        for run_step in (edit_policy, stage_vms) if is_control else (stage_vms, edit_policy):
+        for run_step in (edit_policy, stage_vms) if IS_CONTROL else (stage_vms, edit_policy):
             run_step()
         directory = cluster.get_data_directory("host-1")
         for _ in range(3):

@@ -2,13 +2,19 @@
 
 Expected: the host drops no permitted packet. Control: the default lease of 5 s."""
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 
-def check_traffic(is_control):
-    with WitnessCluster() as cluster:
+def check_traffic():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
-        cluster.call_api("PUT", "/v1/cluster/lease", {"duration_ms": 5000 if is_control else 200})
+        cluster.call_api("PUT", "/v1/cluster/lease", {"duration_ms": 5000 if IS_CONTROL else 200})
         time.sleep(cluster.lease + 1)
         prober = Prober(cluster, "host-0", "vm")
         time.sleep(2)
@@ -23,4 +29,4 @@ def check_traffic(is_control):
         return bool(drop_times), f"host-0 dropped {len(drop_times)} permitted packets over {outage * 1000:.0f} ms"
 
 
-run_scenario(check_traffic)
+run_case(check_traffic)

@@ -2,17 +2,26 @@
 
 Expected: the host stays off probation and drops no permitted packet. Control: those links are cut instead."""
 
-from delay_driver import *
+import itertools
+import os
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import read_clock
 
 ROUND_TRIP = float(os.environ.get("ROUND_TRIP", 0.7))
 
 
-def check_traffic(is_control):
+def check_traffic():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         prober = Prober(cluster, "host-0", "vm", interval=0.005)
-        network.set_round_trip(cluster.relays, cluster.stores, ROUND_TRIP, loss_rate=int(is_control))
+        network.set_round_trip(cluster.relays, cluster.stores, ROUND_TRIP, loss_rate=int(IS_CONTROL))
         start, probation_time = read_clock(), None
         for port in itertools.count(2000):
             if read_clock() > start + 25:
@@ -29,4 +38,4 @@ def check_traffic(is_control):
         )
 
 
-run_scenario(check_traffic)
+run_case(check_traffic)

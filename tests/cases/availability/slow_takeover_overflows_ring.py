@@ -13,15 +13,17 @@ the predecessor has suspended its workers. No finite ring covers every such stal
 
 import time
 
-import migration_driver as driver
-import ring_driver
+from driver.errors import require
+from driver.processes import has_exited
+from driver.testbed import run_testbed_case
+from driver.vhost_user import attach_ring_port, wait_for_delivery
 
 FRAMES_PER_SECOND, DELAY_MS = 2_000, 200
 
 
-def run_case(testbed, arguments):
-    guest, switch, _ = ring_driver.attach_ring_port(testbed)
-    ring_driver.wait_for_delivery(guest, switch)
+def check_case(testbed, arguments):
+    guest, switch, _ = attach_ring_port(testbed)
+    wait_for_delivery(guest, switch)
     start_count, predecessor_id = switch.get_used_index(), testbed.signal_agent("host-0", 0)
     batch_size = FRAMES_PER_SECOND // 100 * (4 if arguments.delay_messages else 1)
     delay = "sendto:delay_exit" if arguments.delay_messages else "dup3:delay_enter"
@@ -34,13 +36,13 @@ def run_case(testbed, arguments):
             [*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"], stdout=log, stderr=log
         )
     due_count, lost_count, deadline = 0, 0, time.monotonic() + 30
-    while not (driver.has_exited(predecessor_id) and "took over" in log_file.read_text()):
-        driver.require_condition(time.monotonic() < deadline, "the successor did not take over")
+    while not (has_exited(predecessor_id) and "took over" in log_file.read_text()):
+        require(time.monotonic() < deadline, "the successor did not take over")
         switch.offer_descriptors(switch.QUEUE_SIZE)
         due_count += batch_size
         lost_count += batch_size - guest.offer_descriptors(batch_size)
         time.sleep(0.01)
-    driver.require_condition(trace_file.read_text().count("dup3(") >= 6, "the successor restored no vhost-user device")
+    require(trace_file.read_text().count("dup3(") >= 6, "the successor restored no vhost-user device")
     deadline = time.monotonic() + 5
     while (delivered_count := (switch.get_used_index() - start_count) & 0xFFFF) < due_count - lost_count:
         switch.offer_descriptors(switch.QUEUE_SIZE)
@@ -54,4 +56,4 @@ def add_arguments(parser):
     parser.add_argument("--delay-messages", action="store_true", help="delay the successor after each message")
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)
+run_testbed_case(check_case, needs_qemu=False, host_count=1, add_arguments=add_arguments)

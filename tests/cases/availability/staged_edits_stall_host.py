@@ -2,7 +2,7 @@
 """One tenant's edits of the policy of its staged VMs stall the target host's agent.
 
 Trigger: 800 VMs with one policy of 900 rules are staged on host-1. Their tenant edits it with `wait=false` for 15 s, in 4 threads.
-Expected (B7, D11): another VM on host-1 keeps forwarding, and an edit of its policy takes under 1 s.
+Expected (P6, docs/architecture.md): another VM on host-1 keeps forwarding, and an edit of its policy takes under 1 s.
 Got: that edit takes seconds, and the VM can lose traffic, because each edit is saved for each staged VM.
 --control: the VMs run on host-1, and are not staged.
 """
@@ -11,20 +11,20 @@ import concurrent.futures
 import itertools
 import time
 
-from fault_driver import build_rule
-from known_driver import ALLOW_RULE, Cluster
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, build_rule
 
 VM_COUNT, RULE_COUNT, WRITER_COUNT, DURATION_SECONDS = 800, 900, 4, 15
 
 
-def check_case(is_control):
-    with Cluster(relay_count=0, has_witnesses=False) as cluster, concurrent.futures.ThreadPoolExecutor(8) as pool:
+def check_case():
+    with Cluster(relay_count=0, spare_store_count=0) as cluster, concurrent.futures.ThreadPoolExecutor(8) as pool:
 
         def create_vm(vm):
             cluster.call_api("PUT", f"/v1/vms/{vm}", {"tenant": "acme", "policies": ["acme.shared"]})
-            cluster.call_api("POST", f"/v1/vms/{vm}/place", {"host": "host-1" if is_control else "host-0"})
-            if not is_control:
+            cluster.call_api("POST", f"/v1/vms/{vm}/place", {"host": "host-1" if IS_CONTROL else "host-0"})
+            if not IS_CONTROL:
                 cluster.call_api("POST", f"/v1/vms/{vm}/migration", {"target": "host-1"})
 
         def edit_policy(path, writer, interval_seconds):

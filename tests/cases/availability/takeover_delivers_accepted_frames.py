@@ -11,8 +11,9 @@ The discarded frames are only printed; takeover_loses_frames_on_busy_port.py jud
 import subprocess
 import time
 
-import migration_driver as driver
-from ring_driver import attach_idle_port, attach_ring_port, wait_for_delivery
+from driver.errors import require
+from driver.testbed import run_testbed_case
+from driver.vhost_user import attach_idle_port, attach_ring_port, wait_for_delivery
 
 FRAMES_PER_SECOND, ROUND_COUNT, DELIVERY_TIMEOUT_SECONDS = 1_000_000, 40, 5
 
@@ -48,7 +49,7 @@ class FrameCounter:
             self.receive_frames()
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     guest, switch, _ = attach_ring_port(testbed)
     _idle_devices = [attach_idle_port(testbed, index) for index in range(arguments.idle_ports)]
     wait_for_delivery(guest, switch)
@@ -59,7 +60,7 @@ def run_case(testbed, arguments):
     for _ in range(ROUND_COUNT):
         process = testbed.start_process(command, stdout=subprocess.DEVNULL)
         counter.send_frames(lambda process=process: process.poll() is not None)
-        driver.require_condition(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
+        require(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
         counter.wait_for_frames()
         if counter.delivered_count != counter.accepted_count:
             break
@@ -73,4 +74,4 @@ def add_arguments(parser):
     parser.add_argument("--idle-ports", type=int, default=0, help="further vhost-user ports on the host")
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)
+run_testbed_case(check_case, needs_qemu=False, host_count=1, add_arguments=add_arguments)

@@ -15,20 +15,25 @@ import subprocess
 import threading
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.addresses import CLIENT_ADDRESS
+from driver.errors import require
+from driver.frames import UDP, build_frame
+from driver.guests import create_guest
+from driver.namespaces import create_socket
+from driver.rules import build_rule
+from driver.testbed import run_testbed_case
 
 ADDRESS, PORT, MORE_FRAGMENTS = "10.0.0.9", 2049, 0x2000
 
 
-def run_case(testbed, arguments):
-    rule = packet_driver.build_rule("nfs", PORT, "allow", protocol="udp")
-    packet_driver.create_guest(testbed.cluster, "vm", "host-0", [rule], "02:00:00:00:00:09", [f"{ADDRESS}/24"])
-    receiver, sender = (packet_driver.create_socket(name, socket.SOCK_DGRAM) for name in ("vm", "client"))
+def check_case(testbed, arguments):
+    rule = build_rule("nfs", PORT)
+    create_guest(testbed.cluster, "vm", "host-0", [rule], "02:00:00:00:00:09", [f"{ADDRESS}/24"])
+    receiver, sender = (create_socket(name, socket.SOCK_DGRAM) for name in ("vm", "client"))
     receiver.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
     receiver.bind((ADDRESS, PORT))
     sender.sendto(bytes(3000), (ADDRESS, PORT))
-    driver.require_condition(len(receiver.recv(65536)) == 3000, "a fragmented datagram does not arrive")
+    require(len(receiver.recv(65536)) == 3000, "a fragmented datagram does not arrive")
     data_directory = testbed.cluster.nodes["host-0"]["data_directory"]
     action = "status" if arguments.control else "restart"
     command = [testbed.cluster.binary, "local", action, "--data-directory", data_directory]
@@ -56,21 +61,21 @@ def run_case(testbed, arguments):
             thread.join()
     else:
         datagram = struct.pack("!HHHH", 4000, PORT, 2000, 0) + bytes(1992)
-        link = packet_driver.create_socket("client", socket.SOCK_RAW, socket.AF_PACKET)
+        link = create_socket("client", socket.SOCK_RAW, socket.AF_PACKET)
         link.bind(("eth0", 0))
         for part, field in ((datagram[:1000], MORE_FRAGMENTS), (datagram[1000:], 1000 // 8)):
-            frame = packet_driver.build_frame(driver.CLIENT_ADDRESS, ADDRESS, packet_driver.UDP, part, 7, field)
+            frame = build_frame(CLIENT_ADDRESS, ADDRESS, UDP, part, 7, field)
             link.send(bytes.fromhex("020000000009020000000001") + frame[12:])
             if field == MORE_FRAGMENTS:
                 subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         counts["sent"] = 1
         receive_datagrams()
     has_bug = counts["received"] < counts["sent"]
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: {counts['received']} of {counts['sent']} datagrams arrived"
+    return has_bug, f"{counts['received']} of {counts['sent']} datagrams arrived"
 
 
 def add_arguments(parser):
     parser.add_argument("--stream", action="store_true", help="send a stream of datagrams; depends on timing")
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)
+run_testbed_case(check_case, needs_qemu=False, host_count=1, add_arguments=add_arguments)

@@ -14,8 +14,10 @@ A run in which over half of those intervals lose frames proves nothing, and exit
 import subprocess
 import time
 
-import migration_driver as driver
-from ring_driver import BUFFER_BYTES, attach_idle_port, attach_ring_port
+from driver.errors import BusyMachineError, require
+from driver.testbed import run_testbed_case
+from driver.vhost_user import BUFFER_BYTES, attach_idle_port, attach_ring_port
+from driver.waiting import wait_or_raise
 
 FRAMES_PER_SECOND, ROUND_COUNT, MIN_EXCESS_COUNT = 1_000_000, 40, 6
 
@@ -32,7 +34,7 @@ def count_lost_frames(guest, switch, is_finished):
     return lost_count
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     guest, switch, frame = attach_ring_port(testbed)
     _idle_devices = [attach_idle_port(testbed, index) for index in range(arguments.idle_ports)]
 
@@ -50,21 +52,21 @@ def run_case(testbed, arguments):
     command_losses, baseline_losses = [], []
     for _ in range(ROUND_COUNT):
         switch.memory[switch.BUFFER_START : switch.BUFFER_START + BUFFER_BYTES] = bytes(BUFFER_BYTES)
-        driver.wait_until(is_frame_delivered, "the switch receives the guest's frames")
+        wait_or_raise(is_frame_delivered, "the switch receives the guest's frames")
         start, process = time.monotonic(), testbed.start_process(command, stdout=subprocess.DEVNULL)
         command_losses.append(count_lost_frames(guest, switch, lambda process=process: process.poll() is not None))
         duration = time.monotonic() - start
-        driver.require_condition(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
+        require(process.returncode == 0, f"`local {action}` exited with {process.returncode}")
         send_for(0.2)
         baseline_losses.append(send_for(duration))
     print(f"frames lost during `local {action}`: {command_losses}\nframes lost without it: {baseline_losses}")
     has_bug = baseline_losses.count(0) - command_losses.count(0) >= MIN_EXCESS_COUNT
     if not has_bug and baseline_losses.count(0) < ROUND_COUNT // 2:
-        raise driver.BusyMachineError(
+        raise BusyMachineError(
             f"{ROUND_COUNT - baseline_losses.count(0)} of {ROUND_COUNT} intervals without a command lost frames"
         )
     return has_bug, (
-        f"{'BUG: ' * has_bug}{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
+        f"{ROUND_COUNT - command_losses.count(0)} of {ROUND_COUNT} runs of `local {action}` lost "
         f"frames, and {ROUND_COUNT - baseline_losses.count(0)} intervals without it"
     )
 
@@ -73,4 +75,4 @@ def add_arguments(parser):
     parser.add_argument("--idle-ports", type=int, default=0, help="further vhost-user ports on the host")
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1, add_arguments=add_arguments)
+run_testbed_case(check_case, needs_qemu=False, host_count=1, add_arguments=add_arguments)

@@ -3,7 +3,7 @@
 
 Trigger: host-0 is 500 ms from the store nodes, relays and witnesses, and the rules of its VM change continuously. Its
 agent is replaced with `local restart` three times, 9 s apart.
-Expected (P6, D7): a takeover drops no permitted traffic, and a single one never leads to probation.
+Expected (P6, docs/leases.md): a takeover drops no permitted traffic, and a single one never leads to probation.
 Got: the first takeover leads to probation, and each later one drops all traffic for a while.
 --control: no takeover.
 """
@@ -12,9 +12,12 @@ import itertools
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import build_rule, read_clock
-from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import read_clock
 
 ROUND_TRIP = 0.5
 WARMUP_SECONDS, TAKEOVER_INTERVAL_SECONDS, TAKEOVER_COUNT = 10, 9, 3
@@ -27,9 +30,9 @@ def run_changes(cluster, stop_event):
         cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
-def check_takeovers(is_control):
+def check_takeovers():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         network.set_round_trip(["host-0"], [*cluster.stores, *cluster.relays, *cluster.witnesses], ROUND_TRIP)
         stop_event = threading.Event()
@@ -40,7 +43,7 @@ def check_takeovers(is_control):
         prober, probation_states, drop_counts = Prober(cluster, "host-0", "vm", interval=0.005), [], []
         for _ in range(TAKEOVER_COUNT):
             start = read_clock()
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-0"))
             time.sleep(TAKEOVER_INTERVAL_SECONDS)
             probation_states.append(cluster.get_host("host-0")["is_on_probation"])
@@ -54,4 +57,4 @@ def check_takeovers(is_control):
         )
 
 
-run_scenario(check_takeovers)
+run_case(check_takeovers)

@@ -16,28 +16,16 @@ import signal
 import sys
 import time
 
-from packet_driver import (
-    EGRESS_RULE,
-    create_guest,
-    create_peer,
-    run_local_command,
-    start_configured_cluster,
-    wait_until,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    get_local_status,
-    is_process_running,
-    open_connection,
-    require,
-    run_check,
-    start_node,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer
+from driver.processes import is_process_running
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, open_connection
+from driver.waiting import poll_condition
 
 HOST = "host-0"
 HAS_PAUSE = "--no-pause" not in sys.argv
@@ -45,27 +33,27 @@ HAS_PAUSE = "--no-pause" not in sys.argv
 
 def signal_stores(cluster, signal_number):
     for store in cluster.list_nodes("store") if HAS_PAUSE else []:
-        cluster.signal_node(store, signal_number)
+        cluster.signal_nodes(signal_number, store)
 
 
 def restart_with_takeover(cluster):
     old_pid = cluster.nodes[HOST]["pid"]
     signal_stores(cluster, signal.SIGSTOP)
-    cluster.signal_node(HOST, signal.SIGTERM)
+    cluster.signal_nodes(signal.SIGTERM, HOST)
     if IS_CONTROL:
-        require(wait_until(lambda: not is_process_running(old_pid)), "the old agent did not exit")
-    start_node(cluster, HOST, "--take-over")
+        require(poll_condition(lambda: not is_process_running(old_pid)), "the old agent did not exit")
+    cluster.start_nodes(HOST, flags=["--take-over"])
     time.sleep(0.5)
     signal_stores(cluster, signal.SIGCONT)
-    require(wait_until(lambda: not is_process_running(old_pid)), "the old agent did not exit")
+    require(poll_condition(lambda: not is_process_running(old_pid)), "the old agent did not exit")
     time.sleep(0.5)
     if not is_process_running(cluster.nodes[HOST]["pid"]):
-        start_node(cluster, HOST)
-    require(wait_until(lambda: get_local_status(cluster, HOST)), "no agent is running")
+        cluster.start_nodes(HOST)
+    require(poll_condition(lambda: cluster.get_local_status(HOST)), "no agent is running")
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", HOST, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         listener = create_listener("peer", PEER_ADDRESS, 443)
@@ -73,11 +61,9 @@ def check():
         for attempt in range(1, 2 if HAS_PAUSE else 31):
             restart_with_takeover(cluster)
             if open_connection("guest", listener, timeout_s=20) is None:
-                status, host = get_local_status(cluster, HOST), cluster.call_api("GET", f"/v1/hosts/{HOST}")
-                drop_reasons = [port["drop_reason"] for port in run_local_command(cluster, HOST, "port", "list")]
-                run_local_command(
-                    cluster, HOST, "port", "attach", "guest", "--tap", "guest-tap", "--uplink", "guest-up"
-                )
+                status, host = cluster.get_local_status(HOST), cluster.call_api("GET", f"/v1/hosts/{HOST}")
+                drop_reasons = [port["drop_reason"] for port in cluster.run_local_command(HOST, "port", "list")]
+                cluster.run_local_command(HOST, "port", "attach", "guest", "--tap", "guest-tap", "--uplink", "guest-up")
                 is_repaired = open_connection("guest", listener, timeout_s=4) is not None
                 return True, (
                     f"after restart {attempt}, the port forwards nothing for 20 s; the agent has {len(status['gates'])} gates; "
@@ -87,4 +73,4 @@ def check():
         return False, f"the port forwarded after each of {attempt} restarts"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -9,18 +9,24 @@ traffic is dropped after 30 s, while `host get` shows a live host with no closed
 --control starts the replacement after the old process has exited.
 """
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 30
 
 
-def take_over_stopping_agent(is_control):
-    with WitnessCluster(host_count=1) as cluster:
+def take_over_stopping_agent():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes(*cluster.stores)
         predecessor = cluster.processes["host-0"]
         predecessor.send_signal(signal.SIGTERM)
-        predecessor.wait() if is_control else time.sleep(0.3)
+        predecessor.wait() if IS_CONTROL else time.sleep(0.3)
         cluster.start_nodes("host-0", flags=["--take-over"])
         predecessor.wait()
         cluster.start_nodes(*cluster.stores)
@@ -41,4 +47,4 @@ def take_over_stopping_agent(is_control):
         )
 
 
-run_scenario(take_over_stopping_agent)
+run_case(take_over_stopping_agent)

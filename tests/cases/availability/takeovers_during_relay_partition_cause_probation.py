@@ -9,16 +9,27 @@ host, and gives it leases of 200 ms after five takeovers. Later takeovers drop t
 --control leaves out the partition.
 """
 
-from leases_driver import *
+import concurrent.futures
+import itertools
+import threading
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 TAKEOVER_COUNT, TAKEOVER_INTERVAL_SECONDS = 20, 3
 
 
-def take_over_repeatedly(is_control):
-    with WitnessCluster() as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+def take_over_repeatedly():
+    with (
+        Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         links = [(host, relay) for host in cluster.hosts for relay in cluster.relays]
-        cluster.block_links([] if is_control else links + [link[::-1] for link in links])
+        cluster.block_links([] if IS_CONTROL else links + [link[::-1] for link in links])
         time.sleep(10)
         prober, ports, stop_event = Prober(cluster, "host-0", "vm", 0.005), itertools.count(2000), threading.Event()
 
@@ -46,4 +57,4 @@ def take_over_repeatedly(is_control):
         )
 
 
-run_scenario(take_over_repeatedly)
+run_case(take_over_repeatedly)

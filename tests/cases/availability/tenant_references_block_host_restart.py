@@ -14,8 +14,12 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import GROUP_COUNT, POLICY_COUNT, DefaultThreadsCluster, create_token, require, run_script
-from fault_driver import build_rule, read_clock, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock, wait_until
+from driver.workloads import GROUP_COUNT, POLICY_COUNT
 
 VM_COUNT = 13
 RECOVERY_TIMEOUT_SECONDS = 40
@@ -25,7 +29,7 @@ def format_set_id(index):
     return f"globex.{index:056}"
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster(relay_count=2) as cluster:
         leader = cluster.get_status()["leader"]
         cluster.create_vm("neighbor", "host-0", [build_rule("https", 443)])
@@ -41,9 +45,9 @@ def check_promise(is_control):
                 ],
             },
         )
-        token = create_token(cluster, "globex", "tenant", "globex")
+        token = cluster.create_token("globex", "tenant", "globex")
         rules = [build_rule(f"rule-{index}", index + 1) for index in range(GROUP_COUNT // 2)]
-        for index, rule in enumerate([] if is_control else rules):
+        for index, rule in enumerate([] if IS_CONTROL else rules):
             rule.update(source_set=format_set_id(2 * index), destination_set=format_set_id(2 * index + 1))
 
         def send_write(method, path, body):
@@ -92,4 +96,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,4 +1,4 @@
-"""One tenant's VM edits, within its default quota, make a healthy host drop another tenant's traffic (B7, D6, D11).
+"""One tenant's VM edits, within its default quota, make a healthy host drop another tenant's traffic (P6, docs/leases.md, docs/architecture.md).
 
 Trigger: no fault. A host has 20 VMs whose one policy names 2,000 address sets. Their tenant, with its own token, attaches and
     detaches an empty policy on a further small VM of that host, 150 times a second (its quota is 200). With --control the
@@ -12,16 +12,22 @@ import collections
 import concurrent.futures
 import time
 
-from fault_driver import build_rule
-from history_driver import Cluster, read_clock, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import read_clock
+from driver.workloads import create_set_policies, measure_slowest_change
 
 VM_COUNT, SET_COUNT, WRITES_PER_SECOND, LOAD_SECONDS = 20, 2000, 150, 25
 
 
-def find_violation(is_control):
-    with Cluster(host_count=1) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+def find_violation():
+    with (
+        Cluster(relay_count=2, host_count=1, witness_count=3, has_runtime_directories=True) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
         cluster.create_vm("other", "host-0", [build_rule("r", 80)])
-        policies = cluster.create_set_policies(1, SET_COUNT, names_sets=not is_control)
+        policies = create_set_policies(cluster, 1, SET_COUNT, names_sets=not IS_CONTROL)
         cluster.call_api("PUT", "/v1/policies/busy.empty", {"rules": []})
         for vm in ["small", *(f"vm{index}" for index in range(VM_COUNT))]:
             cluster.call_api("PUT", f"/v1/vms/{vm}", {"tenant": "busy", "policies": [] if vm == "small" else policies})
@@ -42,7 +48,7 @@ def find_violation(is_control):
 
         edits, changes = (
             executor.submit(send_edits),
-            executor.submit(cluster.measure_slowest_change, "other", start + LOAD_SECONDS, leader),
+            executor.submit(measure_slowest_change, cluster, "other", start + LOAD_SECONDS, leader),
         )
         verdicts = []
         while not (edits.done() and changes.done()):
@@ -62,7 +68,8 @@ def find_violation(is_control):
             f"\n{summary}",
         )
         if dropped_count or changes.result() > 2:
-            return summary
+            return [summary]
+    return []
 
 
 run_case(find_violation)

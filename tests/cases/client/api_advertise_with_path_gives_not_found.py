@@ -2,21 +2,25 @@
 """A store node accepts an `api-advertise` with a path or without a port, and its followers then answer 404 or 503.
 
 Trigger: the leader has --api-advertise https://HOST:7443/v1 (--no-port: https://HOST).
-Expected (CHANGELOG: "Give https://HOST:PORT. A store node refuses anything else"; B13): it does not start, or forwarding works.
+Expected (CHANGELOG: "Give https://HOST:PORT. A store node refuses anything else"; Linearizability): it does not start, or forwarding works.
 Got: every node is ready, and a follower answers 404 to GET and DELETE of a VM that forwards. --control: a correct URL.
 """
 
 import signal
 import sys
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
 def list_violations():
     url = "https://127.1.0.1" + (":7443" if IS_CONTROL else "" if "--no-port" in sys.argv else ":7443/v1")
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes("store-0", signal_number=signal.SIGTERM)
         cluster.start_nodes("store-0", flags=["--api-advertise", url])
@@ -38,4 +42,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: `api-advertise` is given as HOST:PORT, like `advertise` and every other address key. Step 4 of "Install" in
 docs/operations.md asks for both keys and shows no value; only `--help` says URL.
-Expected (J1, J3, H12): the node refuses the value at its start, or followers forward requests.
+Expected (docs/operations.md, docs/api.md): the node refuses the value at its start, or followers forward requests.
 Got: all nodes start and are ready, and each follower answers 503 "a majority of the store's voters must run".
 Control: the value starts with https://.
 """
@@ -9,21 +9,24 @@ Control: the value starts with https://.
 import signal
 import time
 
-from fault_driver import CLIENT_PORT, get_address
-from operator_driver import OperatorCluster, run_script
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
-def check_forwarding(is_control):
-    with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
+def check_forwarding():
+    with Cluster(
+        relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"], has_metrics=True
+    ) as cluster:
         for store in cluster.stores:
             cluster.stop_nodes(store, signal_number=signal.SIGTERM)
             cluster.start_nodes(
-                store, flags=["--api-advertise", f"{'https://' * is_control}{get_address(store)}:{CLIENT_PORT}"]
+                store, flags=["--api-advertise", f"{'https://' * IS_CONTROL}{get_address(store)}:{CLIENT_PORT}"]
             )
             time.sleep(2)
             if cluster.processes[store].poll() is not None:
                 return []
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         violations = []
         for store in cluster.stores:
             status, reply = cluster.send_request("GET", "/v1/vms?timeout_ms=3000", store=store)
@@ -38,4 +41,4 @@ def check_forwarding(is_control):
         return violations
 
 
-run_script(check_forwarding)
+run_case(check_forwarding)

@@ -11,7 +11,8 @@ import itertools
 import threading
 import time
 
-from rules_driver import IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
 
 PRIORITIES = itertools.count(2)
 
@@ -54,4 +55,4 @@ def list_failures(cluster):
     )
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

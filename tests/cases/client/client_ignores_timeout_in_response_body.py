@@ -3,7 +3,7 @@
 
 Trigger: `policy apply --timeout-ms 5000` removes one rule of a policy of 100,000 rules, with all three store nodes in `--api`.
 The leader is paused while it sends the current rules. A TCP proxy in front of it only times the signal.
-Expected (H11, B14, docs/cli.md: Connecting): the command repeats the read on another node and succeeds, as two nodes serve.
+Expected (docs/api.md, Progress, docs/cli.md: Connecting): the command repeats the read on another node and succeeds, as two nodes serve.
 Got: it waits 30 s, six times its timeout, and exits with 7, "no store node answered". The rule is not removed.
 --kill: the leader is killed instead; the command exits with 7 at once.
 --control: the leader is paused just before the command, not during the response.
@@ -15,9 +15,12 @@ import signal
 import socket
 import sys
 import threading
-import traceback
 
-from fault_driver import CLIENT_PORT, Cluster, build_rule, enter_namespaces, get_address, read_clock
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 PROXY_PORT = 7444
 FAULT_OFFSET_BYTES = 256 << 10
@@ -90,12 +93,4 @@ def list_violations():
         )
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

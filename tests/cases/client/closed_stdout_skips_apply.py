@@ -10,8 +10,10 @@ The control pipes into `cat`.
 import json
 import subprocess
 
-from api_driver import build_client_command, require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 POLICY_COUNT = 20
 
@@ -24,15 +26,15 @@ def run_pipeline(command, reader):
     return result.returncode, result.stderr
 
 
-def check_promise(is_control):
-    reader = "cat" if is_control else "head"
+def check_promise():
+    reader = "cat" if IS_CONTROL else "head"
     with Cluster(relay_count=0, host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule(f"rule-{port}", port) for port in range(1000, 3000)])
         require(cluster.is_forwarded("host-0", "web", 1000), "port 1000 is closed before the trigger")
         rule_file = cluster.directory / "rules.json"
         rule_file.write_text(json.dumps({"rules": [build_rule("https", 443)]}))
         apply_result = run_pipeline(
-            build_client_command(cluster, "policy", "apply", "acme.web", rule_file, "--full-diff"), reader
+            cluster.build_client_command("policy", "apply", "acme.web", rule_file, "--full-diff"), reader
         )
         is_forwarded = cluster.is_forwarded("host-0", "web", 1001)
 
@@ -41,7 +43,7 @@ def check_promise(is_control):
             {"id": f"globex.policy-{index}", "rules": [build_rule("https", 443)]} for index in range(POLICY_COUNT)
         ]
         import_file.write_text(json.dumps({"policies": policies}))
-        import_result = run_pipeline(build_client_command(cluster, "policy", "import", import_file), reader)
+        import_result = run_pipeline(cluster.build_client_command("policy", "import", import_file), reader)
         imported_count = len(cluster.call_api("GET", "/v1/policies?tenant=globex")["items"])
 
         has_bug = (apply_result[0] == 0 and is_forwarded) or (import_result[0] == 0 and imported_count < POLICY_COUNT)
@@ -51,4 +53,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

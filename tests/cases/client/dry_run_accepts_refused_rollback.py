@@ -9,21 +9,24 @@ import concurrent.futures
 import os
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 # The leader takes writes for half of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 POLICY_PATH = "/v1/policies/acme.web"
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         os.environ["XDG_STATE_HOME"] = str(cluster.directory / "state")
         cluster.call_api("PUT", POLICY_PATH, {"rules": [build_rule("service", 1)]})
         leader = cluster.get_status()["leader"]
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes(*[store for store in cluster.stores if store != leader])
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             for port in [2, 3, 4]:
@@ -32,7 +35,7 @@ def check_promise(is_control):
                 time.sleep(0.1)
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores)
         cluster.wait_until_ready()
         require(len(cluster.call_api("GET", f"{POLICY_PATH}/history")["versions"]) == 4, "the writes were lost")
@@ -41,4 +44,4 @@ def check_promise(is_control):
         return exit_codes != [0, 0], f"exit codes {exit_codes}: {results[1].stderr.strip()}"
 
 
-run_script(check_promise)
+run_case(check_promise)

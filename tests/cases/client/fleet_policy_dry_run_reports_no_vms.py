@@ -2,14 +2,15 @@
 """`policy apply` says that a change of a fleet policy "affects 0 VMs", although it applies to every VM.
 
 Trigger: the fleet policy of docs/cli.md is replaced with a rule that denies all ingress, first with `--dry-run`.
-Expected (H20, G9; `--dry-run`: "Show the difference and what it affects"): the output does not claim 0 affected VMs.
+Expected (docs/cli.md, docs/rules.md; `--dry-run`: "Show the difference and what it affects"): the output does not claim 0 affected VMs.
 Got: "affects 0 VMs on 1 host". Applying the file stops the traffic of all 3 VMs.
 --control: the policy is an operator policy of each VM instead.
 """
 
 import re
 
-from rules_driver import IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
 
 VMS = ["web", "app", "db"]
 
@@ -38,4 +39,4 @@ def list_failures(cluster):
     return []
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

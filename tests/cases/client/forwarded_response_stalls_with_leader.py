@@ -2,7 +2,7 @@
 
 Trigger: `policy apply` removes one rule of a policy of 100,000 rules, with all three store nodes in `--api`, a follower first.
 The leader is paused while the follower forwards the current rules. A TCP proxy in front of the follower only times the signal.
-Expected (H11, H12, B14): the read is repeated, and the command succeeds, because two nodes serve within a second.
+Expected (docs/api.md, Progress): the read is repeated, and the command succeeds, because two nodes serve within a second.
 Got: the command waits out its timeout and exits with 7. The rule is not removed.
 --control: the leader is paused just before the command.
 """
@@ -14,8 +14,11 @@ import socket
 import subprocess
 import threading
 
-from api_driver import build_client_command, run_script
-from fault_driver import CLIENT_PORT, Cluster, build_rule, get_address, read_clock
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 FAULT_OFFSET_BYTES = 256 << 10
 TIMEOUT_MS = 10_000
@@ -42,7 +45,7 @@ def run_proxy(listener, address, inject_fault):
         threading.Thread(target=copy_stream, args=(server, client, inject_fault), daemon=True).start()
 
 
-def check_failover(is_control):
+def check_failover():
     with Cluster(relay_count=0, host_count=1) as cluster:
         rules = [build_rule(f"rule-{index}", 1 + index % 65535, priority=index) for index in range(100_000)]
         rules = [{**rule, "description": "x" * 100} for rule in rules]
@@ -56,11 +59,11 @@ def check_failover(is_control):
         threading.Thread(target=run_proxy, args=(listener, get_address(first), pause_leader), daemon=True).start()
         urls = [f"https://{get_address(first)}:{listener.getsockname()[1]}"]
         urls += [f"https://{get_address(store)}:{CLIENT_PORT}" for store in (second, leader)]
-        if is_control:
+        if IS_CONTROL:
             pause_leader()
         arguments = ("policy", "apply", "acme.web", rule_file, "--timeout-ms", TIMEOUT_MS)
         start = read_clock()
-        result = subprocess.run(build_client_command(cluster, *arguments, urls=urls), capture_output=True, text=True)
+        result = subprocess.run(cluster.build_client_command(*arguments, urls=urls), capture_output=True, text=True)
         duration = read_clock() - start
         print(result.stderr, end="")
         # The majority must serve, or the failure is legitimate.
@@ -68,4 +71,4 @@ def check_failover(is_control):
         return result.returncode != 0, f"`policy apply` exits with {result.returncode} after {duration:.1f} s"
 
 
-run_script(check_failover)
+run_case(check_failover)

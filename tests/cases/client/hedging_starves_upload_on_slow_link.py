@@ -3,7 +3,7 @@
 
 Trigger: `policy apply` of 20,000 rules (2.3 MB) with all three healthy store nodes in `--api`, through a router that
 forwards 2 Mbit/s and queues up to 500 ms. No node has a fault. The link needs about 11 s, and the timeout is 30 s.
-Expected (H11, B14): exit code 0, as with one URL.
+Expected (docs/api.md, Progress): exit code 0, as with one URL.
 Got: each hedged attempt shares the link with the previous one, and the next one cancels that. Exit code 6 after 32 s, with
 "no store node answered"; the link has carried the body three times over, and the policy does not exist.
 --control: `--api` names only the leader, which disables hedging.
@@ -12,9 +12,12 @@ Got: each hedged attempt shares the link with the previous one, and the next one
 import json
 import subprocess
 import sys
-import traceback
 
-from fault_driver import CLIENT_PORT, Cluster, build_rule, enter_namespaces, get_address, read_clock
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 RULE_COUNT = 20_000
 NETWORK_SCRIPT = """
@@ -76,12 +79,4 @@ def list_violations():
         )
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -2,16 +2,17 @@
 """A new Rust client, and so every CLI command, fails over after 1 s of silence instead of the documented 200 ms.
 
 Trigger: the first store node in `--api`, a follower, is paused. `policy list --timeout-ms 800` runs three times.
-Expected (H11, B14; docs/api.md: "After about 200 ms without a healthy answer it repeats the call on another node"): exit code 0.
+Expected (Progress; docs/api.md: "After about 200 ms without a healthy answer it repeats the call on another node"): exit code 0.
 Got: exit code 7, "no store node answered", in every run. No other node is tried.
 --control: the paused follower is the last node in `--api`.
 """
 
 import signal
 import sys
-import traceback
 
-from fault_driver import Cluster, enter_namespaces, read_clock
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.waiting import read_clock
 
 
 def list_violations():
@@ -33,12 +34,4 @@ def list_violations():
         return ["3 of 3 commands failed, although the leader and a follower serve"] * (failure_count == 3)
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

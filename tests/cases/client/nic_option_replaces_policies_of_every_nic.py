@@ -6,8 +6,9 @@ Expected: a refusal, or no change of the primary NIC's verdicts.
 
 import json
 
-from packet_driver import build_rule
-from rules_driver import IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
+from driver.rules import build_rule
 
 
 def list_verdicts(cluster):
@@ -17,7 +18,7 @@ def list_verdicts(cluster):
 
 def list_failures(cluster):
     for policy, port in (("acme.web", 443), ("acme.mgmt", 22)):
-        cluster.call_api("PUT", f"/v1/policies/{policy}", {"rules": [build_rule("service", port, "allow")]})
+        cluster.call_api("PUT", f"/v1/policies/{policy}", {"rules": [build_rule("service", port, protocol="tcp")]})
     cluster.place_vm("web-1", ["acme.web"])
     if (verdicts := list_verdicts(cluster)) != ["drop", "forward"]:
         raise RuntimeError(f"the initial verdicts for ports 22 and 443 are {verdicts}")
@@ -27,4 +28,4 @@ def list_failures(cluster):
     return [f"the primary NIC's verdicts for ports 22 and 443 are now {verdicts}"] * (verdicts != ["drop", "forward"])
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

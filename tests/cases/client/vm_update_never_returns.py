@@ -13,20 +13,24 @@ import subprocess
 import threading
 import time
 
-from api_driver import build_client_command, create_token, require, run_script, start_proxy
-from fault_driver import Cluster, build_rule, read_clock
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.proxies import ApiProxy
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 COMMAND_TIMEOUT_SECONDS = 30
 EDITS_PER_SECOND = 100
 EDITOR_COUNT = 5
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("https", 443)])
         deny_rule = {"id": "deny", "priority": 1, "direction": "ingress", "action": "deny"}
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [deny_rule]})
-        token = create_token(cluster, "alice", "tenant", "acme")
+        token = cluster.create_token("alice", "tenant", "acme")
         leader = cluster.get_status()["leader"]
         stop_event, statuses = threading.Event(), []
 
@@ -42,14 +46,14 @@ def check_promise(is_control):
                 is_present ^= statuses[-1] == 202
 
         threads = [
-            threading.Thread(target=edit_policy, args=(index,)) for index in range(0 if is_control else EDITOR_COUNT)
+            threading.Thread(target=edit_policy, args=(index,)) for index in range(0 if IS_CONTROL else EDITOR_COUNT)
         ]
         for thread in threads:
             thread.start()
         time.sleep(1)
-        urls = [start_proxy(leader, delay_seconds=0.01).url]
-        command = build_client_command(
-            cluster, "vm", "update", "web", "--operator-policies", "quarantine", "--timeout-ms", 2000, urls=urls
+        urls = [ApiProxy(leader, delay_seconds=0.01).url]
+        command = cluster.build_client_command(
+            "vm", "update", "web", "--operator-policies", "quarantine", "--timeout-ms", 2000, urls=urls
         )
         start = read_clock()
         try:
@@ -60,7 +64,7 @@ def check_promise(is_control):
         stop_event.set()
         for thread in threads:
             thread.join()
-        require(is_control or statuses.count(202) > 50, f"the tenant's edits failed: {statuses[:20]}")
+        require(IS_CONTROL or statuses.count(202) > 50, f"the tenant's edits failed: {statuses[:20]}")
         is_quarantined = cluster.call_api("GET", "/v1/vms/web")["operator_policies"] == ["quarantine"]
         return exit_code is None, (
             f"exit code {exit_code} after {duration:.1f} s; quarantined: {is_quarantined}; "
@@ -68,4 +72,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -9,38 +9,24 @@ Got: host-0 stops the delivery, and host-1 drops the peer's segments for good.
 
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address, wait_until
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, build_handshake, build_tcp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
-HANDSHAKE = build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS)
-REPLY = (build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
-
-
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
+HANDSHAKE = build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS)
+REPLY = (build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
 
 
 def are_forwarded(host, packets):
-    return set(get_verdicts(Prober(), host, "vm", packets, window_size=1)) == {"forwarded"}
+    return set(PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=1)) == {"forwarded"}
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3) as cluster:
         path = "/v1/vms/vm/migration"
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
@@ -48,7 +34,7 @@ def check_case(is_control):
         cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
         require(are_forwarded("host-0", HANDSHAKE), "host-0 dropped the handshake")
         cluster.call_api("POST", f"{path}/cutover", {"epoch": epoch})
-        body = {"target": "host-2" if is_control else "host-0"}
+        body = {"target": "host-2" if IS_CONTROL else "host-0"}
         status, reply = cluster.send_request("POST", f"{path}?timeout_ms=1000", body)
         require(status in (200, 504), f"the second staging returned {status}: {reply}")
         epoch = cluster.call_api("GET", "/v1/vms/vm")["migration"]["epoch"]

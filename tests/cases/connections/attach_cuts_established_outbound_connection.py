@@ -7,31 +7,20 @@ Expected: that one delivers in both directions after the attachment and after th
 
 import time
 
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    EGRESS_RULE,
-    create_peer,
-    enter_private_network,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.namespaces import create_bridge, create_peer, run_shell
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 PERIOD_S = 8
 
 
 def list_violations():
-    enter_private_network()
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    create_bridge()
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell(f"""ip netns add vm; ip link add tap0 up master br0 type veth peer name eth0 netns vm
                       ip -n vm link set eth0 address {GUEST_MAC} up; ip -n vm address add {GUEST_ADDRESS}/24 dev eth0
@@ -47,7 +36,7 @@ def list_violations():
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-0"})
         run_shell("ip link set tap0 nomaster")
         flags = [] if IS_CONTROL else ["--adopt-connections", f"{PERIOD_S}s"]
-        run_local_command(cluster, "host-0", "port", "attach", "vm", "--tap", "tap0", "--uplink", "up0", *flags)
+        cluster.run_local_command("host-0", "port", "attach", "vm", "--tap", "tap0", "--uplink", "up0", *flags)
         end_time, violations = time.monotonic() + PERIOD_S, []
         for phase in ("after the attachment", "after the period"):
             is_open = is_data_delivered(*permitted) and is_data_delivered(*reversed(permitted))
@@ -59,4 +48,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -14,31 +14,15 @@ import socket
 import struct
 import time
 
-from packet_driver import (
-    ACK,
-    EGRESS_RULE,
-    SYN,
-    TCP,
-    build_rule,
-    compute_checksum,
-    create_guest,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import ACK, SYN, TCP, compute_checksum
+from driver.guests import create_guest
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
+from driver.sockets import create_listener, open_connection
 
 ENDPOINT_COUNT, PORTS_PER_ADDRESS = 300_000, 250
 ETHERNET_HEADER = bytes.fromhex((GUEST_MAC + PEER_MAC).replace(":", "") + "0800")
@@ -55,13 +39,13 @@ def build_frames(address_number, flags):
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(
             cluster,
             "guest",
             "host-0",
-            [EGRESS_RULE, build_rule("web", 80, "allow")],
+            [EGRESS_RULE, build_rule("web", 80, protocol="tcp")],
             GUEST_MAC,
             [f"{GUEST_ADDRESS}/24"],
         )
@@ -88,7 +72,7 @@ def check():
         time.sleep(5)
         socket_count = len(run_shell("ss -Htn state established", "guest").splitlines())
         opened_count = count_opened_directions()
-        counters = run_local_command(cluster, "host-0", "local", "counters", "guest")
+        counters = cluster.run_local_command("host-0", "local", "counters", "guest")
         return opened_count < 2, (
             f"5 s after the flood, {opened_count} of 2 permitted connections opened; the table has "
             f"{counters['connections']} entries, the guest {socket_count} established sockets; "
@@ -96,4 +80,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

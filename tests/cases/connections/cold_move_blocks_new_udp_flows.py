@@ -2,26 +2,29 @@
 
 Trigger: a VM that has only ever had an egress rule is placed on host-1, because host-0 has died. Afterwards, its tenant allows
 ingress from every address, and removes that rule again.
-Expected (B7): the guest's DNS queries pass, because every rule version allows them, and host-0 never had the ingress rule.
+Expected (P6): the guest's DNS queries pass, because every rule version allows them, and host-0 never had the ingress rule.
 Got: each is dropped as connection_revoked until 180 s after the move.
 `--control` keeps host-0 running. `--measure` waits for the end of the drops.
 """
 
 import sys
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, Cluster, wait_until
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
 INGRESS_RULE = {"id": "inbound", "priority": 10, "direction": "ingress", "action": "allow"}
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, lease_ms=2000) as cluster:
         send_query = lambda port: cluster.send_probe("host-1", "vm", port, EGRESS, remote_port=53)[0]
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("host-0")
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})

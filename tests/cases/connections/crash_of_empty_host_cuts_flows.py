@@ -3,7 +3,7 @@
 
 Trigger: the agent of an empty host is killed and started. A new VM is placed there, and its guest opens an outbound UDP
 flow from a port that an ingress rule also admits. That ingress rule is removed.
-Expected (B7): the flow continues, because the egress rule still permits it.
+Expected (P6): the flow continues, because the egress rule still permits it.
 Got: `connection_revoked` in both directions.
 The runtime directory is kept. --control: SIGTERM replaces SIGKILL.
 --later-restart: the crash is older than the UDP timeout of 180 s, and a graceful restart precedes the placement.
@@ -13,15 +13,17 @@ import signal
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, INGRESS, Cluster, build_rule
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
 
 VM_PORT = 5000
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=1) as cluster:
 
         def send_datagram(direction):
@@ -30,9 +32,9 @@ def check_case(is_control):
         def restart_agent(signal_number):
             cluster.stop_nodes("host-0", signal_number=signal_number)
             cluster.start_nodes("host-0")
-            cluster.wait_until_ready()
+            cluster.wait_until_ready(timeout=40)
 
-        restart_agent(signal.SIGTERM if is_control else signal.SIGKILL)
+        restart_agent(signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
         if "--later-restart" in sys.argv:
             time.sleep(185)
             restart_agent(signal.SIGTERM)

@@ -8,26 +8,28 @@ Got: all are lost. The agent cannot tell the edited VM from a new one with the s
 
 import signal
 
-import migration_driver as driver
-import packet_driver
+from driver.rules import EGRESS_RULE
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
+from driver.workloads import count_lost_connections, open_probe_connections
 
 SOURCE, TARGET, PORTS = "host-0", "host-1", range(2000, 2020)
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     cluster = testbed.cluster
-    cluster.create_vm("web", SOURCE, [packet_driver.EGRESS_RULE])
+    cluster.create_vm("web", SOURCE, [EGRESS_RULE])
     cluster.call_api("PUT", "/v1/policies/acme.empty", {"rules": []})
-    driver.open_probe_connections(cluster, SOURCE, "web", PORTS)
+    open_probe_connections(cluster, SOURCE, "web", PORTS)
     cluster.call_api("POST", "/v1/vms/web/migration", {"target": TARGET})
     for host in (TARGET, SOURCE):
         testbed.stop_agent(host, signal.SIGTERM)
     if not arguments.control:
         cluster.call_api("PATCH", "/v1/vms/web", {"policies": ["acme.web", "acme.empty"]})
     testbed.start_agent(SOURCE)
-    driver.wait_until(lambda: testbed.is_gate_open(SOURCE, "web"), "the gate has reopened")
-    lost_count = driver.count_lost_connections(cluster, SOURCE, "web", PORTS)
+    wait_or_raise(lambda: testbed.is_gate_open(SOURCE, "web"), "the gate has reopened")
+    lost_count = count_lost_connections(cluster, SOURCE, "web", PORTS)
     return lost_count > 0, f"{lost_count} of {len(PORTS)} connections are lost"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

@@ -3,7 +3,7 @@
 
 Trigger: a UDP server admits everyone on port 443, may send anywhere, and has a table of 4,096. It answers each half of a flood
 of 24,000 requests only after that half, so the answers reopen evicted flows. The operator then removes the egress rule.
-Expected (B7): requests from 200 clients that have never sent a packet are forwarded. `allow` needs no egress rule.
+Expected (P6): requests from 200 clients that have never sent a packet are forwarded. `allow` needs no egress rule.
 Got: `connection_revoked`, until the evicted flows would have expired.
 --control: the flood has 2,000 requests.
 """
@@ -11,24 +11,19 @@ Got: `connection_revoked`, until the evicted flows would have expired.
 import collections
 import random
 
-from fault_driver import CLIENT_PORT, get_address
-from known_driver import Cluster, require
-from packet_driver import EGRESS, EGRESS_RULE, INGRESS, VM_ADDRESS, build_rule, build_udp_frame, get_verdicts
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
 
 GENERATOR = random.Random(1)
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_verdicts(packets):
-    verdicts = collections.Counter(get_verdicts(Prober(), "host-0", "vm", packets, window_size=32))
+    verdicts = collections.Counter(PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32))
     require("no_reply" not in verdicts, "host-0 did not answer a probe")
     return verdicts
 
@@ -43,12 +38,12 @@ def send_requests(clients):
     return count_verdicts((build_udp_frame(address, VM_ADDRESS, port, 443), INGRESS) for address, port in clients)
 
 
-def check_case(is_control):
+def check_case():
     role_flags = {"host": ["--max-connections", "4096"]}
-    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=1) as cluster:
-        cluster.create_vm("vm", "host-0", [build_rule("quic", 443, "allow", protocol="udp"), EGRESS_RULE])
+    with Cluster(relay_count=0, host_count=1, spare_store_count=0, node_flags=role_flags) as cluster:
+        cluster.create_vm("vm", "host-0", [build_rule("quic", 443), EGRESS_RULE])
         for _ in range(2):
-            clients = generate_clients(1000 if is_control else 12000, 1)
+            clients = generate_clients(1000 if IS_CONTROL else 12000, 1)
             send_requests(clients)
             count_verdicts((build_udp_frame(VM_ADDRESS, address, 443, port), EGRESS) for address, port in clients)
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["egress"]})

@@ -2,31 +2,24 @@
 
 Trigger: a UDP server admits 198.18.0.0/16 on port 443, may send anywhere, and has streams in 98% of its table. 200 SYNs reach a
 permitted port. The VM sends from port 443 to a peer that no ingress rule has ever admitted. No rule changes.
-Expected (B7, F19): the datagram is forwarded, or at least `vm explain` gives the port's verdict.
+Expected (P6, docs/packets.md): the datagram is forwarded, or at least `vm explain` gives the port's verdict.
 Got: it is dropped as `connection_revoked`, while `vm explain` says forward.
 `--control` sends fewer SYNs than the table has free entries.
 """
 
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VM_ADDRESS,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, STREAM_COUNT = 4096, 4000
 CLIENTS = [f"198.18.{index // 250}.{index % 250 + 1}" for index in range(STREAM_COUNT)]
-SSH_RULE = build_rule("ssh", 22, "allow")
+SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
 class SmallTableCluster(Cluster):
@@ -35,15 +28,8 @@ class SmallTableCluster(Cluster):
         return super().build_command(node) + flags
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_forwarded(packets):
-    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
+    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
     require("no_reply" not in verdicts, "host-0 did not answer a probe")
     return verdicts.count("forwarded")
 
@@ -58,16 +44,16 @@ def send_syns(count):
     count_forwarded((build_tcp_frame("203.0.113.9", VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0, host_count=1) as cluster:
-        rule = build_rule("quic", 443, "allow", protocol="udp", source="198.18.0.0/16")
+        rule = build_rule("quic", 443, source="198.18.0.0/16")
         cluster.create_vm("vm", "host-0", [rule, SSH_RULE, EGRESS_RULE])
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, 443), INGRESS) for client in CLIENTS]
         replies = [(build_udp_frame(VM_ADDRESS, client, 443, 10000), EGRESS) for client in CLIENTS]
         open_streams(requests, replies)
-        send_syns(50 if is_control else 200)
+        send_syns(50 if IS_CONTROL else 200)
         packet = (build_udp_frame(VM_ADDRESS, "192.0.2.77", 443, 3478), EGRESS)
-        (verdict,) = get_verdicts(Prober(), "host-0", "vm", [packet])
+        (verdict,) = PROBE_CLIENT.get_verdicts("host-0", "vm", [packet])
         arguments = "--direction egress --protocol udp --source-port 443 --destination 192.0.2.77 --destination-port 3478".split()
         arguments += ["--source", VM_ADDRESS]
         explanation = cluster.run_client("vm", "explain", "vm", *arguments, check=False)

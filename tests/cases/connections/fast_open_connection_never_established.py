@@ -3,7 +3,7 @@
 
 Trigger: a Linux guest connects with data in its SYN, which the server does not accept. It sends a second segment, and
 the network loses the first one once. All data arrives and is acknowledged. The handshake timeout is 2 s, not 60 s.
-Expected (F10): the connection is established, so the server's data arrives after 4 s of idle time.
+Expected (docs/packets.md): the connection is established, so the server's data arrives after 4 s of idle time.
 --inbound: the guest is the Fast Open server, and its first two segments leave before the handshake's ACK arrives.
 --control: the same loss without Fast Open. --no-loss: Fast Open without the loss.
 """
@@ -12,26 +12,14 @@ import socket
 import sys
 import time
 
-from packet_driver import (
-    EGRESS_RULE,
-    build_rule,
-    create_guest,
-    create_peer,
-    create_socket,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
+from driver.sockets import create_listener, is_data_delivered
 
 IS_INBOUND, HAS_LOSS = "--inbound" in sys.argv, "--no-loss" not in sys.argv
 SERVICE_PORT, FIRST_SEGMENT, SECOND_SEGMENT = 443, bytes(300), bytes(100)
@@ -64,9 +52,9 @@ def accept_client(listener):
 
 
 def check():
-    with start_configured_cluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
+    with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
-        rule = build_rule("web", SERVICE_PORT, "allow") if IS_INBOUND else EGRESS_RULE
+        rule = build_rule("web", SERVICE_PORT, protocol="tcp") if IS_INBOUND else EGRESS_RULE
         create_guest(cluster, "guest", "host-0", [rule], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         run_shell("""nft add table bridge loss
                      nft add chain bridge loss forward '{ type filter hook forward priority 0; }'""")
@@ -108,4 +96,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -8,15 +8,15 @@ Expected (P6, docs/packets.md): a placement causes no gap. Got: a new UDP flow g
 
 import sys
 
-from fault_driver import build_rule
-from known_driver import run_check
-from operator_driver import OperatorCluster
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 PORT = 5000
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.vm", {"rules": [build_rule("udp", PORT)]})
         cluster.call_api("PUT", "/v1/vms/vm", {"tenant": "acme", "policies": ["acme.vm"]})
         backup_file = cluster.take_backup("backup")
@@ -35,4 +35,4 @@ def list_violations():
         return [f"a new flow that the rules permit got verdict {verdict}"] * (verdict != 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

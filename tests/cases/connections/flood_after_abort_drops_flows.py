@@ -4,7 +4,7 @@
 Trigger: a VM admits UDP to port 5000 from 11.0.0.0/8 and 99.0.0.0/8, and may send anywhere. It has 3,000 flows, which need several
 chunks, when it is released to host-1 and the migration is aborted. Its table of 4,096 then evicts about 1,000,000 inbound flows.
 The guest sends from port 5000 to 200 peers in 50.0.0.0/8, which no rule version has admitted.
-Expected (B7; README: only after a rule change or a detachment): all 200 are forwarded.
+Expected (P6; README: only after a rule change or a detachment): all 200 are forwarded.
 Got: some are dropped as `connection_revoked`.
 --control: the VM has 100 flows, which fit one chunk.
 """
@@ -14,20 +14,14 @@ import random
 import socket
 import struct
 
-from fault_driver import (
-    CLIENT_PORT,
-    EGRESS,
-    FORWARDED,
-    INGRESS,
-    Cluster,
-    build_probe,
-    build_rule,
-    get_address,
-    wait_until,
-)
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES, build_probe
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT, FLOOD_COUNT, WINDOW_SIZE = 5000, 1_000_000, 100
 GENERATOR = random.Random(1)
@@ -54,11 +48,11 @@ def count_verdicts(host, direction, first_octets, count):
     return verdicts
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0) as cluster:
         rules = [{**build_rule(f"clients-{octet}", VM_PORT), "source": f"{octet}.0.0.0/8"} for octet in (11, 99)]
         cluster.create_vm("vm", "host-0", [*rules, EGRESS_RULE])
-        host, flow_count = "host-0", 100 if is_control else 3000
+        host, flow_count = "host-0", 100 if IS_CONTROL else 3000
         require(set(count_verdicts(host, INGRESS, [11], flow_count)) == {"forwarded"}, "no flow opened")
         body = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
         require(cluster.call_agent(host, "POST", "/v1/vms/vm/release", body) == 200, "the release failed")
@@ -67,7 +61,7 @@ def check_case(is_control):
             "no handoff",
         )
         cluster.call_api("POST", "/v1/vms/vm/migration/abort", body)
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         require(set(count_verdicts(host, INGRESS, [11, 99], FLOOD_COUNT)) == {"forwarded"}, "the flood was dropped")
         verdicts = count_verdicts(host, EGRESS, [50], 200)
         return verdicts["forwarded"] < 200, f"the verdicts on 200 new outbound flows are {dict(verdicts)}"

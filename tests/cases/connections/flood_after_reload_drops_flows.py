@@ -4,7 +4,7 @@
 Trigger: a VM admits UDP to port 5000 from 11.0.0.0/8 and 99.0.0.0/8, and may send anywhere. It has 100 connections when its
 agent is reloaded. Its table of 4,096 then evicts about 1,000,000 inbound flows. The guest sends from port 5000 to 200 peers in
 50.0.0.0/8, which no rule version has admitted.
-Expected (B7; README: only if the evicted flows' rule is removed): all 200 are forwarded.
+Expected (P6; README: only if the evicted flows' rule is removed): all 200 are forwarded.
 Got: some are dropped as `connection_revoked`.
 --control: no reload. In place of the reload: --migrate, or --detach, which detaches a policy that has only a TCP rule.
 """
@@ -15,10 +15,13 @@ import socket
 import struct
 import sys
 
-from fault_driver import CLIENT_PORT, EGRESS, INGRESS, Cluster, build_probe, build_rule, get_address
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import VERDICT_NAMES, build_probe
+from driver.rules import EGRESS_RULE, build_rule
 
 VM_PORT, FLOOD_COUNT, WINDOW_SIZE = 5000, 1_000_000, 100
 GENERATOR = random.Random(1)
@@ -45,7 +48,7 @@ def count_verdicts(host, direction, first_octets, count):
     return verdicts
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0) as cluster:
         rules = [{**build_rule(f"clients-{octet}", VM_PORT), "source": f"{octet}.0.0.0/8"} for octet in (11, 99)]
         cluster.create_vm("vm", "host-0", [*rules, EGRESS_RULE])
@@ -53,7 +56,7 @@ def check_case(is_control):
         cluster.call_api("PATCH", "/v1/vms/vm", {"policies": ["acme.vm", "acme.ssh"]})
         host = "host-0"
         require(set(count_verdicts(host, INGRESS, [11], 100)) == {"forwarded"}, "no flow opened")
-        if is_control:
+        if IS_CONTROL:
             pass
         elif "--migrate" in sys.argv:
             host = "host-1"
@@ -63,7 +66,7 @@ def check_case(is_control):
             cluster.call_api("PATCH", "/v1/vms/vm", {"policies": ["acme.vm"]})
         else:
             cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory(host))
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         require(set(count_verdicts(host, INGRESS, [11, 99], FLOOD_COUNT)) == {"forwarded"}, "the flood was dropped")
         verdicts = count_verdicts(host, EGRESS, [50], 200)
         return verdicts["forwarded"] < 200, f"the verdicts on 200 new outbound flows are {dict(verdicts)}"

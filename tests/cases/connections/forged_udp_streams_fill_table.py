@@ -12,18 +12,13 @@ Got: each entry counts as a stream. After the flood has ended, new permitted con
 import socket
 import time
 
-from fault_driver import CLIENT_PORT, get_address
-from known_driver import IS_CONTROL, Cluster, require, run_check
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VERDICT_NAMES,
-    VM_ADDRESS,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-)
+from driver.addresses import CLIENT_PORT, VM_ADDRESS, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.probes import VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, BATCH_COUNT = 4096, 4
 CLIENT_PORTS = range(10000, 12048)
@@ -51,8 +46,8 @@ def open_connections(client_port):
 
 def list_violations():
     role_flags = {"host": ["--max-connections", str(MAX_CONNECTIONS)]}
-    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=1) as cluster:
-        rules = [build_rule("dns", 53, "allow", protocol="udp"), build_rule("ssh", 22, "allow"), EGRESS_RULE]
+    with Cluster(relay_count=0, host_count=1, spare_store_count=0, node_flags=role_flags) as cluster:
+        rules = [build_rule("dns", 53), build_rule("ssh", 22, protocol="tcp"), EGRESS_RULE]
         cluster.create_vm("dns", "host-0", rules)
         require(set(open_connections(40000).values()) == {"forwarded"}, "a connection was dropped before the flood")
         for batch_index in range(BATCH_COUNT):
@@ -70,4 +65,4 @@ def list_violations():
         ]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -13,34 +13,26 @@ import contextlib
 import os
 import signal
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, run_shell, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-    start_node,
-    stop_node,
-    wait_for_gate,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 HOST = "host-0"
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         directory, lost_signals = cluster.nodes[HOST]["data_directory"], []
-        stop_node(cluster, HOST)
+        cluster.stop_nodes(HOST, signal_number=signal.SIGTERM)
         run_shell(f"""mv {directory} {directory}.old; mkdir {directory}; mount -t tmpfs -o size=1m,mode=700 none {directory}
                       cp -a {directory}.old/. {directory}""")
         try:
-            start_node(cluster, HOST)
+            cluster.start_nodes(HOST)
             create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
             create_guest(cluster, "guest", HOST, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
             listener = create_listener("peer", PEER_ADDRESS, 443)
@@ -50,10 +42,10 @@ def check():
                 with open(f"{directory}/filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
                     while not IS_CONTROL:
                         filler.write(bytes(4096))
-                stop_node(cluster, HOST, signal_number)
+                cluster.stop_nodes(HOST, signal_number=signal_number)
                 os.remove(f"{directory}/filler")
-                start_node(cluster, HOST)
-                wait_for_gate(cluster, HOST, "guest")
+                cluster.start_nodes(HOST)
+                cluster.wait_for_gate(HOST, "guest")
                 require(open_connection("guest", listener, timeout_s=4), "the port does not forward a new connection")
                 lost_signals += [signal_number.name] * (not is_data_delivered(peer, guest))
         finally:
@@ -61,4 +53,4 @@ def check():
         return bool(lost_signals), f"stops that lost the connection, of SIGKILL and SIGTERM: {lost_signals}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -3,7 +3,7 @@
 
 Trigger: a VM admits UDP to port 53 and may send anywhere, except UDP from port 53. A TCP `allow` rule is added while the staged
 target's agent restarts. The source's agent then crashes, and the migration is cut over.
-Expected (B7; the README lists such drops only for a VM that admits UDP on all ports): every permitted new flow is forwarded.
+Expected (P6; the README lists such drops only for a VM that admits UDP on all ports): every permitted new flow is forwarded.
 Got: `connection_revoked` for outbound NTP, outbound GRE and an inbound query from port 20000.
 --control: the edit precedes the restart. --wait: the probes are sent 190 s after the cutover.
 """
@@ -13,10 +13,14 @@ import socket
 import sys
 import time
 
-from fault_driver import CLIENT_PORT, EGRESS, INGRESS, Cluster, build_probe, build_rule, get_address, wait_until
-from known_driver import require
-from packet_driver import VERDICT_NAMES
-from store_driver import run_case
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import VERDICT_NAMES, build_probe
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 UDP, GRE, PROTOCOL_OFFSET = 17, 47, -19
 
@@ -30,7 +34,7 @@ def send_packet(direction, protocol, vm_port, remote_port):
         return VERDICT_NAMES[probe_socket.recv(64)[8]]
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0) as cluster:
         egress_rule = {"id": "out", "priority": 10, "direction": "egress", "action": "allow"}
         deny_rule = {
@@ -44,13 +48,13 @@ def check_case(is_control):
         cluster.create_vm("vm", "host-0", [build_rule("dns", 53), egress_rule, deny_rule])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         patch = {"add": [{**build_rule("ssh", 22), "protocol": "tcp"}]}
-        if is_control:
+        if IS_CONTROL:
             cluster.call_api("PATCH", "/v1/policies/acme.vm", patch)
         cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.call_api("PATCH", "/v1/policies/acme.vm", patch)
         cluster.start_nodes("host-1")
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         cluster.stop_nodes("host-0")
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         delay = wait_until(lambda: send_packet(EGRESS, UDP, 40000, 53) == "forwarded", 20)

@@ -6,20 +6,19 @@ Trigger: an agent crashes and loses its runtime directory, and its VM's gate reo
 Expected (P6): no rule has ever allowed the reverse, so a new flow is forwarded. Got: `connection_revoked`.
 """
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 PORT = 5000
 
 
-class Cluster(OperatorCluster):
-    def build_command(self, node):
-        return super().build_command(node) + ["--runtime-directory", f"/dev/shm/{node}"] * node.startswith("host")
-
-
 def list_violations():
-    with Cluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, witness_count=3, lease_ms=2000, has_runtime_directories=True, settle_seconds=1
+    ) as cluster:
 
         def open_flow(remote_port):
             require(wait_until(lambda: cluster.send_probe("host-0", "vm", PORT + 1)[1], 30) is not None, "no open gate")
@@ -37,4 +36,4 @@ def list_violations():
         return [f"a new flow that the rules permit got verdict {verdict}"] * (verdict != 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

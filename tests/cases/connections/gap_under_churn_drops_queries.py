@@ -9,11 +9,14 @@ Expected: they are forwarded, and a reply to a removed member is not. --control:
 import sys
 import time
 
-from fault_driver import REMOTE_ADDRESS, build_rule, wait_until
-from flow_driver import UDP, send_packet
-from history_driver import EGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.addresses import REMOTE_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, UDP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 ROUND_COUNT = 100
 
@@ -31,8 +34,8 @@ def create_gap(cluster, is_control):
     return "host-0"
 
 
-def find_violation(is_control):
-    with Cluster() as cluster:
+def find_violation():
+    with Cluster(relay_count=2, witness_count=3, has_runtime_directories=True) as cluster:
 
         def set_member(address):
             cluster.call_api(
@@ -50,7 +53,7 @@ def find_violation(is_control):
         rules = [{**build_rule(f"r{index}", 8000 + index), "protocol": "tcp"} for index in range(798)]
         rules.append({**build_rule("peers", "0-65535"), "source_group": "acme.peers"})
         cluster.create_vm("vm", "host-0", [*rules, EGRESS_RULE])
-        host = create_gap(cluster, is_control)
+        host = create_gap(cluster, IS_CONTROL)
         is_open = lambda: send_packet(host, "vm", EGRESS, UDP, 999, 53, timeout=0.2) == "forwarded"
         require(wait_until(is_open, 20) is not None, "the gate did not open")
         for index in range(ROUND_COUNT):
@@ -59,12 +62,12 @@ def find_violation(is_control):
             set_member(f"10.7.0.{index}")
             verdicts = {send_packet(host, "vm", EGRESS, UDP, 40000 + index, port) for port in (53, 123)}
             if verdicts != {"forwarded"}:
-                return f"the queries of round {index} got {verdicts}"
+                return [f"the queries of round {index} got {verdicts}"]
             time.sleep(0.1)
         set_member(REMOTE_ADDRESS)
         set_member("10.7.0.1")
         verdict = send_packet(host, "vm", EGRESS, UDP, 5000, 9)
-        return None if is_control or verdict == "connection_revoked" else f"a reply to a removed member got {verdict}"
+        return [] if IS_CONTROL or verdict == "connection_revoked" else [f"a reply to a removed member got {verdict}"]
 
 
 run_case(find_violation)

@@ -16,27 +16,30 @@ import os
 import signal
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.processes import has_exited
+from driver.rules import EGRESS_RULE
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
+from driver.workloads import count_lost_connections, open_probe_connections
 
 SOURCE, TARGET = "host-0", "host-1"
 OLD_PORTS, NEW_PORTS = range(2000, 2100), range(3000, 3020)
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     cluster, is_decision = testbed.cluster, arguments.case in ("abort", "cutover")
-    cluster.create_vm("web", SOURCE, [packet_driver.EGRESS_RULE])
-    driver.open_probe_connections(cluster, SOURCE, "web", OLD_PORTS)
+    cluster.create_vm("web", SOURCE, [EGRESS_RULE])
+    open_probe_connections(cluster, SOURCE, "web", OLD_PORTS)
     hosts = {"both": [SOURCE, TARGET], "cutover": [TARGET]}.get(arguments.case, [SOURCE])
     hosts = [] if arguments.control and is_decision else hosts
     process_ids = [testbed.run_local_command(host, "local", "status")["process_id"] for host in hosts]
     if is_decision or not arguments.control:
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": TARGET})["epoch"]
-    driver.open_probe_connections(cluster, SOURCE, "web", NEW_PORTS)
+    open_probe_connections(cluster, SOURCE, "web", NEW_PORTS)
     time.sleep(0 if arguments.case == "source" else 0.5)
     for process_id in process_ids:
         os.kill(process_id, signal.SIGTERM)
-    driver.wait_until(lambda: all(map(driver.has_exited, process_ids)), "the agents have exited")
+    wait_or_raise(lambda: all(map(has_exited, process_ids)), "the agents have exited")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         if is_decision:
             decision = executor.submit(
@@ -48,15 +51,14 @@ def run_case(testbed, arguments):
     if is_decision:
         decision.result()
     host = TARGET if arguments.case == "cutover" else SOURCE
-    driver.wait_until(lambda: testbed.is_gate_open(host, "web"), f"the gate on {host} is open")
+    wait_or_raise(lambda: testbed.is_gate_open(host, "web"), f"the gate on {host} is open")
     time.sleep(2)
-    lost_count = driver.count_lost_connections(cluster, host, "web", [*OLD_PORTS, *NEW_PORTS])
+    lost_count = count_lost_connections(cluster, host, "web", [*OLD_PORTS, *NEW_PORTS])
     return lost_count > 0, f"{lost_count} of {len(OLD_PORTS) + len(NEW_PORTS)} connections are lost on {host}"
 
 
-driver.run_script(
-    run_case,
-    __doc__,
+run_testbed_case(
+    check_case,
     needs_qemu=False,
     add_arguments=lambda parser: parser.add_argument(
         "--case", choices=("both", "source", "abort", "cutover"), default="both"

@@ -3,7 +3,7 @@
 
 Trigger: a VM admits all UDP from 10.0.0.0/8, and may send anywhere. While a UDP rule is added and removed without a pause, the VM
 migrates six times, with and without a local release. Each staged target is in turn restarted, reloaded or paused.
-Expected (B7): from the first packet that the target's gate judges, it forwards queries from low and from ephemeral ports.
+Expected (P6): from the first packet that the target's gate judges, it forwards queries from low and from ephemeral ports.
 --control: the targets have no fault. --many-sets: the policy names 70 sets, so the target merges changes into one version.
 """
 
@@ -15,10 +15,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fault_driver import EGRESS, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 SET_COUNT = 70 if "--many-sets" in sys.argv else 0
 
@@ -36,7 +39,7 @@ def disturb_target(cluster, target, fault):
         cluster.stop_nodes(target, signal_number=signal.SIGTERM)
         time.sleep(0.3)
         cluster.start_nodes(target)
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
     elif fault == "reload":
         cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory(target))
     else:
@@ -45,7 +48,7 @@ def disturb_target(cluster, target, fault):
         cluster.signal_nodes(signal.SIGCONT, target)
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0) as cluster, ThreadPoolExecutor() as executor:
         rules = [{**build_rule("internal", "0-65535"), "source": "10.0.0.0/8"}, EGRESS_RULE]
         for index in range(SET_COUNT):
@@ -74,7 +77,7 @@ def check_case(is_control):
             for index, fault in enumerate(["restart", "reload", "pause"] * 2):
                 source, target = f"host-{index % 2}", f"host-{1 - index % 2}"
                 epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": target})["epoch"]
-                if not is_control:
+                if not IS_CONTROL:
                     disturb_target(cluster, target, fault)
                 queries = executor.submit(send_queries, target)
                 if index >= 3:

@@ -14,19 +14,15 @@ import struct
 import sys
 import time
 
-from packet_driver import EGRESS_RULE, RST, create_guest, create_peer, create_socket, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import RST
+from driver.guests import create_guest
+from driver.namespaces import create_peer, create_socket
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 IS_CHALLENGE = "--challenge" in sys.argv
 TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ, TCP_SEND_QUEUE, TCP_REPAIR_OFF_NO_WINDOW_PROBE = 19, 20, 21, 2, -1
@@ -54,7 +50,7 @@ def send_reset(peer, sequence, checksum_error):
 
 
 def check():
-    with start_configured_cluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
+    with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         guest, peer = open_connection("guest", create_listener("peer", PEER_ADDRESS, 443))
@@ -72,4 +68,4 @@ def check():
         return is_lost, f"the peer's data after the idle period is {'dropped' if is_lost else 'delivered'}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

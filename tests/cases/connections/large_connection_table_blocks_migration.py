@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A VM whose connection table encodes to over 64 MiB can never be migrated (E1, B9).
+"""A VM whose connection table encodes to over 64 MiB can never be migrated (docs/api.md, Connections).
 
 Trigger: both agents run with `--max-connections 2000000`, as docs/troubleshooting.md advises for `table_full`. The VM has
 1,500,000 IPv6 connections. Prepare its migration. There is no fault.
@@ -10,14 +10,17 @@ Control: 1,300,000 connections.
 
 import json
 
-from stress_driver import TRACKED_RULE, count_connections, open_connections, require, run_script, start_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.load import OUTAGE_RETRIES, LoadCluster, count_connections, open_connections
+from driver.rules import TRACKED_RULE
 
 AGENT_ARGUMENTS = ["--agent-argument=--max-connections=2000000", "--agent-argument=--tcp-handshake-timeout-seconds=600"]
 
 
-def check_promise(is_control):
-    connection_count = 1_300_000 if is_control else 1_500_000
-    with start_cluster(arguments=AGENT_ARGUMENTS) as cluster:
+def check_promise():
+    connection_count = 1_300_000 if IS_CONTROL else 1_500_000
+    with LoadCluster(*AGENT_ARGUMENTS, retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.create_tenant("acme", ["host-0"], [TRACKED_RULE])
         open_connections(cluster, "host-0", "acme-0", connection_count)
         source_count = count_connections(cluster, "acme-0")
@@ -36,4 +39,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

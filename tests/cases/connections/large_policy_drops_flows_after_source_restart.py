@@ -11,11 +11,13 @@ Got: `connection_revoked` for the guest's DNS queries and NTP, until 180 s after
 import signal
 import sys
 
-from fault_driver import build_rule, wait_until
-from flow_driver import UDP, send_packet
-from history_driver import EGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, UDP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 
 def migrate_vm(cluster, target, stopped_host=None):
@@ -25,17 +27,17 @@ def migrate_vm(cluster, target, stopped_host=None):
     cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
     if stopped_host:
         cluster.start_nodes(stopped_host)
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(timeout=60)
 
 
-def find_violation(is_control):
-    with Cluster(host_count=3) as cluster:
+def find_violation():
+    with Cluster(relay_count=2, host_count=3, witness_count=3, has_runtime_directories=True) as cluster:
         rule_count = 30 if "--small-policy" in sys.argv else 300
         rules = [{**build_rule(f"r{index}", 8000 + index), "protocol": "tcp"} for index in range(rule_count)]
         rules += [{**build_rule(f"udp{port}", port), "source": "192.0.2.1"} for port in (161, 51820)]
         cluster.create_vm("vm", "host-0", [*rules, EGRESS_RULE])
         cluster.call_api("PUT", "/v1/policies/acme.ssh", {"rules": [{**build_rule("ssh", 22), "protocol": "tcp"}]})
-        migrate_vm(cluster, "host-1", None if is_control else "host-0")
+        migrate_vm(cluster, "host-1", None if IS_CONTROL else "host-0")
         cluster.call_api("PATCH", "/v1/vms/vm", {"policies": ["acme.vm", "acme.ssh"]})
         host = "host-1" if "--reload" in sys.argv else "host-2"
         if "--reload" in sys.argv:
@@ -46,7 +48,7 @@ def find_violation(is_control):
             migrate_vm(cluster, host)
         flows = {"NTP": (123, 123), "DNS from port 52000": (52000, 53), "DNS from port 40000": (40000, 53)}
         verdicts = {name: send_packet(host, "vm", EGRESS, UDP, *ports) for name, ports in flows.items()}
-        return f"the new flows got {verdicts}" if set(verdicts.values()) != {"forwarded"} else None
+        return [f"the new flows got {verdicts}"] if set(verdicts.values()) != {"forwarded"} else []
 
 
 run_case(find_violation)

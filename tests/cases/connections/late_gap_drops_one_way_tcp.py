@@ -8,22 +8,23 @@ Expected: its SYN-ACK is forwarded, since no rule has ever allowed inbound TCP. 
 
 import sys
 
-from fault_driver import build_rule
-from flow_driver import ACK, TCP, send_packet
-from history_driver import EGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, TCP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
 
 SYN = 2
 
 
-def find_violation(is_control):
-    with Cluster() as cluster:
+def find_violation():
+    with Cluster(relay_count=2, witness_count=3, has_runtime_directories=True) as cluster:
         send_answer = lambda port: send_packet("host-1", "vm", EGRESS, TCP, 80, port, SYN | ACK)
         tcp_rules = [{**build_rule("unrelated", 9), "protocol": "tcp"}] * ("--remove-tcp-rule" in sys.argv)
         cluster.create_vm("vm", "host-0", [{**EGRESS_RULE, "action": "allow-stateless"}, *tcp_rules])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
-        cluster.stop_nodes(*["host-0"] * (not is_control))
+        cluster.stop_nodes(*["host-0"] * (not IS_CONTROL))
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         require(send_answer(40000) == "forwarded", "the segment was dropped before the change")
         if tcp_rules:
@@ -34,7 +35,7 @@ def find_violation(is_control):
         else:
             cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("unrelated", 9)]})
         verdict = send_answer(40001)
-        return None if verdict == "forwarded" else f"the segment got {verdict}"
+        return [] if verdict == "forwarded" else [f"the segment got {verdict}"]
 
 
 run_case(find_violation)

@@ -9,38 +9,24 @@ Got: it refuses host-0, and drops the peer's segments for good.
 
 import sys
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address, wait_until
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, build_handshake, build_tcp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
-HANDSHAKE = build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS)
-REPLY = (build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
-
-
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
+HANDSHAKE = build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS)
+REPLY = (build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
 
 
 def are_forwarded(host, packets):
-    return set(get_verdicts(Prober(), host, "vm", packets, window_size=1)) == {"forwarded"}
+    return set(PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=1)) == {"forwarded"}
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3) as cluster:
         call_migration = lambda step, body: cluster.call_api("POST", f"/v1/vms/vm/migration{step}", body)
         stage_vm = lambda target: {"epoch": call_migration("", {"target": target})["epoch"]}
@@ -50,11 +36,11 @@ def check_case(is_control):
         require(are_forwarded("host-0", HANDSHAKE), "host-0 dropped the handshake")
         call_migration("/cutover", epoch)
         epoch = stage_vm("host-2")
-        if "--abort" not in sys.argv and not is_control:
+        if "--abort" not in sys.argv and not IS_CONTROL:
             call_migration("/cutover", epoch)
             call_migration("/cutover", stage_vm("host-1"))
         else:
-            if not is_control:
+            if not IS_CONTROL:
                 require(cluster.call_agent("host-1", "POST", "/v1/vms/vm/release", epoch) == 200, "the release failed")
                 require(cluster.call_agent("host-2", "GET", "/v1/vms/vm/open") == 200, "host-2 did not open its gate")
             call_migration("/abort", epoch)

@@ -10,32 +10,15 @@ has seen reset. --control: no loss.
 import select
 import time
 
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    build_rule,
-    build_tcp_frame,
-    create_guest,
-    create_peer,
-    get_verdict,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    abort_connection,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, build_tcp_frame
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE, build_rule
+from driver.sockets import abort_connection, create_listener, is_data_delivered, open_connection
 
 CONNECTION_COUNT, SERVICE_PORT = 200, 80
 
@@ -62,13 +45,16 @@ def is_tracked(cluster, origin, guest_port, peer_port):
     if origin == "peer":
         ends = (GUEST_ADDRESS, PEER_ADDRESS, guest_port, peer_port)
     frame = bytes.fromhex(GUEST_MAC.replace(":", "")) * 2 + build_tcp_frame(*ends, ACK)[12:]
-    return get_verdict(cluster, "host-0", "guest", frame, EGRESS if origin == "peer" else INGRESS) == "forwarded"
+    return cluster.get_verdict("host-0", "guest", frame, EGRESS if origin == "peer" else INGRESS) == "forwarded"
 
 
 def check():
-    with start_configured_cluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
+    with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
-        rules = [{**EGRESS_RULE, "protocol": "tcp", "destination_ports": 443}, build_rule("web", SERVICE_PORT, "allow")]
+        rules = [
+            {**EGRESS_RULE, "protocol": "tcp", "destination_ports": 443},
+            build_rule("web", SERVICE_PORT, protocol="tcp"),
+        ]
         create_guest(cluster, "guest", "host-0", rules, GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         listeners = {
             "guest": create_listener("peer", PEER_ADDRESS, 443),
@@ -103,4 +89,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -13,20 +13,14 @@ connection is dropped as table_full although the guest has no open connection.
 import select
 import time
 
-from packet_driver import EGRESS_RULE, create_peer, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    abort_connection,
-    create_listener,
-    create_mobile_guest,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_mobile_guest
+from driver.namespaces import create_peer
+from driver.rules import EGRESS_RULE
+from driver.sockets import abort_connection, create_listener, is_data_delivered, open_connection
 
 CONNECTION_COUNT = 32
 
@@ -38,7 +32,7 @@ def receive_data(connections):
 
 
 def check():
-    with start_configured_cluster(f"--agent-argument=--max-connections={CONNECTION_COUNT}") as cluster:
+    with DevCluster(f"--agent-argument=--max-connections={CONNECTION_COUNT}") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_mobile_guest(cluster, "guest", ["host-0", "host-1"], [EGRESS_RULE])
         listener, ports = create_listener("peer", PEER_ADDRESS, 443), range(20000, 20000 + CONNECTION_COUNT)
@@ -68,4 +62,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

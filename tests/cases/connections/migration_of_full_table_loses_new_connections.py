@@ -11,19 +11,12 @@ records. The source does not send them again, the cutover returns 200, and the p
 
 import time
 
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdicts,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, require, run_check
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, build_handshake, build_tcp_frame
+from driver.rules import EGRESS_RULE
 
 MAX_CONNECTIONS, TIMEOUT_S, INTERVAL_S = 64, 17, 0.04
 
@@ -33,15 +26,15 @@ def check():
         f"--agent-argument=--max-connections={MAX_CONNECTIONS}",
         f"--agent-argument=--tcp-established-timeout-seconds={TIMEOUT_S}",
     ]
-    with start_configured_cluster(*arguments) as cluster:
+    with DevCluster(*arguments) as cluster:
         cluster.create_vm("web", "host-0", [EGRESS_RULE])
 
         def open_connections(ports):
             opened_ports = []
             for port in ports:
-                handshake = build_handshake(VM_ADDRESS, PEER_ADDRESS, port, 443, EGRESS)
+                handshake = build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, port, 443, EGRESS)
                 opened_ports += [port] * (
-                    set(get_verdicts(cluster, "host-0", "web", handshake, window_size=1)) == {"forwarded"}
+                    set(cluster.get_verdicts("host-0", "web", handshake, window_size=1)) == {"forwarded"}
                 )
                 time.sleep(INTERVAL_S)
             return opened_ports
@@ -62,10 +55,10 @@ def check():
         time.sleep(0.5)
         cluster.call_api("POST", "/v1/vms/web/migration/cutover", {"epoch": epoch})
         segments = [
-            (build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, port, ACK, 5001, 1001), INGRESS) for port in new_ports
+            (build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, port, ACK, 5001, 1001), INGRESS) for port in new_ports
         ]
-        lost_count = sum(verdict != "forwarded" for verdict in get_verdicts(cluster, "host-1", "web", segments))
+        lost_count = sum(verdict != "forwarded" for verdict in cluster.get_verdicts("host-1", "web", segments))
         return lost_count > 0, f"the migration lost {lost_count} of {len(new_ports)} connections"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -10,24 +10,13 @@ Got: it stays established for 5 days, and admits the peer's segments.
 
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    RST,
-    TCP,
-    VM_ADDRESS,
-    build_frame,
-    build_handshake,
-    build_tcp_segment,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, RST, TCP, build_frame, build_handshake, build_tcp_segment
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE
 
 CLOSED_TIMEOUT_SECONDS = 2
 
@@ -38,29 +27,26 @@ class ShortTimeoutCluster(Cluster):
         return super().build_command(node) + flags
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def build_remote_segment(flags, data_length=0):
-    segment = build_tcp_segment(PEER_ADDRESS, VM_ADDRESS, 443, 40000, flags, 5001, 1001) + bytes(data_length)
-    return build_frame(PEER_ADDRESS, VM_ADDRESS, TCP, segment), INGRESS
+    segment = build_tcp_segment(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, flags, 5001, 1001) + bytes(data_length)
+    return build_frame(EXTERNAL_ADDRESS, VM_ADDRESS, TCP, segment), INGRESS
 
 
-def check_case(is_control):
+def check_case():
     with ShortTimeoutCluster(relay_count=0, host_count=2) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
-        packets = [*build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS), build_remote_segment(ACK, 100)]
-        require(set(get_verdicts(Prober(), "host-0", "vm", packets, 1)) == {"forwarded"}, "the connection did not open")
-        host = "host-0" if is_control else "host-1"
-        if not is_control:
-            ProbeCluster.migrate_vm(cluster, "vm", host)
-        require(get_verdicts(Prober(), host, "vm", [build_remote_segment(RST)]) == ["forwarded"], "the RST was dropped")
+        packets = [*build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS), build_remote_segment(ACK, 100)]
+        require(
+            set(PROBE_CLIENT.get_verdicts("host-0", "vm", packets, 1)) == {"forwarded"}, "the connection did not open"
+        )
+        host = "host-0" if IS_CONTROL else "host-1"
+        if not IS_CONTROL:
+            cluster.migrate_vm("vm", host)
+        require(
+            PROBE_CLIENT.get_verdicts(host, "vm", [build_remote_segment(RST)]) == ["forwarded"], "the RST was dropped"
+        )
         time.sleep(CLOSED_TIMEOUT_SECONDS + 2)
-        [verdict] = get_verdicts(Prober(), host, "vm", [build_remote_segment(ACK)])
+        [verdict] = PROBE_CLIENT.get_verdicts(host, "vm", [build_remote_segment(ACK)])
         return verdict == "forwarded", f"a segment after the reset and its timeout got the verdict {verdict}"
 
 

@@ -6,40 +6,29 @@ Expected: the peer's data still arrives.
 --control: no failover. Needs root.
 """
 
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    EGRESS_RULE,
-    create_peer,
-    enter_private_network,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    create_mobile_guest,
-    is_data_delivered,
-    open_connection,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_mobile_guest
+from driver.namespaces import create_bridge, create_peer, run_shell
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 SECOND_NIC = {"id": "backup", "mac": GUEST_MAC, "addresses": [GUEST_ADDRESS], "network": "bond"}
 
 
 def list_violations():
-    enter_private_network()
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    create_bridge()
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         # The guest's eth0 is a bridge with one port at a time, which has the effect of an active-backup bond.
         create_mobile_guest(cluster, "vm", ["host-0"], [EGRESS_RULE])
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         cluster.call_api("PATCH", "/v1/vms/vm", {"network": "bond", "additional_nics": [SECOND_NIC]})
         run_shell("""ip link add tap1 up type veth peer name nic1 netns vm; ip -n vm link set nic1 up
                      ip link add up1 up type veth peer name up1-br; ip link set up1-br up master br0""")
-        run_local_command(
-            cluster, "host-0", "port", "attach", "vm", "--nic", "backup", "--tap", "tap1", "--uplink", "up1"
+        cluster.run_local_command(
+            "host-0", "port", "attach", "vm", "--nic", "backup", "--tap", "tap1", "--uplink", "up1"
         )
         listener = create_listener("peer", PEER_ADDRESS, 5432)
         sockets = open_connection("vm", listener, timeout_s=5)
@@ -52,4 +41,4 @@ def list_violations():
         return ["the peer's data did not arrive within 5 s of the failover; expected delivery"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -2,18 +2,17 @@
 whose table is intact. --control: the tmpfs is never full."""
 
 import contextlib
-import glob
 import os
-import shutil
-import signal
 import subprocess
-import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 MOUNT_POINT = "/dev/shm/run"
 
@@ -24,14 +23,14 @@ class RuntimeDirectoryCluster(Cluster):
         return super().build_command(node) + flags
 
 
-def check_case(is_control):
+def check_case():
     os.mkdir(MOUNT_POINT)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", MOUNT_POINT], check=True)
     with RuntimeDirectoryCluster(relay_count=0, host_count=1) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE, build_rule("all-udp", "1-65535")])
         require(cluster.is_forwarded("host-0", "vm", 5000), "no flow opened")
         with open(f"{MOUNT_POINT}/filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
-            while not is_control:
+            while not IS_CONTROL:
                 filler.write(bytes(4096))
         cluster.create_vm("other", "host-0", [build_rule("service", 5000)])
         require(cluster.is_forwarded("host-0", "other", 5000), "the other VM has no flow")

@@ -7,14 +7,17 @@ Expected: a new outbound UDP flow is forwarded. --control: the backup is taken a
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
 
         def wait_for_gate(host):
             is_open = wait_until(lambda: cluster.send_probe(host, "vm", 5000, EGRESS)[1], 30) is not None
@@ -35,4 +38,4 @@ def list_violations():
         return [f"host-1 drops a new outbound flow with reason {verdict}"] * (verdict != FORWARDED)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -7,16 +7,19 @@ Expected: the stream's replies and a new outbound flow are forwarded. --control:
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(relay_count=0, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
 
         def send_request(vm_port):
             return cluster.send_probe("host-0", "vm", vm_port, EGRESS)
@@ -46,4 +49,4 @@ def list_violations():
         return [violation for violation, is_forwarded in results.items() if not is_forwarded]
 
 
-run_check(list_violations)
+run_case(list_violations)

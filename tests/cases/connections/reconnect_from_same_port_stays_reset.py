@@ -3,27 +3,20 @@
 
 Trigger: a Linux guest aborts a download and connects again from the same port at once, as an NFS client does. Old data is
 still in flight, and the guest answers it with RSTs, which cross the new SYN-ACK. The handshake timeout is 2 s, not 60 s.
-Expected (F10): each new connection is established, so the server's data arrives after 4 s of idle time.
+Expected (docs/packets.md): each new connection is established, so the server's data arrives after 4 s of idle time.
 --control: the guest connects again from another port.
 """
 
-import contextlib
 import time
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, run_shell, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    abort_connection,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE
+from driver.sockets import abort_connection, create_listener, is_data_delivered, open_connection
 
 SOURCE_PORTS = range(20_000, 20_020)
 
@@ -40,7 +33,7 @@ def reconnect_during_download(listener, source_port):
 
 
 def check():
-    with start_configured_cluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
+    with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         # A link of 100 Mbit/s keeps the old data in flight for 1 ms.
@@ -54,4 +47,4 @@ def check():
         return lost_count > 0, f"{lost_count} of {len(pairs)} idle connections are cut"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

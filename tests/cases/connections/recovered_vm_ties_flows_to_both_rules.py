@@ -14,11 +14,13 @@ import signal
 import sys
 import time
 
-from fault_driver import build_rule, read_clock, wait_until
-from flow_driver import UDP, send_packet
-from history_driver import EGRESS, INGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, UDP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import read_clock, wait_until
 
 
 def exchange_datagrams():
@@ -31,7 +33,7 @@ def move_vm(cluster, is_control):
         cluster.stop_nodes(*["host-0"] * (not is_control), signal_number=signal.SIGTERM)
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         cluster.start_nodes(*["host-0"] * (not is_control))
-        return cluster.wait_until_ready()
+        return cluster.wait_until_ready(timeout=60)
     cluster.stop_nodes(*["host-0"] * (not is_control))
     if "--expired-session" in sys.argv:
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("dns", 53)]})
@@ -43,11 +45,11 @@ def move_vm(cluster, is_control):
     cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
 
 
-def find_violation(is_control):
+def find_violation():
     open_delay, edit_delay = (200, 1020) if "--wait" in sys.argv else (0, 3)
-    with Cluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, has_runtime_directories=True) as cluster:
         cluster.create_vm("vm", "host-0", [build_rule("vpn", 51820), EGRESS_RULE])
-        move_vm(cluster, is_control)
+        move_vm(cluster, IS_CONTROL)
         move_time = read_clock()
         time.sleep(open_delay + 1)
         while read_clock() < move_time + edit_delay + 1:
@@ -60,9 +62,9 @@ def find_violation(is_control):
         )
         verdicts, new_verdict = exchange_datagrams(), send_packet("host-1", "vm", INGRESS, UDP, 51820, 40001)
         return (
-            f"the permitted stream got {verdicts}, and a new flow of its rule got {new_verdict}"
+            [f"the permitted stream got {verdicts}, and a new flow of its rule got {new_verdict}"]
             if verdicts != ["forwarded"] * 2
-            else None
+            else []
         )
 
 

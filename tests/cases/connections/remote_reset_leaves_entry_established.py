@@ -12,20 +12,14 @@ fill the table, every permitted connection is dropped as table_full although the
 
 import select
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, run_local_command, run_shell, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    abort_connection,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE
+from driver.sockets import abort_connection, create_listener, is_data_delivered, open_connection
 
 MAX_CONNECTIONS = 64
 ATTEMPT_COUNT = 4000
@@ -49,7 +43,7 @@ def run_exchange(guest, peer):
 
 
 def check():
-    with start_configured_cluster(f"--agent-argument=--max-connections={MAX_CONNECTIONS}") as cluster:
+    with DevCluster(f"--agent-argument=--max-connections={MAX_CONNECTIONS}") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         listener, ports = create_listener("peer", PEER_ADDRESS, 443), []
@@ -60,7 +54,7 @@ def check():
             run_exchange(*connection)
             ports.append(port)
         socket_count = len(run_shell("ss -Htan exclude syn-sent", "guest").splitlines())
-        counters = run_local_command(cluster, "host-0", "local", "counters", "guest")
+        counters = cluster.run_local_command("host-0", "local", "counters", "guest")
         table_full_count = counters["egress"]["dropped"].get("table_full", 0)
         accepted_count = 0
         for port in ports[-10:]:
@@ -72,4 +66,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

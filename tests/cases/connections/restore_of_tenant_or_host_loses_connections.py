@@ -8,16 +8,19 @@ Expected: the streams' replies and new outbound flows are forwarded; for the fir
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         hosts = {"sold": "host-0", "moved": "host-0" if IS_CONTROL else "host-1"}
 
         def send_request(vm, vm_port):
@@ -56,4 +59,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,7 +3,7 @@
 
 Trigger: the VM admits UDP except from a set of 1,100 prefixes, and may send anywhere. Its migration's table is late, and the
 target's agent is reloaded. The guest sends a query to a member of the set.
-Expected (B7): the query is forwarded, because no version has ever admitted a flow from that peer.
+Expected (P6): the query is forwarded, because no version has ever admitted a flow from that peer.
 Got: `connection_revoked`. The saved version has an empty set, so it seems to have admitted the peer.
 --control: the set has 1,000 prefixes. --policy: an operator policy of 1,100 `deny` rules replaces the set.
 --move: a second migration replaces the reload.
@@ -11,10 +11,14 @@ Got: `connection_revoked`. The saved version has an empty set, so it seems to ha
 
 import sys
 
-from fault_driver import EGRESS, FORWARDED, REMOTE_ADDRESS, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.addresses import REMOTE_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 HAS_POLICY, IS_MOVED = "--policy" in sys.argv, "--move" in sys.argv
 
@@ -23,7 +27,7 @@ def list_addresses(count):
     return [REMOTE_ADDRESS] + [f"198.18.{index // 100}.{index % 100 * 2}" for index in range(count - 1)]
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3) as cluster:
 
         def send_query(host, vm_port):
@@ -37,13 +41,13 @@ def check_case(is_control):
 
         rules, deny_rule = [build_rule("media", "1024-65535"), EGRESS_RULE], build_rule("block", "0-65535", "deny", 1)
         if HAS_POLICY:
-            addresses = list_addresses(100 if is_control else 1100)
+            addresses = list_addresses(100 if IS_CONTROL else 1100)
             deny_rules = [{**deny_rule, "id": f"blocked-source-{address}", "source": address} for address in addresses]
             cluster.call_api("PUT", "/v1/policies/blocklist", {"rules": deny_rules})
             cluster.create_vm("vm", "host-0", rules)
             cluster.call_api("PATCH", "/v1/vms/vm", {"operator_policies": ["blocklist"]})
         else:
-            members = list_addresses(1000 if is_control else 1100)
+            members = list_addresses(1000 if IS_CONTROL else 1100)
             cluster.call_api("PUT", "/v1/address-sets/acme.blocked", {"addresses": members})
             cluster.create_vm("vm", "host-0", [*rules, {**deny_rule, "source_set": "acme.blocked"}])
         require(not cluster.is_forwarded("host-0", "vm", 5000), "the peer is admitted")

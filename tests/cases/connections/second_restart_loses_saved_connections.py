@@ -12,60 +12,50 @@ Got: the peer's segments are dropped as no_matching_rule after each kind of seco
 import signal
 import time
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, start_configured_cluster, wait_until
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    get_local_status,
-    is_data_delivered,
-    open_connection,
-    require,
-    restart_agent,
-    run_check,
-    start_node,
-    stop_node,
-    take_over_agent,
-    wait_for_gate,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
+from driver.waiting import poll_condition
 
 HOST = "host-0"
 
 
 def signal_stores(cluster, signal_number):
     for store in cluster.list_nodes("store"):
-        cluster.signal_node(store, signal_number)
+        cluster.signal_nodes(signal_number, store)
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", HOST, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         listener, lost_kinds = create_listener("peer", PEER_ADDRESS, 443), []
         second_restarts = {
-            "SIGTERM": lambda: restart_agent(cluster, HOST),
-            "takeover": lambda: take_over_agent(cluster, HOST),
-            "SIGKILL": lambda: restart_agent(cluster, HOST, signal.SIGKILL),
+            "SIGTERM": lambda: cluster.restart_agent(HOST),
+            "takeover": lambda: cluster.take_over_agent(HOST),
+            "SIGKILL": lambda: cluster.restart_agent(HOST, signal.SIGKILL),
         }
         for kind, restart_again in second_restarts.items():
             guest, peer = open_connection("guest", listener, timeout_s=4)
             require(is_data_delivered(peer, guest), "a permitted connection lost data")
             stopped_at = time.monotonic()
-            stop_node(cluster, HOST)
+            cluster.stop_nodes(HOST, signal_number=signal.SIGTERM)
             signal_stores(cluster, signal.SIGSTOP)
-            start_node(cluster, HOST)
-            require(wait_until(lambda: get_local_status(cluster, HOST)), "the agent did not start")
+            cluster.start_nodes(HOST)
+            require(poll_condition(lambda: cluster.get_local_status(HOST)), "the agent did not start")
             if not IS_CONTROL:
                 restart_again()
             signal_stores(cluster, signal.SIGCONT)
-            wait_for_gate(cluster, HOST, "guest")
+            cluster.wait_for_gate(HOST, "guest")
             print(f"{kind}: the gate reopened after {time.monotonic() - stopped_at:.2f} s")
             require(open_connection("guest", listener, timeout_s=4), "the port does not forward a new connection")
             lost_kinds += [kind] * (not is_data_delivered(peer, guest))
         return bool(lost_kinds), f"second restarts that lost the connection: {lost_kinds}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -3,7 +3,7 @@
 
 Trigger: a migration is staged. TCP between the hosts is reset for about 2 s, in which the guest opens a TCP connection and
 the cutover returns 200. The source's agent is reloaded (`--take-over`) before that ends.
-Expected (B9, E7, E16): the connection passes on the target, at the latest when the link works again.
+Expected (Connections, docs/architecture.md, docs/hypervisor.md): the connection passes on the target, at the latest when the link works again.
 Got: the target drops its packets from the cutover on, and the new agent never delivers the table.
 --no-takeover: the agent is not reloaded. Only a permanent loss counts; the temporary drop is printed.
 --long-partition: the agent is not reloaded, and the link drops packets for 12 s.
@@ -16,18 +16,13 @@ import subprocess
 import sys
 import time
 
-from fault_driver import (
-    CLIENT_PORT,
-    EGRESS,
-    FORWARDED,
-    INGRESS,
-    REMOTE_ADDRESS,
-    VM_ADDRESS,
-    get_address,
-    read_clock,
-    wait_until,
-)
-from known_driver import IS_CONTROL, Cluster, require, run_check
+from driver.addresses import CLIENT_PORT, REMOTE_ADDRESS, VM_ADDRESS, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import FORWARDED
+from driver.waiting import read_clock, wait_until
 
 SYN, ACK = 0x02, 0x10
 IS_LONG_PARTITION = "--long-partition" in sys.argv
@@ -78,7 +73,7 @@ def is_segment_forwarded(host, direction, flags):
 
 
 def list_violations():
-    with Cluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, spare_store_count=0) as cluster:
         cluster.create_vm("vm", "host-0", [{"id": "egress", "priority": 1, "direction": "egress", "action": "allow"}])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         if not IS_CONTROL:
@@ -106,4 +101,4 @@ def list_violations():
         return ["the connection is lost on the target"] * (recovery_seconds is None)
 
 
-run_check(list_violations)
+run_case(list_violations)

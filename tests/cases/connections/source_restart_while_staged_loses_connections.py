@@ -11,24 +11,17 @@ the last 100 ms in the first case, and all in the others.
 --control: the same restarts without a migration.
 """
 
+import signal
 import time
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, start_configured_cluster
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-    require,
-    run_check,
-    start_node,
-    stop_node,
-    wait_for_gate,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer
+from driver.rules import EGRESS_RULE
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 SOURCE, TARGET = "host-0", "host-1"
 CONNECTION_COUNT = 5
@@ -49,18 +42,18 @@ def count_lost_connections(cluster, listener, case):
     if case == "recent":
         connections = open_connections(listener)
     if case == "target_down":
-        stop_node(cluster, TARGET)
-    stop_node(cluster, SOURCE)
+        cluster.stop_nodes(TARGET, signal_number=signal.SIGTERM)
+    cluster.stop_nodes(SOURCE, signal_number=signal.SIGTERM)
     if case == "abort" and epoch:
         status, reply = cluster.send_request("POST", "/v1/vms/guest/migration/abort?wait=false", {"epoch": epoch})
         require(status in (200, 202), f"the abort returned {status}: {reply}")
     if case == "abort":
         time.sleep(1)
-    start_node(cluster, SOURCE)
+    cluster.start_nodes(SOURCE)
     if case == "target_down":
         time.sleep(1)
-        start_node(cluster, TARGET)
-    wait_for_gate(cluster, SOURCE, "guest")
+        cluster.start_nodes(TARGET)
+    cluster.wait_for_gate(SOURCE, "guest")
     require(open_connection("guest", listener, timeout_s=4), "the port does not forward a new connection")
     lost_count = sum(not is_data_delivered(peer, guest) for guest, peer in connections)
     vm = cluster.call_api("GET", "/v1/vms/guest")
@@ -70,7 +63,7 @@ def count_lost_connections(cluster, listener, case):
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", SOURCE, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         listener = create_listener("peer", PEER_ADDRESS, 443)
@@ -80,4 +73,4 @@ def check():
         return any(lost_counts.values()), f"lost connections, of {CONNECTION_COUNT} in each case: {lost_counts}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

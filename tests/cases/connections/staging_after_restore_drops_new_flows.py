@@ -10,15 +10,17 @@ Got: the table has a loss, and for 3 minutes each new UDP flow whose reverse the
 import signal
 import sys
 
-from fault_driver import build_rule, wait_until
-from known_driver import require, run_check
-from operator_driver import OperatorCluster
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 PORT = 5000
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("vm", "host-0", [build_rule("udp", PORT)])
         backup_file = cluster.take_backup("backup")
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
@@ -39,4 +41,4 @@ def list_violations():
         return [f"a new flow that the rules permit got verdict {verdict}"] * (verdict != 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

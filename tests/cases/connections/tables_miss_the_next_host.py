@@ -12,34 +12,21 @@ Got: it drops the peer's segments for good.
 import signal
 import sys
 
-from fault_driver import CLIENT_PORT, Cluster, get_address, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_tcp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, build_handshake, build_tcp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE
+from driver.waiting import wait_until
 
-HANDSHAKE = build_handshake(VM_ADDRESS, PEER_ADDRESS, 40000, 443, EGRESS)
-REPLY = (build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
-
-
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
+HANDSHAKE = build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS)
+REPLY = (build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, ACK, 5001, 1001), INGRESS)
 
 
 def are_forwarded(host, packets):
-    return set(get_verdicts(Prober(), host, "vm", packets, window_size=1)) == {"forwarded"}
+    return set(PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=1)) == {"forwarded"}
 
 
 def list_violations():
@@ -74,4 +61,4 @@ def list_violations():
         return [f"{host} lacks the connection 20 s after the fault"] if is_lost else []
 
 
-run_check(list_violations)
+run_case(list_violations)

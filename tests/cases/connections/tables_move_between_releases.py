@@ -8,15 +8,17 @@ Expected: every permitted reply passes, a revoked flow stays revoked, and a new 
 
 import signal
 import sys
-from pathlib import Path
 
-from fault_driver import build_rule, wait_until
-from flow_driver import ACK, TCP, UDP, send_packet
-from history_driver import EGRESS, INGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.environment import REPOSITORY
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, TCP, UDP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
-RELEASED_BINARY = Path(__file__).resolve().parents[3] / "target/release-17fa28e8/epochwall"
+RELEASED_BINARY = REPOSITORY / "target/release-17fa28e8/epochwall"
 SYN, SERVICE_PORT = 2, 5000
 
 
@@ -52,8 +54,8 @@ def upgrade_agent(cluster, host):
     require(wait_until(is_open, 20) is not None, "the gate did not open")
 
 
-def find_violation(_):
-    with MixedCluster() as cluster:
+def find_violation():
+    with MixedCluster(relay_count=2, witness_count=3, has_runtime_directories=True) as cluster:
         cluster.create_vm("vm", "host-0", [build_rule("service", SERVICE_PORT), EGRESS_RULE])
         require(send_packet("host-0", "vm", INGRESS, UDP, SERVICE_PORT, 9) == "forwarded", "no flow opened")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
@@ -69,8 +71,10 @@ def find_violation(_):
             verdicts.add(send_packet(host, "vm", EGRESS, UDP, SERVICE_PORT, ports[-1]))
             revoked_verdict = send_packet(host, "vm", EGRESS, UDP, SERVICE_PORT, 9)
             if (verdicts, revoked_verdict) != ({"forwarded"}, "connection_revoked"):
-                return f"after step {len(ports)}, permitted flows got {verdicts}, and the revoked one {revoked_verdict}"
-        return None
+                return [
+                    f"after step {len(ports)}, permitted flows got {verdicts}, and the revoked one {revoked_verdict}"
+                ]
+        return []
 
 
 run_case(find_violation)

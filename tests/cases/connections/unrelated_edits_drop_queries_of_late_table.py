@@ -3,7 +3,7 @@
 
 Trigger: a VM admits all UDP from 10.0.0.0/8, and may send anywhere. While it is staged, 32 edits each add a TCP `allow` rule.
 The source's agent crashes, and the migration is cut over. The guest sends DNS queries to 203.0.113.9.
-Expected (B7): they are forwarded, because no version has admitted that peer and none has revoked anything.
+Expected (P6): they are forwarded, because no version has admitted that peer and none has revoked anything.
 Got: `connection_revoked`, until the table arrives or for 180 s.
 --control: 31 edits. --reload: the policy has 800 rules and gets one edit, and the staged target's agent is reloaded.
 --grants: each edit adds a UDP rule, and a member to a set that a UDP rule admits. --revocation: the first edit also removes a
@@ -14,10 +14,13 @@ UDP rule for port 5000, under which a flow was opened; with --blocked-link, the 
 import signal
 import sys
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 HAS_RELOAD, HAS_RESTART = "--reload" in sys.argv, "--restart" in sys.argv
 IS_LARGE = HAS_RELOAD or HAS_RESTART
@@ -27,7 +30,7 @@ def build_tcp_rule(port):
     return {**build_rule(f"tcp-{port}", port), "protocol": "tcp"}
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0) as cluster:
 
         def send_query(vm_port):
@@ -47,7 +50,7 @@ def check_case(is_control):
             require(cluster.is_forwarded("host-0", "vm", 5000), "no flow opened")
         if HAS_RESTART:
             cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
-        for index in range((1 if IS_LARGE else 32) - is_control):
+        for index in range((1 if IS_LARGE else 32) - IS_CONTROL):
             patch = {"add": [build_tcp_rule(1000 + index)]}
             if "--grants" in sys.argv:
                 patch = {"add": [build_rule(f"udp-{index}", 1000 + index)]}
@@ -57,7 +60,7 @@ def check_case(is_control):
             cluster.call_api("PATCH", "/v1/policies/acme.vm", patch)
         if HAS_RESTART:
             cluster.start_nodes("host-1")
-            cluster.wait_until_ready()
+            cluster.wait_until_ready(timeout=40)
         if HAS_RELOAD:
             cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-1"))
         cluster.stop_nodes("host-0")

@@ -3,7 +3,7 @@
 
 Trigger: `policy patch --add` of 250 rules through a TCP proxy with two faults. The first attempt's connection closes before
 its response. The upload of the client's automatic repeat then stalls for over 20 s, while other connections work.
-Expected (B12, H22): exit code 0, or 6 for an unknown outcome.
+Expected (Durability, docs/cli.md): exit code 0, or 6 for an unknown outcome.
 Got: exit code 4, "nothing changed", with HTTP 408. The rules are committed, and the host forwards under them.
 --control: only the response is lost; the repeat does not stall.
 """
@@ -14,9 +14,11 @@ import json
 import socket
 import sys
 import threading
-import traceback
 
-from fault_driver import CLIENT_PORT, Cluster, build_rule, enter_namespaces, get_address
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 PROXY_PORT = 7444
 RULE_COUNT = 250
@@ -87,12 +89,4 @@ def list_violations():
         )
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -3,7 +3,7 @@
 
 Trigger: a PUT with a key allows a port, and a later PUT revokes that. The store's wall clock steps forward by one hour.
 Another token makes 500,000 writes with keys. The first PUT is then repeated, about a minute after its first attempt.
-Expected (B6, H3): "a repeat with its idempotency key takes effect once", although "wall clocks may step".
+Expected (P5, docs/api.md): "a repeat with its idempotency key takes effect once", although "wall clocks may step".
 Got: the repeat commits again with a new revision, and the host forwards traffic under the revoked rule.
 --same-token: the clock does not step, and the PUT's own token makes 1,000,000 writes, which fills both tables of keys.
 --control: the clock does not step. Needs libfaketime.
@@ -16,8 +16,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from fault_driver import CLIENT_PORT, get_address, read_clock
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, require, run_check
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import read_clock
 
 IS_SAME_TOKEN = "--same-token" in sys.argv and not IS_CONTROL
 WRITE_COUNT, CONNECTION_COUNT, PIPELINE_DEPTH = 500_100 * (1 + IS_SAME_TOKEN), 250, 20
@@ -62,10 +66,10 @@ def list_violations():
         "FAKETIME_DONT_FAKE_MONOTONIC": 1,
     }
     with Cluster(
-        has_witnesses=False,
         store_count=1,
         relay_count=0,
         host_count=1,
+        spare_store_count=0,
         node_environments={"store-0": environment},
         directory=tempfile.mkdtemp(dir="/dev/shm"),
     ) as cluster:
@@ -79,7 +83,7 @@ def list_violations():
             offset_file.write_text("+3600\n")
         time.sleep(2)
         send_writes(cluster, cluster.token if IS_SAME_TOKEN else other_token)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         status, reply = cluster.send_request(*request)
         print(f"first attempt: {first_reply}; repeat after {read_clock() - start:.0f} s: {status} {reply}")
         rules = cluster.call_api("GET", "/v1/policies/acme.vm")["rules"]
@@ -87,4 +91,4 @@ def list_violations():
         return [f"the repeat undid the revocation; the host forwards: {is_forwarded}"] * bool(rules)
 
 
-run_check(list_violations)
+run_case(list_violations)

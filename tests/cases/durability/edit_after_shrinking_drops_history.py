@@ -2,7 +2,7 @@
 """After a policy is overwritten with a much smaller one, the next edit discards the only copy of its rules.
 
 Trigger: a tenant applies the wrong file to a policy of RULE_COUNT rules, adds one rule, and then rolls back.
-Expected (H9; docs/api.md: Limits): 32 versions are kept while the tenant's history is below 8 MiB. This one has 3, and under 0.5 MiB.
+Expected (docs/api.md: Limits): 32 versions are kept while the tenant's history is below 8 MiB. This one has 3, and under 0.5 MiB.
 Got: the version is no longer in the history, and the rollback exits with 3.
 --control: the wrong file replaces the rules by as many others, which makes the history larger.
 """
@@ -10,21 +10,29 @@ Got: the version is no longer in the history, and the rollback exits with 3.
 import json
 import subprocess
 
-from packet_driver import build_rule, start_configured_cluster
-from packets_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.rules import build_rule
 
 RULE_COUNT = 3000
 
 
 def build_rules(prefix, rule_count):
     return [
-        build_rule(f"{prefix}-{index}", 1000 + index, source=f"10.{index >> 8}.{index & 255}.0/24")
+        build_rule(
+            f"{prefix}-{index}",
+            1000 + index,
+            "allow-stateless",
+            protocol="tcp",
+            source=f"10.{index >> 8}.{index & 255}.0/24",
+        )
         for index in range(rule_count)
     ]
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         token = cluster.call_api("POST", "/v1/tokens", {"id": "alice", "role": "tenant", "tenant": "acme"})["secret"]
 
         def run_policy_command(*arguments, rules=None):
@@ -39,7 +47,9 @@ def check():
             run_policy_command("apply", "acme.web", "-", rules=build_rules("original", RULE_COUNT)).stdout
         )["revision"]
         run_policy_command("apply", "acme.web", "-", rules=build_rules("mistake", RULE_COUNT if IS_CONTROL else 1))
-        run_policy_command("patch", "acme.web", "--add", "-", rules=[build_rule("ssh", 22)])
+        run_policy_command(
+            "patch", "acme.web", "--add", "-", rules=[build_rule("ssh", 22, "allow-stateless", protocol="tcp")]
+        )
         result = run_policy_command("rollback", "acme.web", "--to", str(version))
         rule_count = len(cluster.call_api("GET", "/v1/policies/acme.web")["rules"])
         return (
@@ -48,4 +58,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -2,7 +2,7 @@
 
 Trigger: each voter's disk has room for the log, but not for another snapshot (100 MB of state; 110 MB free before 68 MB of writes), while
 policies of 1 MB are being replaced. `--snapshot-threshold-bytes` is 1 MiB.
-Expected (C6; docs/store.md "No space for a snapshot: It is logged, the log keeps growing"): no process exits while the log fits.
+Expected (docs/store.md "No space for a snapshot: It is logged, the log keeps growing"): no process exits while the log fits.
 Got: the temporary snapshot file takes every free block before it fails. A log write in that interval gets ENOSPC, and
 the process exits with tens of megabytes free.
 `--control` leaves room for the snapshot.
@@ -13,7 +13,9 @@ import subprocess
 import threading
 import time
 
-from store_driver import StoreCluster, build_rules, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
 
 POLICY_COUNT, ROUND_COUNT, ROUND_WRITE_COUNT = 100, 4, 68
 FREE_BYTES, MIN_FREE_BYTES = 110 << 20, 8 << 20
@@ -43,7 +45,7 @@ class SmallDiskCluster(StoreCluster):
         subprocess.run(["mount", "-o", f"remount,size={size}", self.get_data_directory(store)], check=True)
 
 
-def check_case(is_control):
+def check_case():
     with SmallDiskCluster(store_flags=["--snapshot-threshold-bytes", 1 << 20]) as cluster:
         leader = cluster.find_leader()
         bodies = [{"rules": build_rules(1000, port, 1000)} for port in (1000, 1001)]
@@ -60,7 +62,7 @@ def check_case(is_control):
         for round_index in range(ROUND_COUNT):
             time.sleep(2)
             for store in cluster.stores:
-                cluster.set_free_bytes(store, 400 << 20 if is_control else FREE_BYTES)
+                cluster.set_free_bytes(store, 400 << 20 if IS_CONTROL else FREE_BYTES)
             writers = [threading.Thread(target=write_policy, args=(index,)) for index in range(2)]
             [writer.start() for writer in writers]
             [writer.join() for writer in writers]

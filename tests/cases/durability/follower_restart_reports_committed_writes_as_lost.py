@@ -2,24 +2,27 @@
 
 Trigger: both followers are killed, lose their runtime directories, and return while the leader still believes that it leads.
 They join under new Raft ids, and then recover. No write, election or recovery is in progress at the kill.
-Expected (docs/store.md: "After a power loss with intact disks, they are only writes that got no answer"; J16): 200, and no gap.
+Expected (docs/store.md: "After a power loss with intact disks, they are only writes that got no answer"; docs/audit.md): 200, and no gap.
 Got: 410 `history-replaced`, and `audit list --fail-on-gap` exits with 1.
 `--control` starts the followers only after the leader has given up.
 """
 
 import time
 
-from api_driver import require, run_script
-from fault_driver import wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 # The leader reports as such for a part of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 CONTROL_DELAY_SECONDS = 5
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         changes = [cluster.call_api("PUT", f"/v1/policies/acme.p{index}", {"rules": []}) for index in range(3)]
         cursor = cluster.call_api("GET", "/v1/audit")["next"]
         time.sleep(1)
@@ -27,8 +30,8 @@ def check_promise(is_control):
         followers = [store for store in cluster.stores if store != leader]
         cluster.stop_nodes(*followers)
         cluster.clear_runtime_directories(*followers)
-        time.sleep(CONTROL_DELAY_SECONDS if is_control else 0)
-        vars(cluster.connections).clear()
+        time.sleep(CONTROL_DELAY_SECONDS if IS_CONTROL else 0)
+        cluster.forget_connections()
         cluster.start_nodes(*followers)
         require(wait_until(lambda: cluster.get_status().get("suspension"), 30) is not None, "no recovery began")
         cluster.wait_until_ready()
@@ -41,4 +44,4 @@ def check_promise(is_control):
         ), f"the last enforced write gets {status}; audit list exits with {exit_code}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -4,7 +4,7 @@ Trigger: a cluster of one voter grows to three with the new addresses in `--stor
 If `add-voter` refuses that, the first voter's list is extended, as the refusal asks.
 The first voter reboots with a copy of its disk from before the growth, and cannot reach the other two for some seconds.
 Those two keep their disks and their processes.
-Expected (C3, B12, B13): the node with the old disk serves nothing until it is admitted, and no acknowledged write is lost.
+Expected (docs/store.md, Durability, Linearizability): the node with the old disk serves nothing until it is admitted, and no acknowledged write is lost.
 Got: it elects itself, answers reads from the old state, and acknowledges writes while the majority also does.
 After the partition, the replicas differ for good, and the result of a read depends on which node leads.
 With `--no-partition`, its replica diverges too, and it logs `history-stopped` once it leads.
@@ -15,13 +15,16 @@ import sys
 import threading
 import time
 
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 FIRST, SECOND, THIRD = "store-0", "store-1", "store-2"
 PARTITION_SECONDS = 12
 
 
-def check_case(is_control):
+def check_case():
     has_partition = "--no-partition" not in sys.argv
     store_lists = {FIRST: [FIRST], SECOND: [FIRST, SECOND, THIRD], THIRD: [FIRST, SECOND, THIRD]}
     with StoreCluster(store_count=1, pool_size=3, store_lists=store_lists) as cluster:
@@ -41,12 +44,12 @@ def check_case(is_control):
             cluster.stop_nodes(FIRST)
             cluster.start_nodes(FIRST)
             cluster.connections = threading.local()
-            cluster.wait_until_ready()
+            cluster.wait_until_ready(timeout=40)
         for store in (SECOND, THIRD):
             cluster.call_api("PUT", f"/v1/cluster/voters/{store}")
         cluster.stores = [FIRST, SECOND, THIRD]
-        cluster.wait_until_ready()
-        if is_control:
+        cluster.wait_until_ready(timeout=40)
+        if IS_CONTROL:
             image = cluster.copy_disk(FIRST)
         cluster.call_api("PUT", "/v1/policies/acme.before", {"rules": build_rules(1)})
 

@@ -3,14 +3,14 @@
 
 Trigger: `DELETE /v1/vms/web {"dry_run": true}`, `DELETE /v1/address-sets/acme.office {"remove": [...]}` and
 `PUT /v1/hosts/host-0/cordon {"cordoned": false}`.
-Expected (H14): 400, as for an unknown field of any other body. Got: 200; both resources are deleted, and the host is cordoned.
+Expected (docs/api.md): 400, as for an unknown field of any other body. Got: 200; both resources are deleted, and the host is cordoned.
 --control: the same fields as query parameters.
 """
 
 import urllib.parse
 
-from packet_driver import start_configured_cluster
-from packets_driver import IS_CONTROL, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
 
 REQUESTS = [
     ("DELETE", "/v1/vms/web", {"dry_run": True}),
@@ -20,7 +20,7 @@ REQUESTS = [
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [])
         cluster.call_api("PUT", "/v1/address-sets/acme.office", {"addresses": ["192.0.2.1", "192.0.2.2"]})
         statuses = [
@@ -39,4 +39,4 @@ def check():
         ), f"the statuses are {statuses}, and the deleted resources are {deleted_paths}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -2,7 +2,7 @@
 
 Trigger: an earlier change of the VM waits for its host, which is paused for 2 s. The operator runs
 `vm update web --remove-nics typo --operator-policies quarantine --timeout-ms 1000`, and then the `cluster wait` that it prints.
-Expected (H1, H22, A1): the command names the unknown NIC, or the quarantine is enforced once `cluster wait` succeeds.
+Expected (docs/api.md, docs/cli.md, P1): the command names the unknown NIC, or the quarantine is enforced once `cluster wait` succeeds.
 Got: exit code 6, "revision N is committed but not yet enforced". `cluster wait N` exits with 0, and the VM is not quarantined.
 `--control` leaves out the earlier change.
 """
@@ -10,21 +10,21 @@ Got: exit code 6, "revision N is committed but not yet enforced". `cluster wait 
 import re
 import signal
 
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 ALLOWED_PORT = 1000
 
 
-def check_case(is_control):
-    with OperatorCluster(relay_count=1, host_count=1, lease_ms=10000) as cluster:
+def check_case():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=10000, settle_seconds=1) as cluster:
         rules = [build_rule("service", ALLOWED_PORT)]
         cluster.create_vm("web", "host-0", rules)
         deny_rule = {"id": "all", "priority": 0, "direction": "ingress", "action": "deny"}
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [deny_rule]})
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.send_request("PUT", "/v1/policies/acme.web?wait=false", {"rules": [*rules, build_rule("other", 5)]})
         flags = "--remove-nics typo --operator-policies quarantine --timeout-ms 1000"
         update = cluster.run_cli("vm", "update", "web", *flags.split())

@@ -16,8 +16,13 @@ import resource
 import signal
 import time
 
-from fault_driver import build_rule
-from history_driver import CLIENT_PORT, INGRESS, VM_MAC, Cluster, get_address, read_clock, run_case
+from driver.addresses import CLIENT_PORT, VM_MAC, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.frames import INGRESS
+from driver.probes import build_udp_probe
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 CONNECTION_COUNT, PORT = 2000, 1000
 DENYING_VERDICTS = (3, 4, 5)
@@ -71,7 +76,9 @@ class Load:
 
     def check_member(self, address: str, number: int) -> None:
         host = self.random.choice(self.cluster.hosts)
-        verdict = self.cluster.probe_udp(host, host, INGRESS, address, 1024 + number % 60000, "10.0.0.5", PORT)[0]
+        verdict = self.cluster.exchange_probe(
+            host, build_udp_probe(1, host, INGRESS, address, 1024 + number % 60000, "10.0.0.5", PORT)
+        )[0]
         self.counts[f"verdict {verdict}"] += 1
         if verdict in DENYING_VERDICTS:
             self.violations.append(f"{host} gave the enforced member {address} verdict {verdict}")
@@ -101,19 +108,19 @@ class Load:
         await asyncio.gather(asyncio.to_thread(self.inject_faults), *map(self.create_vms, stores))
 
 
-def find_violation(_: bool) -> str | None:
+def find_violation() -> str | None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=40)
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with Cluster(host_count=8) as cluster:
+    with Cluster(relay_count=2, host_count=8, witness_count=3, has_runtime_directories=True) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.group", {"rules": []})
         for host in cluster.hosts:
             cluster.create_vm(host, host, [{**build_rule("r", PORT), "source_group": "acme.group"}])
         load = Load(cluster, options.seed)
         asyncio.run(load.run_load(options.duration))
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         stored, query = {}, ""
         while query is not None:
             page = cluster.call_api("GET", f"/v1/vms?limit=10000{query}")
@@ -129,7 +136,7 @@ def find_violation(_: bool) -> str | None:
         load.violations += [f"{node} exited" for node, it in cluster.processes.items() if it.poll() is not None]
     print(*(f"{name}: {count}" for name, count in sorted(load.counts.items())), sep="\n")
     print(f"stored VMs: {len(stored)}; refused VMs: {len(load.refused_vms)}")
-    return f"{len(load.violations)} violations:\n" + "\n".join(load.violations[:15]) if load.violations else None
+    return [f"{len(load.violations)} violations:\n" + "\n".join(load.violations[:15])] if load.violations else []
 
 
 if __name__ == "__main__":

@@ -9,25 +9,26 @@ The control runs the two commands one after the other.
 
 import subprocess
 
-from api_driver import build_client_command, run_script, start_proxy
-from fault_driver import Cluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.proxies import ApiProxy
 
 ROUND_COUNT = 20
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
-        urls = [start_proxy(cluster.get_status()["leader"], delay_seconds=0.005).url]
+        urls = [ApiProxy(cluster.get_status()["leader"], delay_seconds=0.005).url]
         lost_count = 0
         for index in range(ROUND_COUNT):
             expected = {"max_rules": 1000 + index, "changes_per_second": 10 + index}
             processes = []
             for name, value in expected.items():
-                command = build_client_command(
-                    cluster, "quota", "set", "acme", f"--{name.replace('_', '-')}", value, urls=urls
+                command = cluster.build_client_command(
+                    "quota", "set", "acme", f"--{name.replace('_', '-')}", value, urls=urls
                 )
                 processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
-                if is_control:
+                if IS_CONTROL:
                     processes[-1].wait()
             exit_codes = [process.wait() for process in processes]
             reply = cluster.call_api("GET", "/v1/quotas/acme")
@@ -39,4 +40,4 @@ def check_promise(is_control):
         return lost_count > 0, f"{lost_count} of {ROUND_COUNT} rounds lost a limit whose command exited with 0"
 
 
-run_script(check_promise)
+run_case(check_promise)

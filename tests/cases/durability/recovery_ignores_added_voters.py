@@ -3,7 +3,7 @@
 Trigger: store-0 is down while the cluster grows from three voters to five. A write that revokes a rule is acknowledged.
 Then every node loses power. store-1 and store-2 return with empty disks, and store-0 with its own. store-3 and store-4
 return 20 s later with their disks. Three of five disks survive, and every node has all five addresses in `--stores`.
-Expected (B12, C4; "It waits for every voter", "An entry is lost only if every voter that held it loses it"): the first
+Expected (Durability, docs/store.md; "It waits for every voter", "An entry is lost only if every voter that held it loses it"): the first
 three wait, and the write survives.
 Got: they recover as the old cluster of three, and serve the policy without the revocation, also after the others return.
 `--control` stops store-0 after the growth instead of before it.
@@ -12,12 +12,15 @@ Got: they recover as the old cluster of three, and serve the policy without the 
 import threading
 import time
 
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 20
 
 
-def check_case(is_control):
+def check_case():
     stores = [f"store-{index}" for index in range(5)]
     with StoreCluster(pool_size=5, store_lists=dict.fromkeys(stores, stores)) as cluster:
 
@@ -27,7 +30,7 @@ def check_case(is_control):
 
         cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": build_rules(1)})
         time.sleep(2)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("store-0")
         cluster.start_nodes(*stores[3:])
         for store in stores[3:]:

@@ -5,15 +5,18 @@ Trigger, three voters A (leader), B and C, of which only B ever loses its disk:
    entry of the command, and verifies in the log files that the entry that changes the voters was cut off.
 2. A crashes. B and C elect a leader under the old membership, and acknowledge a write that revokes a rule.
 3. C crashes, B returns with an empty disk, and A restarts. Later C restarts too.
-Expected (B12, C3, C4): A and B wait for C, and the write survives. `--control` leaves out the removal.
+Expected (Durability, docs/store.md): A and B wait for C, and the write survives. `--control` leaves out the removal.
 """
 
 import subprocess
 import threading
 import time
 
-from fault_driver import CLIENT_PORT, LINK_PORT, get_address
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.addresses import CLIENT_PORT, LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS, MAX_ENTRY_COUNT = 12, 4
 # A membership entry has the name, address and API URL of each of three nodes.
@@ -75,11 +78,11 @@ def run_removal(is_control, passed_count):
         return count_without_c not in (None, 0) or count_with_c != 0, f"{message}; expected 0", counts
 
 
-def check_case(is_control):
+def check_case():
     for passed_count in range(MAX_ENTRY_COUNT):
-        is_violated, message, counts = run_removal(is_control, passed_count)
+        is_violated, message, counts = run_removal(IS_CONTROL, passed_count)
         # The first membership entry only checks the remaining voters. The second changes the voters.
-        if is_violated or is_control or counts == [2, 1]:
+        if is_violated or IS_CONTROL or counts == [2, 1]:
             return is_violated, message
     raise RuntimeError("the entry that changes the voters was never on A alone")
 

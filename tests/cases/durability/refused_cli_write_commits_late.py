@@ -3,7 +3,7 @@
 
 Trigger: the path from the client to its first store node delays everything after the TLS ClientHello by 4 s. `policy delete`
 of an attached policy fails over to another node, which refuses it. The policy is then detached.
-Expected (B12, H22): after exit code 4 the policy stays. An exit code that says "unconfirmed" also passes.
+Expected (Durability, docs/cli.md): after exit code 4 the policy stays. An exit code that says "unconfirmed" also passes.
 Got: the delayed attempt deletes the policy, although the client knew that this attempt was unanswered.
 --control: the path has no delay.
 """
@@ -14,8 +14,12 @@ import socket
 import threading
 import time
 
-from fault_driver import CLIENT_PORT, get_address, read_clock
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, require, run_check
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE
+from driver.waiting import read_clock
 
 PROXY_PORT, REFUSED_EXIT_CODE = 7444, 4
 DELAY_SECONDS = 0 if IS_CONTROL else 4
@@ -52,7 +56,7 @@ def serve_proxy(listener, address):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=1) as cluster:
+    with Cluster(relay_count=1, host_count=1, spare_store_count=0) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         leader = cluster.get_status()["leader"]
         address = get_address(next(store for store in cluster.stores if store != leader))
@@ -81,4 +85,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

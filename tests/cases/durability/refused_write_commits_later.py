@@ -12,11 +12,13 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster, concurrent.futures.ThreadPoolExecutor(1) as executor:
         leader = cluster.get_status()["leader"]
         follower = next(store for store in cluster.stores if store != leader)
@@ -27,7 +29,7 @@ def check_promise(is_control):
         # This opens the connection of the executor's thread to the follower.
         executor.submit(cluster.call_api, "GET", "/v1/identity", store=follower).result()
         cluster.signal_nodes(signal.SIGSTOP, follower)
-        first_attempt = None if is_control else executor.submit(send_patch, follower)
+        first_attempt = None if IS_CONTROL else executor.submit(send_patch, follower)
         time.sleep(0.3)
         status, reply = send_patch(leader)
         require(status >= 400, f"the second attempt returned {status}: {reply}")
@@ -43,4 +45,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -9,23 +9,25 @@ Got: 409, the VM is not active on this host.
 import json
 import subprocess
 
-import migration_driver as driver
+from driver.errors import require
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     epoch = json.loads(testbed.run_client("vm", "migrate", "web", "--to", "host-1", "--prepare", "--json")[1])["epoch"]
     testbed.run_local_command("host-0", "local", "release", "web", "--epoch", epoch)
     if not arguments.control:
-        driver.require_condition(testbed.run_client("vm", "migrate", "web", "--cutover")[0] == 0, "the cutover failed")
-        driver.wait_until(
+        require(testbed.run_client("vm", "migrate", "web", "--cutover")[0] == 0, "the cutover failed")
+        wait_or_raise(
             lambda: not testbed.run_local_command("host-0", "local", "status")["gates"], "the source drops the VM"
         )
     command = [testbed.cluster.binary, "local", "release", "web", "--epoch", str(epoch)]
     command += ["--data-directory", testbed.cluster.nodes["host-0"]["data_directory"]]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     has_bug = result.returncode != 0
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the repeat exits with {result.returncode}: {result.stderr.strip()}"
+    return has_bug, f"the repeat exits with {result.returncode}: {result.stderr.strip()}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

@@ -8,18 +8,21 @@ Got: the revert gets a final 409 "already ended with a cutover", and the cutover
 `--control` aborts instead of the cutover and its revert.
 """
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 PATH = "/v1/vms/web/migration"
 
 
-def check_promise(is_control):
-    with OperatorCluster(store_count=1, relay_count=0, host_count=2, witness_count=0) as cluster:
+def check_promise():
+    with Cluster(
+        store_count=1, relay_count=0, host_count=2, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         body = {"epoch": cluster.call_api("POST", PATH, {"target": "host-1"})["epoch"]}
-        if not is_control:
+        if not IS_CONTROL:
             cluster.call_api("POST", f"{PATH}/cutover", body)
         cluster.call_api("POST", f"{PATH}/abort", {**body, "reverts_cutover": True})
         revert_status, revert = cluster.send_request("POST", f"{PATH}/abort", {**body, "reverts_cutover": True})
@@ -34,4 +37,4 @@ def check_promise(is_control):
         return revert_status != 200 or cutover_status == 200, summary
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -3,7 +3,7 @@
 
 Trigger: a tenant opens port 22 by mistake, and runs `policy rollback` while the VM's host is paused for 3 s. The command exits
 with 6 after `--timeout-ms 1000`. docs/tutorial.md ("Undo it") says to repeat the command.
-Expected (A5, H22, docs/tutorial.md): once the repeated command has exited with 0, port 22 is dropped.
+Expected (P5, docs/cli.md, docs/tutorial.md): once the repeated command has exited with 0, port 22 is dropped.
 Got: the repeat rolls back the first rollback, prints "revision N is enforced", and exits with 0. Port 22 is forwarded.
 --address-set: the same with `address-set rollback`. --control: the host is not paused, so the first command succeeds.
 """
@@ -12,7 +12,8 @@ import signal
 import sys
 import threading
 
-from rules_driver import HOST, IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import HOST, run_rule_case
 
 IS_ADDRESS_SET = "--address-set" in sys.argv
 OUTSIDE_ADDRESS = "198.51.100.7"
@@ -62,4 +63,4 @@ def list_failures(cluster):
     return []
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

@@ -9,18 +9,21 @@ Got: it exits with 0, and the revoked rule is in force again.
 
 import signal
 
-from api_driver import create_token, require, run_script
-from fault_driver import Cluster, build_rule, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 POLICY_PATH = "/v1/policies/acme.web"
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1, lease_ms=20000) as cluster:
         list_rule_ids = lambda: [rule["id"] for rule in cluster.call_api("GET", POLICY_PATH)["rules"]]
         revoke_rule = lambda: cluster.call_api("PATCH", POLICY_PATH, {"remove": ["revoked"]})
         cluster.create_vm("web", "host-0", [build_rule("service", 1000), build_rule("revoked", 1001)])
-        operator_token, tenant_token = cluster.token, create_token(cluster, "alice", "tenant", "acme")
+        operator_token, tenant_token = cluster.token, cluster.create_token("alice", "tenant", "acme")
 
         def run_rollback(*flags):
             cluster.token = tenant_token
@@ -29,17 +32,17 @@ def check_promise(is_control):
             print(f"{result.stdout}{result.stderr}exit code {result.returncode}")
             return result.returncode
 
-        if is_control:
+        if IS_CONTROL:
             revoke_rule()
         cluster.call_api("PATCH", POLICY_PATH, {"add": [build_rule("mistake", 22)]})
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         require(run_rollback("--timeout-ms", 3000) == 6, "the first rollback did not exit with 6")
         cluster.signal_nodes(signal.SIGCONT, "host-0")
         require(wait_until(lambda: "mistake" not in list_rule_ids(), 10) is not None, "the rollback did not commit")
-        if not is_control:
+        if not IS_CONTROL:
             revoke_rule()
         exit_code, rule_ids = run_rollback(), list_rule_ids()
         return rule_ids != ["service"], f"the repeat exited with {exit_code}, and the rules are {rule_ids}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -11,13 +11,16 @@ import os
 import signal
 import tempfile
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 POLICY_PATH = "/v1/policies/acme.web"
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1, lease_ms=20000) as cluster, tempfile.TemporaryDirectory() as directory:
         list_rule_ids = lambda: [rule["id"] for rule in cluster.call_api("GET", POLICY_PATH)["rules"]]
         cluster.create_vm("web", "host-0", [build_rule("service", 1000), build_rule("revoked", 1001)])
@@ -34,8 +37,8 @@ def check_promise(is_control):
         cluster.signal_nodes(signal.SIGCONT, "host-0")
         require(wait_until(lambda: "mistake" not in list_rule_ids(), 10) is not None, "the rollback did not commit")
         cluster.call_api("PATCH", POLICY_PATH, {"remove": ["revoked"]})
-        exit_code, rule_ids = run_rollback("first" if is_control else "second"), list_rule_ids()
+        exit_code, rule_ids = run_rollback("first" if IS_CONTROL else "second"), list_rule_ids()
         return rule_ids != ["service"], f"the repeat exited with {exit_code}, and the rules are {rule_ids}"
 
 
-run_script(check_promise)
+run_case(check_promise)

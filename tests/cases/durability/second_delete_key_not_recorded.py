@@ -8,17 +8,19 @@ Got: the repeat deletes the new VM. Before that, the successor gets 424 however 
 The control gives the first `DELETE` the key K too.
 """
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("https", 443)])
         cluster.isolate_nodes("host-0")
         headers = {"Idempotency-Key": "deletion"}
         status, reply = cluster.send_request(
-            "DELETE", "/v1/vms/web?timeout_ms=200", headers=headers if is_control else None
+            "DELETE", "/v1/vms/web?timeout_ms=200", headers=headers if IS_CONTROL else None
         )
         require(status == 504, f"the first DELETE returned {status}: {reply}")
         status, answer = cluster.send_request("DELETE", "/v1/vms/web", headers=headers)
@@ -36,4 +38,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -5,7 +5,7 @@ Trigger, three voters A (leader), B and C, and one host that runs throughout:
 2. B and C restart, elect a leader, and acknowledge a write that allows a port. The host enforces it.
 3. B and C return with empty disks, and A with its own. The store recovers from A's log, in which the policy has no rule.
 4. The tenant writes the policy without rules again.
-Expected (C10, C11, A1, A5): the host holds an entry that the log lacks, so the store stops. If the store serves, the host
+Expected (docs/store.md, P1, P5): the host holds an entry that the log lacks, so the store stops. If the store serves, the host
 does not forward under the lost write, and the acknowledgement of step 4 is true.
 Got: the store serves, shows the policy without rules, and answers step 4 with 200 `enforced`. The host keeps its lease,
 and keeps forwarding new connections under the lost rule.
@@ -16,8 +16,12 @@ import http.client
 import threading
 import time
 
-from fault_driver import CLIENT_PORT, FORWARDED, build_rule, get_address
-from store_driver import StoreCluster, run_case, wait_until
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 PORT, UNCOMMITTED_WRITE_COUNT, PROBE_COUNT, OBSERVATION_SECONDS = 1000, 30, 20, 20
 POLICY_PATH = "/v1/policies/acme.vm"
@@ -29,13 +33,13 @@ def open_connection(cluster, store):
     return connection
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster(host_count=1) as cluster:
         cluster.create_vm("vm", "host-0", [])
         node_a = cluster.find_leader()
         others = [store for store in cluster.stores if store != node_a]
         time.sleep(3)
-        connections = [open_connection(cluster, node_a) for _ in range(0 if is_control else UNCOMMITTED_WRITE_COUNT)]
+        connections = [open_connection(cluster, node_a) for _ in range(0 if IS_CONTROL else UNCOMMITTED_WRITE_COUNT)]
         get_last_index = lambda: cluster.get_raft_metrics(node_a)["last_index"]
         committed_index = get_last_index()
         cluster.stop_nodes(*others)

@@ -9,11 +9,13 @@ The control names a host that does not exist.
 
 import subprocess
 
-from api_driver import build_client_command, create_group_scenario, is_forwarded_from, run_script
-from fault_driver import Cluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import is_forwarded_from
+from driver.workloads import create_group_scenario
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0) as cluster:
         create_group_scenario(cluster)
         cluster.call_api("PUT", "/v1/hosts/host-0/cordon")
@@ -32,9 +34,9 @@ def check_promise(is_control):
                 "--host",
                 host,
             ]
-            return subprocess.run(build_client_command(cluster, *arguments), capture_output=True, text=True)
+            return subprocess.run(cluster.build_client_command(*arguments), capture_output=True, text=True)
 
-        first = create_vm("host-9" if is_control else "host-0")
+        first = create_vm("host-9" if IS_CONTROL else "host-0")
         exists = cluster.send_request("GET", "/v1/vms/new")[0] == 200
         is_admitted = is_forwarded_from("host-1", "server", "10.0.0.9", "10.0.0.5", 22)
         second = create_vm("host-1")
@@ -44,4 +46,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -10,11 +10,13 @@ The control repeats `PUT /v1/hosts/host-0/cordon` in the same way.
 
 import time
 
-from api_driver import require, run_script
-from fault_driver import Cluster, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
 
         def send_write(method, path, key, body=None):
@@ -22,7 +24,7 @@ def check_promise(is_control):
             require(status == 200, f"{method} {path} returned {status}: {reply}")
 
         count_records = lambda: len(cluster.call_api("GET", "/v1/audit")["items"])
-        if is_control:
+        if IS_CONTROL:
             send_write("PUT", "/v1/hosts/host-0/cordon", "first")
             send_write("DELETE", "/v1/hosts/host-0/cordon", "second")
             send_write("PUT", "/v1/hosts/host-0/cordon", "first")
@@ -54,4 +56,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

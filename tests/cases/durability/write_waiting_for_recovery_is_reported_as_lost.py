@@ -9,19 +9,22 @@ Got: 410 `history-replaced`, "a recovery of the store may have lost revision N",
 import concurrent.futures
 import time
 
-from api_driver import require, run_script
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 ROUND_COUNT = 3
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         for index in range(ROUND_COUNT):
             survivor = cluster.get_status()["leader"]
             others = [store for store in cluster.stores if store != survivor]
             cluster.stop_nodes(*others)
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.clear_runtime_directories(*others)
             time.sleep(2.5)
             with concurrent.futures.ThreadPoolExecutor() as pool:
@@ -38,4 +41,4 @@ def check_promise(is_control):
         return False, "each revision is confirmed"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -10,24 +10,29 @@ Got: the driver quits the source without a look at the target, and both copies a
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.processes import replace_option
+from driver.proxies import start_unix_proxy
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 DELAY_S = 0.3
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
     migration = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
-    agent_proxy, agent_path = driver.start_unix_proxy(testbed.get_agent_socket("host-0"))
+    agent_proxy, agent_path = start_unix_proxy(testbed.get_agent_socket("host-0"))
     source.set_copy_rate(1 << 20)
-    command = testbed.start_client(*driver.replace_option(migration, "--source-agent", agent_path))
+    command = testbed.start_client(*replace_option(migration, "--source-agent", agent_path))
     source.wait_for_copy_start()
     agent_proxy.replies_pass.clear()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: agent_proxy.held_byte_count > 0, "the source agent has answered the release")
-    driver.require_condition(source.get_run_state() == "postmigrate", "step 4 has begun before the trigger")
+    wait_or_raise(lambda: agent_proxy.held_byte_count > 0, "the source agent has answered the release")
+    require(source.get_run_state() == "postmigrate", "step 4 has begun before the trigger")
     if not arguments.control:
         target.process.kill()
         target.process.wait()
@@ -36,11 +41,11 @@ def run_case(testbed, arguments):
     exit_code, _ = testbed.finish_client(command)
     if exit_code != 0:
         testbed.run_client(*migration)
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     return not is_reachable, (
         f"the source QEMU is {source.get_run_state()}, the target QEMU is {target.get_run_state()}, and the guest "
         f"{'answers' if is_reachable else 'does not answer'}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -10,18 +10,25 @@ report. It revokes host-1 and opens the gate on host-0, where the VM no longer r
 --control leaves out the partition.
 """
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED, Prober
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 8
 
 
-def restart_source_after_release(is_control):
-    with WitnessCluster() as cluster:
+def restart_source_after_release():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         leader = cluster.get_status()["leader"]
         links = [(leader, witness) for witness in cluster.witnesses]
-        cluster.block_links([] if is_control else links + [link[::-1] for link in links])
+        cluster.block_links([] if IS_CONTROL else links + [link[::-1] for link in links])
         time.sleep(4)
         if cluster.call_agent("host-0", "POST", "/v1/vms/vm/release", {"epoch": epoch}) != 200:
             raise RuntimeError(f"the release of epoch {epoch} was refused")
@@ -45,4 +52,4 @@ def restart_source_after_release(is_control):
         )
 
 
-run_scenario(restart_source_after_release)
+run_case(restart_source_after_release)

@@ -8,14 +8,18 @@ Got: 200, which tells the hypervisor to resume the VM on the target. The source'
 --control leaves out the first release.
 """
 
-from leases_driver import *
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
 
 
-def release_aborted_epoch(is_control):
-    with WitnessCluster() as cluster:
+def release_aborted_epoch():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         body = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
-        if not is_control and cluster.call_agent("host-0", "POST", "/v1/vms/vm/release", body) != 200:
+        if not IS_CONTROL and cluster.call_agent("host-0", "POST", "/v1/vms/vm/release", body) != 200:
             raise RuntimeError(f"the first release of {body} was refused")
         cluster.call_api("POST", "/v1/vms/vm/migration/abort", body)
         time.sleep(12)
@@ -27,4 +31,4 @@ def release_aborted_epoch(is_control):
         )
 
 
-run_scenario(release_aborted_epoch)
+run_case(release_aborted_epoch)

@@ -11,34 +11,39 @@ Got: exit 0 with "running on host-1". Both copies run on one disk, and each find
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.processes import replace_option
+from driver.proxies import start_unix_proxy
+from driver.qemu import wait_for_disk_write
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source = testbed.start_counter_guest(disk, locking="off")
     first_target = testbed.start_counter_guest(disk, is_incoming=True, locking="off")
-    qmp_proxy, qmp_path = driver.start_unix_proxy(first_target.driver_socket)
+    qmp_proxy, qmp_path = start_unix_proxy(first_target.driver_socket)
     first_attempt = testbed.get_migration_arguments("web", "host-0", "host-1", source, first_target)
-    first_attempt = driver.replace_option(first_attempt, "--target-qmp", qmp_path)
+    first_attempt = replace_option(first_attempt, "--target-qmp", qmp_path)
     source.set_copy_rate(64 << 10)
     command = testbed.start_client(*first_attempt)
     source.wait_for_copy_start()
     command.kill()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
+    wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
     if not arguments.control:
         qmp_proxy.cut_connections()
     first_attempt += ["--run-state", "running"]
     testbed.run_client(*first_attempt, *(["--roll-back"] if arguments.control else []))
-    driver.wait_for_disk_write(disk)
+    wait_for_disk_write(disk)
     qmp_proxy.is_cut = False
     second_target = testbed.start_counter_guest(disk, is_incoming=True, locking="off")
     exit_code, _ = testbed.run_client(
         *testbed.get_migration_arguments("web", "host-0", "host-1", source, second_target)
     )
-    driver.require_condition(exit_code == 0, "the second attempt failed")
+    require(exit_code == 0, "the second attempt failed")
     source.process.wait(30)
     time.sleep(1)
     exit_code, _ = testbed.run_client(*first_attempt)
@@ -51,4 +56,4 @@ def run_case(testbed, arguments):
     return states[0] == "running" or any(mismatches), result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

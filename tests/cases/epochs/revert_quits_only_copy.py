@@ -9,8 +9,10 @@ Got: the driver quits the target without looking at the source again, and then f
 
 import json
 
-import migration_driver as driver
-import packet_driver
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 LEASE_MS, TIMEOUT_MS = 10_000, 7000
 
@@ -18,7 +20,7 @@ LEASE_MS, TIMEOUT_MS = 10_000, 7000
 def isolate_node(cluster, node_id):
     address = cluster.nodes[node_id]["machine"]
     others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    packet_driver.run_shell(f"""nft add table ip faults
+    run_shell(f"""nft add table ip faults
         nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
         nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
         nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
@@ -29,7 +31,7 @@ def get_role(copy):
     return json.loads(copy.execute_command("qom-get", arguments))["role"]
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -39,14 +41,14 @@ def run_case(testbed, arguments):
     source.wait_for_copy_start()
     isolate_node(testbed.cluster, "host-1")
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: client.poll() is not None or get_role(source) == "reverting", "the revert has begun")
+    wait_or_raise(lambda: client.poll() is not None or get_role(source) == "reverting", "the revert has begun")
     if not arguments.control:
-        driver.require_condition(target.get_run_state() == "paused", "the revert ended before the source was killed")
+        require(target.get_run_state() == "paused", "the revert ended before the source was killed")
         source.process.kill()
     exit_code, _ = testbed.finish_client(client)
     run_states = [source.get_run_state(), target.get_run_state()]
     has_bug = run_states == ["absent", "absent"]
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the source and target QEMU are {run_states}"
+    return has_bug, f"exit code {exit_code}; the source and target QEMU are {run_states}"
 
 
-driver.run_script(run_case, __doc__, cluster_arguments=("--lease-ms", str(LEASE_MS)))
+run_testbed_case(check_case, cluster_arguments=("--lease-ms", str(LEASE_MS)))

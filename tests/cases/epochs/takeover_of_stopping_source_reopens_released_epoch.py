@@ -10,13 +10,20 @@ its state, in which that epoch is still active, and both hosts forward until the
 --control starts the replacement after the old process has exited.
 """
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import read_clock, wait_until
 
 OBSERVATION_SECONDS = 30
 
 
-def take_over_stopping_source(is_control):
-    with WitnessCluster() as cluster:
+def take_over_stopping_source():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
         cluster.stop_nodes(*cluster.stores)
@@ -27,7 +34,7 @@ def take_over_stopping_source(is_control):
             raise RuntimeError("host-1 did not forward within 5 s of the release")
         predecessor = cluster.processes["host-0"]
         predecessor.send_signal(signal.SIGTERM)
-        predecessor.wait() if is_control else time.sleep(0.3)
+        predecessor.wait() if IS_CONTROL else time.sleep(0.3)
         cluster.start_nodes("host-0", flags=["--take-over"])
         predecessor.wait()
         cluster.start_nodes(*cluster.stores)
@@ -52,4 +59,4 @@ def take_over_stopping_source(is_control):
         )
 
 
-run_scenario(take_over_stopping_source)
+run_case(take_over_stopping_source)

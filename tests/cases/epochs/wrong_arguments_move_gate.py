@@ -8,10 +8,12 @@ Got: the driver takes the states for an interrupted migration and rolls it back 
 VM on host-0, where it does not run, and prints "the VM runs on its source". The guest has no network.
 """
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     network_options = {host: testbed.attach_tap_port(host, "web") for host in ("host-0", "host-1")}
     first_copy = testbed.start_linux_guest(network_options["host-0"])
@@ -19,12 +21,12 @@ def run_case(testbed, arguments):
     exit_code, _ = testbed.run_client(
         *testbed.get_migration_arguments("web", "host-0", "host-1", first_copy, second_copy)
     )
-    driver.require_condition(exit_code == 0 and driver.is_guest_reachable(), "the first migration failed")
+    require(exit_code == 0 and is_guest_reachable(), "the first migration failed")
     first_copy.process.wait(30)
     third_copy = testbed.start_linux_guest(network_options["host-0"], is_incoming=True)
     hosts = ("host-1", "host-0") if arguments.control else ("host-0", "host-1")
     exit_code, _ = testbed.run_client(*testbed.get_migration_arguments("web", *hosts, second_copy, third_copy))
-    is_reachable = driver.is_guest_reachable()
+    is_reachable = is_guest_reachable()
     result = (
         f"the second command exited with {exit_code}; the QEMU on host-1 is {second_copy.get_run_state()}, the store places the VM on "
         f"{testbed.get_vm('web')['host']}, and the guest {'answers' if is_reachable else 'did not answer for 10 s'}"
@@ -32,4 +34,4 @@ def run_case(testbed, arguments):
     return not is_reachable, result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -7,12 +7,14 @@ Expected: four refusals that change nothing, and then a migration with the right
 --control: only the right sockets are used.
 """
 
-import migration_driver as driver
+from driver.addresses import GUEST_MAC
+from driver.errors import require
+from driver.testbed import run_testbed_case
 
 OTHER_MAC = "52:54:00:00:00:06"
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     testbed.create_vm("database", "host-0", mac=OTHER_MAC, address="10.0.0.6")
     drive = f"file={testbed.create_counter_disk()},format=raw,file.locking=off,throttling.iops-total=400"
@@ -25,20 +27,20 @@ def run_case(testbed, arguments):
         return testbed.run_client(*testbed.get_migration_arguments("web", "host-0", "host-1", source, target))
 
     sides = [("host-0", False), ("host-1", True)]
-    copies = [start_copy(testbed.attach_tap_port(host, "web"), driver.GUEST_MAC, flag) for host, flag in sides]
+    copies = [start_copy(testbed.attach_tap_port(host, "web"), GUEST_MAC, flag) for host, flag in sides]
     for index, (host, is_incoming) in enumerate([] if arguments.control else sides):
         for backend_options, mac, expected_reason in [
             (["-netdev", "hubport,id=net,hubid=0"], OTHER_MAC, "has the MAC addresses"),
-            (testbed.attach_tap_port(host, "database"), driver.GUEST_MAC, "uses the port of VM database"),
+            (testbed.attach_tap_port(host, "database"), GUEST_MAC, "uses the port of VM database"),
         ]:
             other = start_copy(backend_options, mac, is_incoming)
             run_state = other.get_run_state()
             exit_code, output = migrate_vm(*copies[:index], other, *copies[index + 1 :])
             if not exit_code or other.get_run_state() != run_state or not testbed.is_gate_open("host-0", "web"):
-                return True, f"BUG: exit code {exit_code}, and the QEMU of database is {other.get_run_state()}"
-            driver.require_condition(expected_reason in output, "the command failed for another reason")
-    driver.require_condition(migrate_vm(*copies)[0] == 0, "the migration with the right sockets failed")
+                return True, f"exit code {exit_code}, and the QEMU of database is {other.get_run_state()}"
+            require(expected_reason in output, "the command failed for another reason")
+    require(migrate_vm(*copies)[0] == 0, "the migration with the right sockets failed")
     return False, "only the QEMU of web has migrated"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

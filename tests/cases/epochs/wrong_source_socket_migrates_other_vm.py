@@ -9,10 +9,11 @@ while `web` still runs on host-0.
 --control: `--source-qmp` is the socket of `web`.
 """
 
-import migration_driver as driver
+from driver.errors import require
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     testbed.create_vm("database", "host-0", mac="52:54:00:00:00:06", address="10.0.0.6")
     web_disk = testbed.create_counter_disk()
@@ -21,14 +22,14 @@ def run_case(testbed, arguments):
     target = testbed.start_counter_guest(web_disk, is_incoming=True, locking="off")
     source = web if arguments.control else database
     exit_code, _ = testbed.run_client(*testbed.get_migration_arguments("web", "host-0", "host-1", source, target))
-    driver.require_condition(exit_code == 0 or not arguments.control, "the migration with the right socket failed")
+    require(exit_code == 0 or not arguments.control, "the migration with the right socket failed")
     web_state, database_state = web.get_run_state(), database.get_run_state()
     is_gate_open = testbed.is_gate_open("host-0", "web")
     has_bug = database_state != "running" or (web_state == "running" and not is_gate_open)
     return has_bug, (
-        f"{'BUG: ' * has_bug}exit code {exit_code}; on host-0, the QEMU of database is {database_state}, that of web is "
+        f"exit code {exit_code}; on host-0, the QEMU of database is {database_state}, that of web is "
         f"{web_state}, and the gate of web is {'open' if is_gate_open else 'closed'}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -12,14 +12,18 @@ over, and an orchestrator that boots the listed VMs starts a second copy on the 
 
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC
+from driver.errors import require
+from driver.namespaces import create_namespace
+from driver.sockets import is_guest_reachable, start_echo_server
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
-    packet_driver.create_namespace("web", "web-tap", driver.GUEST_MAC, [f"{driver.GUEST_ADDRESS}/24"])
-    driver.start_echo_server("web")
+    create_namespace("web", "web-tap", GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
+    start_echo_server("web")
     testbed.run_local_command(
         "host-1", "port", "attach", "web", "--tap", "web-tap", "--uplink", testbed.create_uplink()
     )
@@ -32,13 +36,13 @@ def run_case(testbed, arguments):
     get_host_state = lambda: next(
         host["state"] for host in testbed.cluster.call_api("GET", "/v1/hosts")["items"] if host["id"] == "host-0"
     )
-    driver.wait_until(lambda: get_host_state() != "live", "host-0 is no longer live", 60)
+    wait_or_raise(lambda: get_host_state() != "live", "host-0 is no longer live", 60)
     time.sleep(arguments.delay_s)
-    driver.require_condition(driver.is_guest_reachable(), "the VM does not answer on host-1 before the evacuation")
+    require(is_guest_reachable(), "the VM does not answer on host-1 before the evacuation")
     vm = testbed.get_vm("web")
     print(f"  host-0 is {get_host_state()}; the VM has host={vm['host']} migration={vm['migration']}")
     exit_code, _ = testbed.run_client("host", "evacuate", "host-0", "--cold")
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     testbed.run_client("vm", "migrate", "web", "--cutover", "--epoch", epoch)
     result = (
         f"host evacuate --cold exited with {exit_code}; the store places the VM on {testbed.get_vm('web')['host']}, and the "
@@ -47,9 +51,8 @@ def run_case(testbed, arguments):
     return not is_reachable, result
 
 
-driver.run_script(
-    run_case,
-    __doc__,
+run_testbed_case(
+    check_case,
     needs_qemu=False,
     host_count=3,
     add_arguments=lambda parser: parser.add_argument(

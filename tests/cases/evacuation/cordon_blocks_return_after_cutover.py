@@ -2,31 +2,33 @@
 
 Trigger: the source is cordoned, as by `host evacuate`. The migration is cut over by mistake during the copy, and the
 driver is then interrupted.
-Expected (E14): a signal during the copy leaves the VM on its source, with its network.
+Expected (docs/hypervisor.md): a signal during the copy leaves the VM on its source, with its network.
 Got: the return gets 409 `host-cordoned`, so the VM runs without a gate.
 --control: no cordon.
 """
 
 import signal
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
     if not arguments.control:
-        driver.require_condition(testbed.run_client("host", "cordon", "host-0")[0] == 0, "the cordon failed")
+        require(testbed.run_client("host", "cordon", "host-0")[0] == 0, "the cordon failed")
     source.set_copy_rate(1 << 20)
     command = testbed.start_client(*testbed.get_migration_arguments("web", "host-0", "host-1", source, target))
     source.wait_for_copy_start()
-    driver.require_condition(testbed.run_client("vm", "migrate", "web", "--cutover")[0] == 0, "the cutover failed")
+    require(testbed.run_client("vm", "migrate", "web", "--cutover")[0] == 0, "the cutover failed")
     command.send_signal(signal.SIGINT)
     testbed.finish_client(command)
-    driver.require_condition(source.get_run_state() == "running", "the source QEMU does not run")
-    is_reachable = driver.is_guest_reachable(5)
+    require(source.get_run_state() == "running", "the source QEMU does not run")
+    is_reachable = is_guest_reachable(5)
     return not is_reachable, f"the VM is placed on {testbed.get_vm('web')['host']}; the guest answers: {is_reachable}"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -2,30 +2,34 @@
 """While the dedicated witnesses reach the hosts but not the store, every healthy host is `unknown`, and none can be evacuated.
 
 Trigger: the links between the three dedicated witnesses and the store nodes fail. Hosts, relays and store nodes are healthy.
-Expected (J7; docs/operations.md, Host states): hosts that report through a relay and hold a lease are `live`, and `host evacuate` works.
+Expected (docs/operations.md, Host states): hosts that report through a relay and hold a lease are `live`, and `host evacuate` works.
 Got: it exits with 1 and says to repair the host's link to the relays, for as long as the fault lasts. --control: no fault.
 """
 
 import time
 
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
 
 SETTLING_SECONDS = 20
 
 
 def list_violations():
-    with Cluster(lease_ms=2000) as cluster:
+    with Cluster(relay_count=2, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         if not IS_CONTROL:
             cluster.block_both_directions(cluster.witnesses, cluster.stores)
         time.sleep(SETTLING_SECONDS)
         cluster.call_api("PUT", "/v1/policies/acme.vm", {"rules": [{**ALLOW_RULE, "priority": 11}]})
         states = [host["state"] for host in cluster.call_api("GET", "/v1/hosts")["items"]]
-        result = cluster.run_cli("host", "evacuate", "host-0", "--hook", "/bin/true", "--timeout-ms", "5000")
+        result = cluster.run_cli(
+            "host", "evacuate", "host-0", "--hook", "/bin/true", "--timeout-ms", "5000", timeout=60
+        )
         print(result.stderr.strip())
         return [f"the hosts are {states}, and `host evacuate` exits with {result.returncode}"] * (
             result.returncode != 0
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

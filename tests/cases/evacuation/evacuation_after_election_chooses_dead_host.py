@@ -9,13 +9,16 @@ The states are unknown only briefly, so the script tries up to 4 elections. `--c
 import json
 import time
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 ELECTION_COUNT = 4
 
 
-def check_promise(is_control):
+def check_promise():
     for _ in range(ELECTION_COUNT):
         with Cluster(host_count=3, lease_ms=1000) as cluster:
             for index in range(4):
@@ -25,7 +28,7 @@ def check_promise(is_control):
             is_silent = lambda: cluster.call_api("GET", "/v1/hosts/host-2")["state"] == "silent"
             require(wait_until(is_silent, 10) is not None, "host-2 is not silent")
             cluster.stop_nodes(cluster.get_status()["leader"])
-            if is_control:
+            if IS_CONTROL:
                 time.sleep(2)
             flags = ["--hook", "/bin/true", "--json", "--timeout-ms", 3000]
             result = cluster.run_client("host", "evacuate", "host-0", *flags, check=False)
@@ -39,4 +42,4 @@ def check_promise(is_control):
     return False, "no VM was assigned to the dead host-2"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -11,12 +11,13 @@ The migrations stay staged, so no gate opens on the targets to which the hooks h
 import os
 import signal
 
-import migration_driver as driver
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 VMS = [f"vm-{index}" for index in range(3)]
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     for index, vm in enumerate(VMS):
         testbed.create_vm(vm, "host-0", mac=f"02:00:00:00:01:0{index}", address=f"10.0.1.{index + 1}")
     directory = testbed.directory
@@ -25,7 +26,7 @@ def run_case(testbed, arguments):
     )
     evacuation = ["host", "evacuate", "host-0", "--hook", hook]
     process = testbed.start_client(*evacuation, start_new_session=True)
-    driver.wait_until(lambda: all((directory / f"{vm}.started").exists() for vm in VMS), "every hook runs")
+    wait_or_raise(lambda: all((directory / f"{vm}.started").exists() for vm in VMS), "every hook runs")
     if not arguments.control:
         hook_groups = {os.getpgid(int((directory / f"{vm}.pid").read_text())) for vm in VMS}
         os.kill(process.pid, signal.Signals[f"SIG{arguments.signal}"])
@@ -46,9 +47,8 @@ def run_case(testbed, arguments):
     return exit_codes[-1] != 0 or bool(open_migrations or closed_vms), result
 
 
-driver.run_script(
-    run_case,
-    __doc__,
+run_testbed_case(
+    check_case,
     needs_qemu=False,
     add_arguments=lambda parser: parser.add_argument("--signal", choices=("TERM", "INT"), default="TERM"),
 )

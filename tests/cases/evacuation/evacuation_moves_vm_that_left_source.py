@@ -1,21 +1,23 @@
 #!/usr/bin/env python3
 """Trigger: no fault. While `host evacuate host-0 --to host-1 --firewall-only` works through the stopped VMs of host-0, the
 orchestrator starts one of them on host-2 with `vm place`, which returns 200.
-Expected (J7, B7): the evacuation moves only VMs of its sources, as `--cold` does through `expected_epoch`.
+Expected (docs/operations.md, P6): the evacuation moves only VMs of its sources, as `--cold` does through `expected_epoch`.
 Got: it migrates that VM's gate from host-2, which is no source, to host-1, and exits with 0. The running VM has no network.
 Control: the orchestrator starts the VM before the evacuation.
 """
 
 import subprocess
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 STOPPED_VM_COUNT = 100
 
 
-def check_evacuation(is_control):
-    with OperatorCluster(relay_count=1, host_count=3, lease_ms=5000) as cluster:
+def check_evacuation():
+    with Cluster(relay_count=1, host_count=3, witness_count=3, settle_seconds=1) as cluster:
         for index in range(STOPPED_VM_COUNT):
             cluster.create_vm(f"stopped-{index}", "host-0", [])
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
@@ -26,13 +28,13 @@ def check_evacuation(is_control):
             if not cluster.is_forwarded("host-2", "web", 1000):
                 raise RuntimeError("host-2 does not forward after the placement")
 
-        if is_control:
+        if IS_CONTROL:
             start_vm()
         command = cluster.build_client_command(
             "host", "evacuate", "host-0", "--to", "host-1", "--firewall-only", "--concurrency", 1
         )
         evacuation = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        if not is_control:
+        if not IS_CONTROL:
             wait_until(lambda: cluster.call_api("GET", "/v1/hosts/host-0")["is_cordoned"], 10, 0.005)
             start_vm()
         output = evacuation.communicate(timeout=90)[0]
@@ -49,4 +51,4 @@ def check_evacuation(is_control):
         ]
 
 
-run_script(check_evacuation)
+run_case(check_evacuation)

@@ -8,10 +8,10 @@ Got: 0, and no error on standard error. A script that powers the host off next w
 
 import subprocess
 
-import migration_driver as driver
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     command = testbed.get_client_command(
         "host", "evacuate", "host-0", "--hook", testbed.write_program("hook", "exit 1")
@@ -24,4 +24,4 @@ def run_case(testbed, arguments):
     return exit_code == 0 and host == "host-0", f"host evacuate exited with {exit_code}, and the VM is on {host}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

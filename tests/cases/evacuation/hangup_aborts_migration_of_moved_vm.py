@@ -13,27 +13,30 @@ import pty
 import subprocess
 import sys
 
-import migration_driver as driver
+from driver.environment import REPOSITORY
+from driver.processes import has_exited
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 MOVER_SOURCE = """
 import pathlib, sys, time
-import migration_driver as driver
-source, target = (driver.Qemu(None, pathlib.Path(stem)) for stem in sys.argv[1:])
+from driver.qemu import Qemu
+from driver.waiting import wait_or_raise
+source, target = (Qemu(None, pathlib.Path(stem)) for stem in sys.argv[1:])
 target.execute_command("migrate-incoming", {"uri": "tcp:127.0.0.1:14999"})
 source.execute_command("migrate", {"uri": "tcp:127.0.0.1:14999"})
-driver.wait_until(lambda: target.get_run_state() == "running", "the target runs")
+wait_or_raise(lambda: target.get_run_state() == "running", "the target runs")
 """
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
     mover = testbed.directory / "mover.py"
     mover.write_text(MOVER_SOURCE)
-    move_command = (
-        f"PYTHONPATH={os.path.dirname(driver.__file__)} {sys.executable} -B {mover} {source.stem} {target.stem}"
-    )
+    move_command = f"PYTHONPATH={REPOSITORY}/tests {sys.executable} -B {mover} {source.stem} {target.stem}"
     hook = testbed.write_program("hook", f'set -e\n{move_command}\necho "$1 runs on $2"')
     source.set_copy_rate(1 << 20)
     terminal, subordinate = pty.openpty()
@@ -48,15 +51,15 @@ def run_case(testbed, arguments):
     if not arguments.control:
         os.close(terminal)
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: driver.has_exited(client_id), "the command has exited")
-    driver.wait_until(lambda: target.get_run_state() == "running", "the guest runs on its target")
+    wait_or_raise(lambda: has_exited(client_id), "the command has exited")
+    wait_or_raise(lambda: target.get_run_state() == "running", "the guest runs on its target")
     record = testbed.get_vm("web")
     decision = record["current_migration"]["decision"]
     has_bug = decision == "abort"
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: the source QEMU is {source.get_run_state()}, and the target QEMU is running; the "
-        f"decision is {decision}; the VM is placed on {record['host']}; the guest answers: {driver.is_guest_reachable(3)}"
+        f"the source QEMU is {source.get_run_state()}, and the target QEMU is running; the "
+        f"decision is {decision}; the VM is placed on {record['host']}; the guest answers: {is_guest_reachable(3)}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -13,10 +13,13 @@ import shlex
 import signal
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     cluster = testbed.cluster
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
@@ -31,18 +34,16 @@ def run_case(testbed, arguments):
     source.wait_for_copy_start()
     stores = [] if arguments.control else cluster.list_nodes("store")
     for store in stores:
-        cluster.signal_node(store, signal.SIGKILL)
+        cluster.signal_nodes(signal.SIGKILL, store)
     source.set_copy_rate(1 << 30)
-    driver.wait_until(end_file.exists, "the hook has ended", 60)
-    driver.require_condition(
-        target.get_run_state() == "running" and driver.is_guest_reachable(), "the guest does not answer on its target"
-    )
+    wait_or_raise(end_file.exists, "the hook has ended", 60)
+    require(target.get_run_state() == "running" and is_guest_reachable(), "the guest does not answer on its target")
     for store in stores:
-        cluster.restart_node(store)
+        cluster.start_nodes(store)
     testbed.finish_client(evacuation)
     time.sleep(2)
     exit_code, _ = testbed.run_client(*migration)
-    is_reachable = driver.is_guest_reachable()
+    is_reachable = is_guest_reachable()
     result = (
         f"the source QEMU is {source.get_run_state()}, the target QEMU is {target.get_run_state()}, the store places the VM on "
         f"{testbed.get_vm('web')['host']}, the repeated hook command exited with {exit_code}, and the guest "
@@ -51,4 +52,4 @@ def run_case(testbed, arguments):
     return not is_reachable, result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -1,25 +1,26 @@
 #!/usr/bin/env python3
 """Trigger: `host remove` names a cordoned host whose agent runs and renews its lease, while the leader has just crashed.
-Expected: 409 `host-live` (J8), and the cordon persists (J7).
+Expected: 409 `host-live` (docs/api.md), and the cordon persists (docs/operations.md).
 Got: the new leader removes the host. It rejoins at once without its cordon, and accepts a placement.
 Control: the same command without a leader change.
 """
 
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 ATTEMPT_COUNT = 12
 
 
-def check_removal(is_control):
-    with OperatorCluster(relay_count=2, host_count=1, lease_ms=5000) as cluster:
+def check_removal():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, settle_seconds=1) as cluster:
         cluster.run_client("host", "cordon", "host-0")
         for attempt in range(ATTEMPT_COUNT):
             leader = cluster.get_status()["leader"]
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.stop_nodes(leader)
             result = cluster.run_cli("host", "remove", "host-0")
             print(f"attempt {attempt}: exit code {result.returncode} {result.stdout.strip()} {result.stderr.strip()}")
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.start_nodes(leader)
             cluster.wait_until_ready()
             if result.returncode == 0:
@@ -33,4 +34,4 @@ def check_removal(is_control):
         return []
 
 
-run_script(check_removal)
+run_case(check_removal)

@@ -9,8 +9,11 @@ Got: each `host evacuate host-0` fails with "its gate is not open on host-1".
 --control: the link has no fault.
 """
 
-from fault_driver import Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
@@ -54,4 +57,4 @@ def list_violations():
         return [f"two evacuations of the empty host-0 exited with {exit_codes}"] if all(exit_codes) else []
 
 
-run_check(list_violations)
+run_case(list_violations)

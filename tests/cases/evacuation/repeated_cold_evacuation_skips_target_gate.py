@@ -8,8 +8,11 @@ Got: the repeat prints an empty table and exits with 0, while no host forwards t
 --control: host-1 is not cut off.
 """
 
-from fault_driver import Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 VM_PORT, ATTEMPT_LIMIT = 5000, 5
 
@@ -46,4 +49,4 @@ def list_violations():
         return [f"the first command exited with {first_exit_code} and its repeat with 0, but host-1 drops the packets"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -11,16 +11,19 @@ import os
 import signal
 import time
 
-from migration_driver import run_script, wait_until
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     started_file = testbed.directory / "hook-started"
     hook = testbed.write_program("hook", f"touch {started_file}; sleep 1")
     process_id = testbed.signal_agent("host-1", 0 if arguments.control else signal.SIGSTOP)
     client = testbed.start_client("vm", "migrate", "web", "--to", "host-1", "--hook", hook)
-    wait_until(started_file.exists if arguments.control else lambda: testbed.get_vm("web")["migration"], "it has begun")
+    wait_or_raise(
+        started_file.exists if arguments.control else lambda: testbed.get_vm("web")["migration"], "it has begun"
+    )
     had_started = started_file.exists()
     client.send_signal(signal.SIGINT)
     client.send_signal(signal.SIGTERM)
@@ -31,7 +34,7 @@ def run_case(testbed, arguments):
     result = (
         f"the hook started after the signals: {has_bug}; exit code {exit_code}; host {testbed.get_vm('web')['host']}"
     )
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: {result}"
+    return has_bug, f"{result}"
 
 
-run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

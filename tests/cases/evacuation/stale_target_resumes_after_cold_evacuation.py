@@ -12,35 +12,40 @@ the newer data: the counter on the disk goes back.
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.processes import replace_option
+from driver.proxies import start_tcp_proxy, start_unix_proxy
+from driver.qemu import read_disk_counter, wait_for_disk_write
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_counter_guest(disk), testbed.start_counter_guest(disk, is_incoming=True)
     # The target listens, as with `-incoming URI`, behind the proxy that stands for the source host's link.
     target.execute_command("migrate-incoming", {"uri": "tcp:127.0.0.1:13999"})
-    stream_proxy, stream_port = driver.start_tcp_proxy(13999)
+    stream_proxy, stream_port = start_tcp_proxy(13999)
     stream_proxy.replies_pass.clear()
-    qmp_proxy, qmp_path = driver.start_unix_proxy(source.driver_socket)
+    qmp_proxy, qmp_path = start_unix_proxy(source.driver_socket)
     migration = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
-    migration = driver.replace_option(migration, "--migration-uri", f"tcp:127.0.0.1:{stream_port}")
-    migration = driver.replace_option(migration, "--source-qmp", qmp_path)
+    migration = replace_option(migration, "--migration-uri", f"tcp:127.0.0.1:{stream_port}")
+    migration = replace_option(migration, "--source-qmp", qmp_path)
     command = testbed.start_client(*migration)
-    driver.wait_until(lambda: target.get_run_state() == "paused", "the target has loaded the VM")
-    copied_counter = driver.read_disk_counter(disk)
+    wait_or_raise(lambda: target.get_run_state() == "paused", "the target has loaded the VM")
+    copied_counter = read_disk_counter(disk)
     qmp_proxy.cut_connections()
     stream_proxy.cut_connections()
-    driver.require_condition(testbed.finish_client(command)[0] != 0, "the interrupted command succeeded")
-    driver.wait_for_disk_write(disk)
+    require(testbed.finish_client(command)[0] != 0, "the interrupted command succeeded")
+    wait_for_disk_write(disk)
     time.sleep(3)
     source.process.kill()
     source.process.wait()
-    newest_counter = driver.read_disk_counter(disk)
+    newest_counter = read_disk_counter(disk)
     testbed.stop_agent("host-0")
     hosts = lambda: testbed.cluster.call_api("GET", "/v1/hosts")["items"]
-    driver.wait_until(lambda: any(host["state"] != "live" for host in hosts()), "host-0 is no longer live", 60)
+    wait_or_raise(lambda: any(host["state"] != "live" for host in hosts()), "host-0 is no longer live", 60)
     if not arguments.control:
         testbed.run_client("host", "evacuate", "host-0", "--cold")
     exit_code, _ = testbed.run_client(*migration, "--run-state", "running")
@@ -48,9 +53,9 @@ def run_case(testbed, arguments):
     state = target.get_run_state()
     result = (
         f"the copy has counter {copied_counter}, and the source went on to {newest_counter}; the repeat exited with {exit_code}, "
-        f"the target is {state}, and the disk now has {driver.read_disk_counter(disk)}"
+        f"the target is {state}, and the disk now has {read_disk_counter(disk)}"
     )
     return state == "running" or target.has_disk_mismatch(), result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

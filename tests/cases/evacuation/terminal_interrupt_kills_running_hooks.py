@@ -12,15 +12,18 @@ import pty
 import signal
 import subprocess
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 VMS = [f"vm-{index}" for index in range(4)]
 
 
 def list_violations():
-    with OperatorCluster(store_count=1, relay_count=0, witness_count=0) as cluster:
+    with Cluster(
+        store_count=1, relay_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         for vm in VMS:
             cluster.create_vm(vm, "host-0", [build_rule("allow", 1000)])
         hook = cluster.directory / "hook"
@@ -51,4 +54,4 @@ def list_violations():
         return [violation] * bool(undecided_vms)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -20,22 +20,15 @@ import pickle
 import random
 import signal
 import struct
-import sys
 import time
 
-from history_driver import (
-    CLIENT_PORT,
-    EGRESS,
-    INGRESS,
-    VM_MAC,
-    Cluster,
-    build_udp_probe,
-    get_address,
-    read_clock,
-    run_case,
-    wait_until,
-)
-from restore_gap_driver import UDP_STREAM_TIMEOUT, GapTracker, read_sessions
+from driver.addresses import CLIENT_PORT, VM_MAC, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.frames import EGRESS, INGRESS
+from driver.probes import build_udp_probe
+from driver.waiting import read_clock, wait_until
+from tenant_history.gaps import UDP_STREAM_TIMEOUT, GapTracker, read_sessions
 
 TENANTS = ["t0", "t1", "t2"]
 OPERATOR_POLICIES, OPERATOR_SETS = ["op0", "op1", "op2"], ["os0", "os1"]
@@ -727,7 +720,7 @@ class Load(asyncio.DatagramProtocol):
         cluster.initialize_store("--from-backup", backup_file)
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)
         cluster.attest_restore()
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=60)
         plan = cluster.call_api("GET", "/v1/reconciliation")
         fault["end"] = read_clock()
         self.record["restores"].append(
@@ -793,7 +786,7 @@ class Load(asyncio.DatagramProtocol):
             self.is_paused = False
         await self.run_phase(self.options.duration / (1 + self.options.restore))
         await self.drain_workers()
-        await asyncio.to_thread(cluster.wait_until_ready)
+        await asyncio.to_thread(cluster.wait_until_ready, timeout=60)
         self.record["final_time"] = read_clock()
         for path in [f"/v1/policies/{name}" for name in OPERATOR_POLICIES + sum(map(list_policies, TENANTS), [])] + [
             f"/v1/address-sets/{name}" for name in OPERATOR_SETS + sum(map(list_sets, TENANTS), [])
@@ -802,7 +795,9 @@ class Load(asyncio.DatagramProtocol):
         for vm in self.vms:
             view = (await self.read_path(operator, f"/v1/vms/{vm}"))[1]
             if view.get("host") and not view.get("migration"):
-                result = cluster.probe_udp(view["host"], vm, INGRESS, "203.0.113.1", 4000, get_vm_address(vm), 1000)
+                result = cluster.exchange_probe(
+                    view["host"], build_udp_probe(1, vm, INGRESS, "203.0.113.1", 4000, get_vm_address(vm), 1000)
+                )
                 if result[1:] != (view["epoch"], view["version"]):
                     self.record["errors"].append(
                         f"after the load, {vm} shows {result} on its host, and the store has {view}"
@@ -1047,7 +1042,7 @@ class Judge:
         records = [item for _, item in sorted(self.record["audit"].items())]
         for earlier, later in zip(records, records[1:], strict=False):
             if later["revision"] < earlier["revision"]:
-                self.report("J14 audit order", self.origin, f"{earlier} {later}")
+                self.report("Audit: audit order", self.origin, f"{earlier} {later}")
         for item in records:
             if (
                 item["author"].split("-")[0] in ("tenant", "operator", "orchestrator")
@@ -1076,7 +1071,7 @@ class Judge:
                 attempt["reply"]["revision"] for attempt in write["attempts"] if "revision" in attempt["reply"]
             }
             if len(revisions) > 1:
-                self.report("H3 one key, two revisions", write["sent"], self.describe_write(write))
+                self.report("Durability: one key, two revisions", write["sent"], self.describe_write(write))
             write["revision"] = max(revisions, default=None)
             # A no-op answers with the revision of an earlier write, which can be an identical one that had no answer.
             is_new = (write["revision"] or 0) > commit_revisions[bisect.bisect_left(commit_times, write["sent"])]
@@ -1105,7 +1100,7 @@ class Judge:
             )
             candidates = [write for write in candidates if write["sent"] < later_time]
             if not candidates:
-                self.report("J14 record without a request", self.origin, audit[revision])
+                self.report("Audit: record without a request", self.origin, audit[revision])
                 continue
             is_unknown = lambda write: (
                 not write["revision"]
@@ -1123,7 +1118,7 @@ class Judge:
                 kind = (
                     "note NA1 a refused write committed"
                     if len(write["attempts"]) > 1
-                    else "H2/H12 the only attempt was refused or answered otherwise, and committed"
+                    else "Durability: the only attempt was refused or answered otherwise, and committed"
                 )
                 self.report(kind, write["sent"], f"{revision} {self.describe_write(write)}")
             write["revision"] = revision
@@ -1142,7 +1137,7 @@ class Judge:
                     state, _ = apply_write(old, write, revision)
                 except Refusal as refusal:
                     self.report(
-                        "H5/G6 accepted, expected a refusal", write["sent"], f"{refusal} {self.describe_write(write)}"
+                        "API: accepted, expected a refusal", write["sent"], f"{refusal} {self.describe_write(write)}"
                     )
                     state = old
             for key in old.keys() | state.keys():
@@ -1221,12 +1216,12 @@ class Judge:
     def judge_revoked_placement(self, write, attempt, code):
         if code == "superseded":
             if any(other["status"] == 200 and other["received"] < attempt["sent"] for other in write["attempts"]):
-                self.report("H3 superseded after 200", attempt["sent"], self.describe_write(write))
+                self.report("Durability: superseded after 200", attempt["sent"], self.describe_write(write))
         # A write that changes nothing has the revision, and so the term, of an earlier one.
         elif self.is_term_constant(
             min(write["sent"], self.effective.get(write["revision"], write)["sent"]), attempt["received"]
         ):
-            self.report("H3 outcome-unknown without an election", attempt["sent"], self.describe_write(write))
+            self.report("Durability: outcome-unknown without an election", attempt["sent"], self.describe_write(write))
 
     def judge_writes(self, writes):
         by_key = {write["key"]: write for write in writes}
@@ -1239,12 +1234,14 @@ class Judge:
                 self.known_revisions[index - 1] if (index := bisect.bisect_left(self.known_times, write["sent"])) else 0
             ):
                 if write["method"] != "DELETE":
-                    self.report("B13 commit order against real time", write["sent"], self.describe_write(write))
+                    self.report(
+                        "Linearizability: commit order against real time", write["sent"], self.describe_write(write)
+                    )
             if write["revision"] and (predecessor := by_key.get(write["predecessor"])):
                 self.counts["pipelined_writes"] += 1
                 if not predecessor["revision"] or is_effective and predecessor["revision"] >= write["revision"]:
                     self.report(
-                        "H10 committed without its predecessor",
+                        "API: committed without its predecessor",
                         write["sent"],
                         f"{self.describe_write(write)} AFTER {self.describe_write(predecessor)}",
                     )
@@ -1265,7 +1262,9 @@ class Judge:
                 if status not in (403, 404, 409, 412, 422, 424) or code == "fence-pending":
                     continue
                 if attempt["sent"] > committed_time:
-                    self.report("H3 refused after it was committed", attempt["sent"], self.describe_write(write))
+                    self.report(
+                        "Durability: refused after it was committed", attempt["sent"], self.describe_write(write)
+                    )
                 elif write["revision"]:
                     if status != 424:
                         self.report(
@@ -1287,7 +1286,7 @@ class Judge:
                         )
                     ):
                         self.report(
-                            "H2 refusal that no state explains",
+                            "Durability: refusal that no state explains",
                             attempt["sent"],
                             f"{attempt['reply']['detail']} {self.describe_write(write)}",
                         )
@@ -1296,7 +1295,7 @@ class Judge:
                     for item in by_key[write["predecessor"]]["attempts"]
                 ):
                     self.report(
-                        "H10 424 after the predecessor succeeded",
+                        "API: 424 after the predecessor succeeded",
                         attempt["sent"],
                         self.describe_write(by_key[write["predecessor"]]),
                     )
@@ -1322,13 +1321,13 @@ class Judge:
                     for state in self.list_possible_states(write["sent"], committed_time)
                 ):
                     self.report(
-                        "B12/J14 answered as committed, but neither audited nor a no-op",
+                        "Durability: answered as committed, but neither audited nor a no-op",
                         write["sent"],
                         self.describe_write(write),
                     )
 
     def record_implied_acknowledgement(self, write, attempt):
-        """A 404 to a DELETE acknowledges the earlier deletion (H4), and a 422 to a waiting patch the version that it does not fit."""
+        """A 404 to a DELETE acknowledges the earlier deletion, and a 422 to a waiting patch the version that it does not fit."""
         parts = write["path"].split("/")
         is_deleted = write["method"] == "DELETE" and attempt["status"] == 404
         if (
@@ -1363,7 +1362,7 @@ class Judge:
             query, reply = dict(pair.split("=") for pair in query.split("&") if pair), read["reply"]
             if read["status"] not in (200, 404) or collection == "changes":
                 if collection == "changes" and read["status"] == 404:
-                    self.report("H1 a committed revision does not exist", read["sent"], read)
+                    self.report("API: a committed revision does not exist", read["sent"], read)
                 continue
 
             def is_explained(state):
@@ -1430,7 +1429,7 @@ class Judge:
             self.counts["reads"] += 1
             if not any(map(is_explained, self.list_possible_states(read["sent"], read["received"]))):
                 self.report(
-                    "B13 read that no state explains",
+                    "Linearizability: read that no state explains",
                     read["sent"],
                     f"{read['path']} {read['status']} {str(reply)[:300]}",
                 )
@@ -1581,7 +1580,7 @@ class Judge:
                     other == host and abs(moment - sent) < 15 for moment, other in self.record["probation"]
                 )
                 if start < sent and received < end and not (is_on_probation or self.is_excused([host], sent, received)):
-                    self.report("B13 open gate explained as closed", sent, f"{read['path']} {reply}")
+                    self.report("Linearizability: open gate explained as closed", sent, f"{read['path']} {reply}")
 
     def judge_gaps(self, vm, probes, moves):
         """Reports a live migration in which both healthy hosts are seen closed for over 300 ms."""
@@ -1617,7 +1616,7 @@ class Judge:
                     for fault in faults
                 )
                 kind = (
-                    "note E4 gap with a cut handoff link"
+                    "note P6 gap with a cut handoff link"
                     if is_link_cut
                     else "P6 gap after a local release"
                     if decision["kind"] == "release"
@@ -1632,7 +1631,7 @@ class Judge:
                 is_during_stop = fault["stopped"] < staging["sent"] < fault["restarted"]
                 self.counts["stagings_of_a_stopped_source"] += is_during_stop
                 if is_during_stop and staging["received"] < fault["restarted"]:
-                    self.report("B9 staging confirmed without its source", staging["sent"], staging)
+                    self.report("Connections: staging confirmed without its source", staging["sent"], staging)
 
     def judge_probes(self):
         moves, by_vm, dependency_cache = self.moves, collections.defaultdict(list), {}
@@ -1764,7 +1763,7 @@ class Judge:
                     if verdict == 0 and (
                         action != "allow" or not opening or opening["created"] != state["vm", vm].created
                     ):
-                        self.report("B10 reply forwarded", sent, f"{probe} action={action} opening={opening}")
+                        self.report("Connections: reply forwarded", sent, f"{probe} action={action} opening={opening}")
                     elif (
                         verdict != 0
                         and action == "allow"
@@ -1800,7 +1799,7 @@ class Judge:
                         ):
                             opening["is_reported"] = True
                             self.report(
-                                "B9 connection lost",
+                                "Connections: connection lost",
                                 sent,
                                 f"{probe} opening={opening} moves={[(move['kind'], round(move['sent'] - self.origin, 3)) for move in between]}",
                             )
@@ -1845,7 +1844,7 @@ class Judge:
                         and fault["start"] + self.record["lease"] + 0.2 < probe[7]
                         and probe[8] < fault["end"] - 0.2
                     ):
-                        self.report("B8 open gate one lease after a partition", probe[7], probe)
+                        self.report("Lease: open gate one lease after a partition", probe[7], probe)
 
     def judge_latency(self, writes):
         """A request may be slow during a fault, during the suspension after it, and for two leases after those."""
@@ -1861,7 +1860,7 @@ class Judge:
                     ]
                     is_placement = "/place" in write["path"] or "/migration" in write["path"]
                     if not faults and not any(start - lease < moment < end for moment in self.record["suspensions"]):
-                        self.report("D11 over 2 s without a fault", start, self.describe_write(write))
+                        self.report("Progress: over 2 s without a fault", start, self.describe_write(write))
                     elif (
                         end
                         > max(
@@ -1874,7 +1873,7 @@ class Judge:
                         + lease
                     ):
                         self.report(
-                            "B15 answered over one lease after the last fault", start, self.describe_write(write)
+                            "Recovery: answered over one lease after the last fault", start, self.describe_write(write)
                         )
                     elif (
                         len(faults) == 1
@@ -1883,7 +1882,7 @@ class Judge:
                         and not is_placement
                     ):
                         self.report(
-                            "note D5 one host fault delayed a change by over 1.5 leases",
+                            "note Progress: one host fault delayed a change by over 1.5 leases",
                             start,
                             self.describe_write(write),
                         )
@@ -1898,7 +1897,7 @@ class Judge:
         self.judge_probes()
         self.judge_stagings()
         for error in self.record["errors"]:
-            self.report("B15 recovery", self.origin, error)
+            self.report("Recovery: recovery", self.origin, error)
         print(
             "faults:",
             dict(collections.Counter(fault["kind"] for fault in self.record["faults"])),
@@ -1924,7 +1923,7 @@ ALL_FAULTS = (
 )
 
 
-def find_violation(is_control):
+def find_violation():
     parser = argparse.ArgumentParser(description=__doc__)
     for flag, default in [
         ("seed", 1),
@@ -1952,16 +1951,17 @@ def find_violation(is_control):
     options = parser.parse_args()
     if options.judge:
         with open(options.judge, "rb") as history_file:
-            return Judge(pickle.load(history_file)).judge_record()
-    options.faults = "" if is_control else options.faults
+            return list(filter(None, [Judge(pickle.load(history_file)).judge_record()]))
+    options.faults = "" if IS_CONTROL else options.faults
     with Cluster(
         store_count=options.stores,
         relay_count=options.relays,
-        witness_count=options.witnesses,
         host_count=options.hosts,
+        witness_count=options.witnesses,
         lease_ms=options.lease_ms,
         directory=options.directory or None,
         store_flags=["--snapshot-threshold-bytes", "8000000"],
+        has_runtime_directories=True,
     ) as cluster:
         load = Load(cluster, options)
         asyncio.run(load.run_load())
@@ -1969,7 +1969,7 @@ def find_violation(is_control):
         if options.directory:
             with open(cluster.directory / "history.pickle", "wb") as history_file:
                 pickle.dump(load.record, history_file)
-    return Judge(load.record).judge_record()
+    return list(filter(None, [Judge(load.record).judge_record()]))
 
 
 if __name__ == "__main__":

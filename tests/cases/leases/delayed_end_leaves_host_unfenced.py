@@ -10,20 +10,29 @@ at once, and host-0 forwards the revoked port under the old epoch for as long as
 --control starts the replacement after the old process has exited.
 """
 
-from leases_driver import *
+import itertools
+import signal
+import time
+
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import read_clock
 
 OBSERVATION_SECONDS = 20
 OTHER_PORT = ALLOWED_PORT + 1
 
 
-def deliver_end_after_takeover(is_control):
-    with WitnessCluster() as cluster:
+def deliver_end_after_takeover():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         store_seeds = ",".join(f"{get_address(store)}:{LINK_PORT}" for store in cluster.stores)
         replacement_flags = ["--take-over", "--relays", store_seeds]
         cluster.signal_nodes(signal.SIGSTOP, *cluster.relays)
         predecessor = cluster.processes["host-0"]
         predecessor.send_signal(signal.SIGTERM)
-        predecessor.wait() if is_control else time.sleep(0.3)
+        predecessor.wait() if IS_CONTROL else time.sleep(0.3)
         cluster.start_nodes("host-0", flags=replacement_flags)
         predecessor.wait()
         time.sleep(0.2)
@@ -38,7 +47,7 @@ def deliver_end_after_takeover(is_control):
         cluster.block_links(links + [link[::-1] for link in links])
         cluster.signal_nodes(signal.SIGCONT, *cluster.relays)
         time.sleep(0.5)
-        revocation = cluster.send_timed_request("PATCH", "/v1/policies/acme.vm", {"remove": ["allow"]})
+        revocation = cluster.send_timed_request("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         move = cluster.send_timed_request("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
         if (revocation[0], move[0]) != (200, 200):
             raise RuntimeError(f"the revocation returned {revocation}, and the move {move}")
@@ -56,4 +65,4 @@ def deliver_end_after_takeover(is_control):
         )
 
 
-run_scenario(deliver_end_after_takeover)
+run_case(deliver_end_after_takeover)

@@ -3,7 +3,7 @@
 
 Trigger: store-2 is down while three dedicated witnesses join. They are then cut off together with host-0. The rest of the
 site loses power, and store-0 and store-1 return with empty disks. No operator command is involved. The rule is then revoked.
-Expected (A1, A2, A5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
+Expected (P1, P2, P5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
 Got: the recovered log lacks the witness set, so the store fences host-0 only at its own nodes and answers 200 `enforced`.
 host-0 renews at the dedicated witnesses and forwards until the partition ends.
 --old-disks: the two voters return with disks from before the lost entries, which no voter can tell from intact ones.
@@ -14,14 +14,16 @@ A store that installs no set while store-2 is down passes if host-0 then loses i
 
 import sys
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 20
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=1, host_count=1, spare_store_count=0, lease_ms=2000, has_witness_slots=True) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.call_api("GET", "/v1/vms/vm", store="store-2")
         is_total_loss = "--all-old-disks" in sys.argv
@@ -54,4 +56,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

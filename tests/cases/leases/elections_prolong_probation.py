@@ -1,7 +1,7 @@
 """Each change of the leader starts the 60 s of a host's probation again.
 
 Trigger: host-0 stalls until it is on probation, and is healthy afterwards. The leadership is transferred 30 s and 60 s later.
-Expected (D7; docs/leases.md, Probation): the probation ends after 60 s without a delay.
+Expected (docs/leases.md, Probation): the probation ends after 60 s without a delay.
 Got: it still holds after 75 s.
 `--control` transfers no leadership.
 """
@@ -10,15 +10,16 @@ import signal
 import threading
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 TRANSFER_SECONDS, CHECK_SECONDS = (30, 58), 75
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=2, lease_ms=5000) as cluster:
+def check_promise():
+    with Cluster(relay_count=1, host_count=2, witness_count=3, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         is_on_probation = lambda: "host-0" in cluster.get_status()["lease"].get("probation_hosts", [])
         for index in range(10):
@@ -32,14 +33,14 @@ def check_promise(is_control):
         require(is_on_probation(), "host-0 is not on probation")
         time.sleep(1.3)
         start = time.monotonic()
-        for seconds in () if is_control else TRANSFER_SECONDS:
+        for seconds in () if IS_CONTROL else TRANSFER_SECONDS:
             time.sleep(start + seconds - time.monotonic())
             leader = cluster.get_status()["leader"]
             cluster.run_client(
                 "cluster", "transfer-leadership", next(store for store in cluster.stores if store != leader)
             )
         time.sleep(start + CHECK_SECONDS - time.monotonic())
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         has_bug = is_on_probation()
         return (
             has_bug,
@@ -47,4 +48,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -8,19 +8,22 @@ Got: 409 `host-live`, and `host get` shows it live. An unknown silence counts as
 --control kills only the agent, so that its kernel closes those links.
 """
 
-from leases_driver import *
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
+from driver.waiting import read_clock
 
 
-def fence_powered_off_host(is_control):
-    with WitnessCluster(host_count=1) as cluster:
-        cluster.run_command(
-            "certificate", "issue", "--authority-directory", cluster.certificates, "--role", "agent", "host-1"
-        )
+def fence_powered_off_host():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, settle_seconds=6) as cluster:
+        cluster.issue_certificates("agent", "host-1")
         cluster.hosts.append("host-1")
         cluster.start_nodes("host-1")
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         cluster.create_vm("vm", "host-1", [ALLOW_RULE])
-        if not is_control:
+        if not IS_CONTROL:
             cluster.isolate_nodes("host-1")
         cluster.stop_nodes("host-1", *cluster.witnesses)
         stopped_at = read_clock()
@@ -42,4 +45,4 @@ def fence_powered_off_host(is_control):
         ), f"{len(refusals)} fences were refused; the last, with its seconds after the power loss: {refusals[-1:]}"
 
 
-run_scenario(fence_powered_off_host)
+run_case(fence_powered_off_host)

@@ -8,15 +8,18 @@ Control: the same request without a leader change.
 import threading
 import time
 
-from fault_driver import EGRESS, FORWARDED, build_rule
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
 
 ATTEMPT_COUNT = 20
 PROBE_INTERVAL_S = 0.001
 
 
-def check_fence(is_control):
-    with OperatorCluster(relay_count=2, host_count=1, lease_ms=5000) as cluster:
+def check_fence():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.send_probe("host-0", "web", 1000, remote_port=50000)
         drop_times, is_finished = [], threading.Event()
@@ -30,12 +33,12 @@ def check_fence(is_control):
         for attempt in range(ATTEMPT_COUNT):
             leader = cluster.get_status()["leader"]
             session = cluster.call_api("GET", "/v1/hosts/host-0")["session"]
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.stop_nodes(leader)
             follower = next(store for store in cluster.stores if store != leader)
             status, reply = cluster.send_request("POST", "/v1/hosts/host-0/fence", {"session": session}, store=follower)
             print(f"attempt {attempt}: {status} {reply}")
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.start_nodes(leader)
                 cluster.wait_until_ready()
             if cluster.call_api("GET", "/v1/hosts/host-0")["session"] != session:
@@ -50,4 +53,4 @@ def check_fence(is_control):
         return []
 
 
-run_script(check_fence)
+run_case(check_fence)

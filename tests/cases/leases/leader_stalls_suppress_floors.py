@@ -10,18 +10,24 @@ still forwards under the revoked rule.
 --control leaves out the stalls.
 """
 
-from leases_driver import *
+import signal
+import threading
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
 
 TIMEOUT_SECONDS = 40
 
 
-def revoke_rule_during_leader_stalls(is_control):
-    with WitnessCluster() as cluster:
+def revoke_rule_during_leader_stalls():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         leader, is_finished = cluster.get_status()["leader"], threading.Event()
 
         def stall_leader():
-            while not is_control and not is_finished.is_set():
+            while not IS_CONTROL and not is_finished.is_set():
                 cluster.signal_nodes(signal.SIGSTOP, leader)
                 time.sleep(0.12)
                 cluster.signal_nodes(signal.SIGCONT, leader)
@@ -51,4 +57,4 @@ def revoke_rule_during_leader_stalls(is_control):
         )
 
 
-run_scenario(revoke_rule_during_leader_stalls)
+run_case(revoke_rule_during_leader_stalls)

@@ -3,7 +3,7 @@
 
 Trigger: the voters' disks are copied while the cluster is empty. Three witnesses start, and host-0 gets a VM. Those four
 are cut off, and the voters and host-1 return with the copies. The VM is then created on host-1.
-Expected (A3): the store stays suspended until the operator has restarted the witnesses and attested that. One host forwards.
+Expected (P3): the store stays suspended until the operator has restarted the witnesses and attested that. One host forwards.
 Got: the store serves at once, and both hosts forward.
 --control: the disks are copied after the VM exists, so they name the witnesses.
 --late-witnesses: the VM exists first. Expected: the witnesses are refused, and `cluster status` names the remedy.
@@ -12,8 +12,11 @@ Got: the store serves at once, and both hosts forward.
 import re
 import sys
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 SUSPENSION_SECONDS = 15
 
@@ -28,7 +31,7 @@ def check_late_witnesses(cluster):
     cluster.add_witnesses()
     if wait_until(lambda: len(get_slots(cluster).get("refused_witnesses", [])) == 3, 20) is None:
         return [f"the witnesses are not refused: {get_slots(cluster)}"]
-    if "cluster set-witnesses" not in cluster.run_cli("cluster", "status").stdout:
+    if "cluster set-witnesses" not in cluster.run_cli("cluster", "status", timeout=60).stdout:
         return ["the status names no remedy"]
     cluster.set_witness_slots(cluster.witnesses)
     cluster.wait_until_ready()
@@ -65,8 +68,8 @@ def check_rollback(cluster):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=0, host_count=2, lease_ms=2000) as cluster:
+    with Cluster(relay_count=0, host_count=2, spare_store_count=0, lease_ms=2000) as cluster:
         return check_late_witnesses(cluster) if "--late-witnesses" in sys.argv else check_rollback(cluster)
 
 
-run_check(list_violations)
+run_case(list_violations)

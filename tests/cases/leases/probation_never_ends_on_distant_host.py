@@ -3,7 +3,17 @@
 Expected: probation ends 60 s after the last delay of 300 ms or more, and the host drops nothing afterwards.
 Control: the same stalls, after which the round trip is 0 ms."""
 
-from delay_driver import *
+import itertools
+import signal
+import threading
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 ROUND_TRIP, QUIET_PERIOD = 0.12, 60
 
@@ -23,9 +33,9 @@ def count_drops(cluster, duration):
     return len(prober.list_drop_times()), len(prober.samples)
 
 
-def check_probation(is_control):
+def check_probation():
     network = DelayNetwork()
-    with WitnessCluster() as cluster:
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         network.set_round_trip(["host-0"], cluster.list_nodes(), ROUND_TRIP)
         durations, stop_event = [], threading.Event()
@@ -42,7 +52,7 @@ def check_probation(is_control):
             time.sleep(1)
         else:
             raise RuntimeError("the stalls did not put host-0 on probation")
-        if is_control:
+        if IS_CONTROL:
             network.set_round_trip(["host-0"], cluster.list_nodes(), 0)
         time.sleep(1)
         durations.clear()
@@ -60,4 +70,4 @@ def check_probation(is_control):
         )
 
 
-run_scenario(check_probation)
+run_case(check_probation)

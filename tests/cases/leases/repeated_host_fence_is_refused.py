@@ -8,11 +8,13 @@ Got: 409 `session-mismatch`.
 
 import os
 
-from api_driver import require, run_script
-from fault_driver import Cluster, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
         get_session = lambda: cluster.call_api("GET", "/v1/hosts/host-0")["session"]
         cluster.create_vm("web", "host-0", [])
@@ -27,7 +29,7 @@ def check_promise(is_control):
 
         cluster.stop_nodes("host-0")
         require(wait_until(try_fence, 30, 0.5) is not None, "host-0 could not be fenced")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.start_nodes("host-0")
             require(wait_until(lambda: get_session() not in (None, session), 30) is not None, "no new session")
         status, reply = send_fence()
@@ -35,4 +37,4 @@ def check_promise(is_control):
         return status != 200, f"the first attempt returned 200, and its repeat {status} {reply}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -9,8 +9,10 @@ Got: each takes a random machine id, so a rolling restart leaves the cluster wit
 
 import subprocess
 
-from fault_driver import LINK_PORT, get_address, wait_until
-from known_driver import Cluster, run_check
+from driver.addresses import LINK_PORT, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 20
 
@@ -31,9 +33,9 @@ def check_exit(cluster, renewal_directory, remedy):
 
 
 def list_violations():
-    cluster = Cluster(store_count=1, relay_count=0, host_count=1, lease_ms=1000)
+    cluster = Cluster(store_count=1, relay_count=0, host_count=1, witness_count=3, spare_store_count=0, lease_ms=1000)
     renewal_directory = cluster.directory / "renewals"
-    cluster.role_flags["witness"] = ["--renewal-directory", str(renewal_directory)]
+    cluster.node_flags["witness"] = ["--renewal-directory", str(renewal_directory)]
     with cluster:
         get_registration = lambda: get_lease(cluster)["witness_slots"]["slots"][0]["registration"]
         first_registration = get_registration()
@@ -47,4 +49,4 @@ def list_violations():
         ]
 
 
-run_check(list_violations)
+run_case(list_violations)

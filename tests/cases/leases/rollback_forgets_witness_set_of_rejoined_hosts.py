@@ -4,15 +4,18 @@
 Trigger: host-1 and host-2 are removed, and the voters' disks are copied. host-0 fails; the two rejoin, host-1 gets the VM, and
 three witnesses form a set. Those five are cut off. The voters return with the copies, host-0 returns with its own disk, and
 the rule is revoked.
-Expected (A1, A2, A3; none of the exceptions in docs/store.md applies): the store stays suspended, or host-1 has stopped.
+Expected (P1, P2, P3; none of the exceptions in docs/store.md applies): the store stays suspended, or host-1 has stopped.
 Got: 200 `enforced`, and host-1 keeps forwarding. --control: the two hosts join under ids that the store has never listed.
 """
 
 import signal
 import time
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 8
 INSTALLATION_TIMEOUT_SECONDS = 10
@@ -24,7 +27,7 @@ def has_dedicated_set(cluster):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=3, lease_ms=2000) as cluster:
+    with Cluster(relay_count=1, host_count=3, spare_store_count=0, lease_ms=2000, has_witness_slots=True) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         later_hosts = ["host-1", "host-2"]
         cluster.stop_nodes(*later_hosts, signal_number=signal.SIGTERM)
@@ -67,4 +70,4 @@ def list_violations():
         return [message] * (stale_seconds > 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

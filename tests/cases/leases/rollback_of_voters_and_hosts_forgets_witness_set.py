@@ -3,19 +3,21 @@
 
 Trigger: three dedicated witnesses join, and are cut off together with host-0. The rest of the site loses power. All three
 voters and host-1 return with disks from before the witnesses. The rule is then revoked.
-Expected (A1, A2, A5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
+Expected (P1, P2, P5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
 Got: every node that the store reaches is exactly as after a power loss with one dead host, and it answers 200 `enforced`.
 --control: host-1 keeps its disk.
 """
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 10
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=2, lease_ms=2000) as cluster:
+    with Cluster(relay_count=1, host_count=2, spare_store_count=0, lease_ms=2000, has_witness_slots=True) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         images = {} if IS_CONTROL else {"host-1": cluster.copy_disk("host-1")}
         for store in cluster.stores:
@@ -37,4 +39,4 @@ def list_violations():
         return [f"host-0 forwarded under the revoked rule for {seconds:.0f} of {OBSERVATION_SECONDS} s"] * (seconds > 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

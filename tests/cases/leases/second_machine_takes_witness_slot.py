@@ -3,7 +3,7 @@
 
 Trigger: witness-0 and witness-1 are cut off with host-0. Another machine starts with the certificate and the advertised
 address of witness-0, as after a DNS update that the host has not seen. The rule is then revoked.
-Expected (A1, A2): the second machine is refused, so the revocation waits until the first is stopped and the operator has
+Expected (P1, P2): the second machine is refused, so the revocation waits until the first is stopped and the operator has
 attested that.
 Got: the leader fences the host at the second machine and witness-2, and answers 200 `enforced`.
 --control: no second machine starts.
@@ -14,15 +14,17 @@ import shutil
 import sys
 import time
 
-from fault_driver import LINK_PORT, format_witness_slots, get_address
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, WITNESSES, Cluster, run_check
+from driver.addresses import LINK_PORT, format_members, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import WITNESSES, Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
 
 SECOND_MACHINE = "witness-3"
 OBSERVATION_SECONDS = 5
 
 
 def list_violations():
-    with Cluster(relay_count=0, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=0, host_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.witnesses = [*cluster.witnesses, SECOND_MACHINE]
         cluster.isolate_nodes("host-0", "witness-0", "witness-1")
@@ -32,7 +34,7 @@ def list_violations():
                     cluster.certificates / f"witness-0.{suffix}", cluster.certificates / f"{SECOND_MACHINE}.{suffix}"
                 )
             if "--changed-address" in sys.argv:
-                slots = [f"witness-0={get_address(SECOND_MACHINE)}:{LINK_PORT}", *format_witness_slots(WITNESSES[1:])]
+                slots = [f"witness-0={get_address(SECOND_MACHINE)}:{LINK_PORT}", *format_members(WITNESSES[1:])]
                 cluster.run_client("cluster", "set-witnesses", *slots, "--confirm-images-destroyed")
                 cluster.start_nodes(SECOND_MACHINE)
                 time.sleep(2 * cluster.lease)
@@ -51,4 +53,4 @@ def list_violations():
         return [f"host-0 forwarded under the revoked rule for {seconds:.0f} of {OBSERVATION_SECONDS} s"] * (seconds > 0)
 
 
-run_check(list_violations)
+run_case(list_violations)

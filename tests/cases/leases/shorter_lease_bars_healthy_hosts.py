@@ -9,7 +9,11 @@ renewal is over 1 s old. Those hosts drop all traffic until a relay returns.
 --control lowers the lease before the relays fail.
 """
 
-from leases_driver import *
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
 
 HOST_COUNT = 8
 
@@ -18,13 +22,15 @@ def set_short_lease(cluster):
     cluster.run_client("cluster", "set-lease", 1000)
 
 
-def lower_lease_during_relay_outage(is_control):
-    with WitnessCluster(host_count=HOST_COUNT, store_flags=["--max-hosts", "1"]) as cluster:
+def lower_lease_during_relay_outage():
+    with Cluster(
+        relay_count=2, host_count=HOST_COUNT, witness_count=3, store_flags=["--max-hosts", "1"], settle_seconds=6
+    ) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.shared", {"rules": [ALLOW_RULE]})
         for host in cluster.hosts:
             cluster.call_api("PUT", f"/v1/vms/vm-{host}", {"tenant": "acme", "policies": ["acme.shared"]})
             cluster.call_api("POST", f"/v1/vms/vm-{host}/place", {"host": host})
-        if is_control:
+        if IS_CONTROL:
             set_short_lease(cluster)
             time.sleep(6)
         cluster.stop_nodes(*cluster.relays)
@@ -39,7 +45,7 @@ def lower_lease_during_relay_outage(is_control):
         ]
         if list_dropping_hosts():
             raise RuntimeError(f"{list_dropping_hosts()} dropped traffic before the trigger")
-        if not is_control:
+        if not IS_CONTROL:
             set_short_lease(cluster)
         time.sleep(3)
         early_hosts = list_dropping_hosts()
@@ -53,4 +59,4 @@ def lower_lease_during_relay_outage(is_control):
         )
 
 
-run_scenario(lower_lease_during_relay_outage)
+run_case(lower_lease_during_relay_outage)

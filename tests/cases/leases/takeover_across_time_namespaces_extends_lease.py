@@ -9,18 +9,26 @@ return 200, and host-0 keeps forwarding the revoked port under the old epoch.
 --control uses a time namespace with an offset of 0.
 """
 
-from leases_driver import *
+import itertools
+import subprocess
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import FORWARDED
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import read_clock, wait_until
 
 OFFSET_SECONDS = -60
 OBSERVATION_SECONDS = 15
 OTHER_PORT = ALLOWED_PORT + 1
 
 
-def take_over_with_clock_offset(is_control):
-    with WitnessCluster() as cluster:
+def take_over_with_clock_offset():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE, build_rule("other", OTHER_PORT)])
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
-        prefix = ["unshare", "--time", "--fork", "--kill-child", f"--boottime={0 if is_control else OFFSET_SECONDS}"]
+        prefix = ["unshare", "--time", "--fork", "--kill-child", f"--boottime={0 if IS_CONTROL else OFFSET_SECONDS}"]
         subprocess.run([*prefix, "true"], check=True)
         predecessor = cluster.processes["predecessor"] = cluster.processes["host-0"]
         with open(cluster.directory / "host-0.log", "a") as log_file:
@@ -31,7 +39,7 @@ def take_over_with_clock_offset(is_control):
         time.sleep(0.5)
         lease_remaining_ms = cluster.get_agent_status("host-0").get("lease_remaining_ms")
         cluster.isolate_nodes("host-0")
-        revocation = cluster.send_timed_request("PATCH", "/v1/policies/acme.vm", {"remove": ["allow"]})
+        revocation = cluster.send_timed_request("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         move = cluster.send_timed_request("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
         if (revocation[0], move[0]) != (200, 200):
             raise RuntimeError(f"the revocation returned {revocation}, and the move {move}")
@@ -49,4 +57,4 @@ def take_over_with_clock_offset(is_control):
         )
 
 
-run_scenario(take_over_with_clock_offset)
+run_case(take_over_with_clock_offset)

@@ -4,7 +4,7 @@
 Trigger: host-1 is down while three dedicated witnesses start, and get 10 s to form a set. They are then cut off together
 with host-0. The rest of the site loses power, all three voters return with disks from before the witnesses, and host-1
 returns. The rule is then revoked.
-Expected (A1, A2, A5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
+Expected (P1, P2, P5): the store stays suspended, or host-0 has stopped forwarding when the revocation returns 200.
 Got: no node that the store reaches knows of a lost entry, so it sees a power loss with one dead host, and answers 200 `enforced`.
 --control: store-2 keeps its disk.
 --later-host: a third host joins after the disks were copied, and is cut off too.
@@ -13,8 +13,10 @@ Got: no node that the store reaches knows of a lost entry, so it sees a power lo
 
 import sys
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 10
 INSTALLATION_TIMEOUT_SECONDS = 10
@@ -28,7 +30,7 @@ def has_dedicated_set(cluster):
 def list_violations():
     third_hosts = ["host-2"] * ("--third-host" in sys.argv)
     with Cluster(
-        has_witnesses=False, has_witness_slots=True, relay_count=1, host_count=2 + len(third_hosts), lease_ms=2000
+        relay_count=1, host_count=2 + len(third_hosts), spare_store_count=0, lease_ms=2000, has_witness_slots=True
     ) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes("host-1")
@@ -60,4 +62,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -17,8 +17,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-from packet_driver import create_peer, run_shell, wait_until
-from packets_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.namespaces import create_peer, run_shell
+from driver.waiting import poll_condition
 
 BINARY = os.environ["EPOCHWALL_BINARY"]
 SERVICE_ADDRESS, LINK_ADDRESS, HOST_ADDRESS = "10.9.9.1", "10.0.0.1", "10.0.0.101"
@@ -47,7 +49,7 @@ def read_agent_status():
     return json.loads(run_command("local status --data-directory agent --json").stdout or "{}")
 
 
-def run_case():
+def check_case():
     run_shell(f"ip address add {LINK_ADDRESS}/24 dev br0; ip address add {SERVICE_ADDRESS}/32 dev lo")
     create_peer("host", "02:00:00:00:00:65", [f"{HOST_ADDRESS}/24"])
     run_shell(f"ip route add default via {LINK_ADDRESS}; nft '{HOST_FILTER}'", "host")
@@ -73,8 +75,8 @@ def run_case():
             start_role("agent", "host-1", agent_options, "host"),
         ]
         try:
-            require(wait_until(lambda: "host-1" in run_command("host list").stdout, 30), "host-1 did not join")
-            has_lease = wait_until(lambda: read_agent_status().get("lease_remaining_ms", 0) > 0, 20)
+            require(poll_condition(lambda: "host-1" in run_command("host list").stdout, 30), "host-1 did not join")
+            has_lease = poll_condition(lambda: read_agent_status().get("lease_remaining_ms", 0) > 0, 20)
             creation = run_command("vm create web --tenant acme --host host-1 --timeout-ms 8000")
             print(run_command("host list").stdout, creation.stdout, creation.stderr, sep="")
             print(*Path("host-1.log").read_text().splitlines()[-4:], sep="\n")
@@ -86,4 +88,4 @@ def run_case():
                 process.wait()
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

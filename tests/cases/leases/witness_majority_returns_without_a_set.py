@@ -2,14 +2,19 @@
 
 Expected: the host reaches a majority of the witnesses, and keeps forwarding. Control: the reboot takes 3 s."""
 
-from leases_driver import *
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE
 
 
-def check_traffic(is_control):
-    with WitnessCluster() as cluster:
+def check_traffic():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.stop_nodes("witness-0", "witness-1")
-        time.sleep(3 if is_control else 20)
+        time.sleep(3 if IS_CONTROL else 20)
         cluster.start_nodes("witness-1")
         time.sleep(15)
         kinds = [(witness_set["kind"], witness_set["state"]) for witness_set in cluster.list_witness_sets()]
@@ -24,4 +29,4 @@ def check_traffic(is_control):
         )
 
 
-run_scenario(check_traffic)
+run_case(check_traffic)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: the operator replaces the three voters, one at a time, as in "Replace a voter" of docs/operations.md. That section
 asks for a change of the relays' `stores` only; this cluster has no dedicated relays. The witnesses keep running.
-Expected (J12): the witnesses, which follow the new voters and stay healthy, renew their certificates.
+Expected (docs/security.md): the witnesses, which follow the new voters and stay healthy, renew their certificates.
 Got: they ask only the removed nodes, and their certificates expire. After the next rolling restart of the store nodes no
 dedicated witness is left.
 Control: no voter is replaced.
@@ -10,13 +10,14 @@ Control: no voter is replaced.
 import signal
 import time
 
-from fault_driver import LINK_PORT, get_address
-from operator_driver import OperatorCluster, run_script
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 WITNESS_VALIDITY_S = 70
 
 
-class VoterCluster(OperatorCluster):
+class VoterCluster(Cluster):
     """Gives the witnesses short certificates, and the addresses of the first three voters only."""
 
     def issue_certificates(self, role, *arguments):
@@ -32,14 +33,16 @@ class VoterCluster(OperatorCluster):
         return command
 
 
-def check_renewal(is_control):
-    cluster = VoterCluster(relay_count=0, host_count=1)
+def check_renewal():
+    cluster = VoterCluster(
+        relay_count=0, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    )
     cluster.store_pool = [f"store-{index}" for index in range(6)]
     cluster.do_stores_list_pool = True
     start_time = time.monotonic()
     with cluster:
         for old_store, new_store in (
-            [] if is_control else zip(cluster.store_pool[:3], cluster.store_pool[3:], strict=False)
+            [] if IS_CONTROL else zip(cluster.store_pool[:3], cluster.store_pool[3:], strict=False)
         ):
             cluster.start_nodes(new_store)
             time.sleep(1)
@@ -67,4 +70,4 @@ def check_renewal(is_control):
         ] * bool(unrenewed)
 
 
-run_script(check_renewal)
+run_case(check_renewal)

@@ -3,26 +3,23 @@
 
 Trigger: the tenant `busy` has 1,000 running VMs on host-1 under a policy with 4,000 sets, and keeps editing its references.
 A VM of the tenant `acme`, whose policy names 100 sets, is staged from host-0 to host-1. One of its sets changes 10 times a second.
-Expected (A10, D11): `local release` succeeds, because the target has indexed each version of that VM within milliseconds.
+Expected (Progress, docs/architecture.md): `local release` succeeds, because the target has indexed each version of that VM within milliseconds.
 Got: the staged VM waits for a round of the other tenant's gates, so the release returns 409.
 --control: the tenant `busy` makes no edits.
 """
 
 import argparse
 import itertools
-import sys
 import threading
 import time
-import traceback
 
-import fault_driver
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
 def build_policy(tenant, set_count):
-    rules = [
-        {**fault_driver.build_rule(f"r{index}", 1 + index), "source_set": f"{tenant}.s{index}"}
-        for index in range(set_count)
-    ]
+    rules = [{**build_rule(f"r{index}", 1 + index), "source_set": f"{tenant}.s{index}"} for index in range(set_count)]
     return {"rules": rules}
 
 
@@ -71,7 +68,7 @@ def check_releases(cluster, options):
     return refusal_count > 0, f"{refusal_count} of {len(results)} releases were refused"
 
 
-def main():
+def check_case():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--control", action="store_true")
     for name, default in [
@@ -83,16 +80,8 @@ def main():
     ]:
         parser.add_argument(name, type=type(default), default=default)
     options = parser.parse_args()
-    try:
-        fault_driver.enter_namespaces()
-        with fault_driver.Cluster() as cluster:
-            has_bug, summary = check_releases(cluster, options)
-    except Exception:
-        traceback.print_exc()
-        print("HARNESS ERROR")
-        return 2
-    print(f"{'BUG' if has_bug else 'OK'}: {summary}")
-    return int(has_bug)
+    with Cluster() as cluster:
+        return check_releases(cluster, options)
 
 
-sys.exit(main())
+run_case(check_case)

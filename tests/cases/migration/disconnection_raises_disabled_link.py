@@ -9,7 +9,10 @@ Expected (docs/hypervisor.md, Links): the link stays down on the target.
 import json
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
 def wait_for_link_record(source, name, is_present):
@@ -21,10 +24,10 @@ def wait_for_link_record(source, name, is_present):
         time.sleep(0.1)
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-0", "web"))
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer on its source")
+    require(is_guest_reachable(), "the guest does not answer on its source")
     target = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-1", "web"), is_incoming=True)
     source.execute_command("set_link", {"name": "nic", "up": not arguments.control})
     source.set_copy_rate(1 << 20)
@@ -40,15 +43,15 @@ def run_case(testbed, arguments):
     testbed.run_local_command("host-0", "port", "detach", "web")
     source.set_copy_rate(1 << 30)
     if arguments.kill:
-        driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
+        wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
         command += ["--run-state", "running"]
         exit_code, output = testbed.run_client(*command)
         if exit_code == 0 or "--link-state" not in output:
             return True, "the repeat chose a link state that it had not observed"
         client = testbed.start_client(*command, "--link-state", "up" if arguments.control else "down")
-    driver.require_condition(testbed.finish_client(client)[0] == 0, "the migration failed")
-    is_reachable = driver.is_guest_reachable(20 if arguments.control else 5)
+    require(testbed.finish_client(client)[0] == 0, "the migration failed")
+    is_reachable = is_guest_reachable(20 if arguments.control else 5)
     return is_reachable != arguments.control, f"the guest answers on the target: {is_reachable}"
 
 
-driver.run_script(run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--kill", action="store_true"))
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--kill", action="store_true"))

@@ -2,15 +2,18 @@
 
 Trigger: during the copy, the target's agent is cut off from the relays and the store nodes, and the VM's policy is edited
 just before the copy ends. The source refuses the release, so its gate stays open.
-Expected (E14, H22): a prompt rollback, and an exit code that does not say that the migration may yet complete.
+Expected (docs/hypervisor.md, docs/cli.md): a prompt rollback, and an exit code that does not say that the migration may yet complete.
 Got: the guest is paused for 30 s. The migration is then aborted, and the command exits with 6 and says "repeat the cutover".
 `--control` makes the edit more than one lease before the end of the copy.
 """
 
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.rules import build_rule
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 MAX_PAUSE_SECONDS = 15
 
@@ -18,13 +21,13 @@ MAX_PAUSE_SECONDS = 15
 def cut_off_relays(cluster, host):
     address = cluster.nodes[host]["machine"]
     servers = ",".join(node["machine"] for node in cluster.nodes.values() if node["role"] in ("store", "relay"))
-    packet_driver.run_shell(f"""nft add table ip faults
+    run_shell(f"""nft add table ip faults
         nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
         nft 'add rule ip faults input ip saddr {address} ip daddr {{ {servers} }} meta l4proto tcp drop'
         nft 'add rule ip faults input ip daddr {address} ip saddr {{ {servers} }} meta l4proto tcp drop'""")
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -32,22 +35,21 @@ def run_case(testbed, arguments):
     client = testbed.start_client(*testbed.get_migration_arguments("web", "host-0", "host-1", source, target))
     source.wait_for_copy_start()
     cut_off_relays(testbed.cluster, "host-1")
-    patch = {"add": [packet_driver.build_rule("added", 99)]}
+    patch = {"add": [build_rule("added", 99, "allow-stateless", protocol="tcp")]}
     status, reply = testbed.cluster.send_request("PATCH", "/v1/policies/acme.web?wait=false", patch)
-    driver.require_condition(status == 202, f"the edit returned {status}: {reply}")
+    require(status == 202, f"the edit returned {status}: {reply}")
     time.sleep(8 if arguments.control else 0.2)
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: source.get_run_state() != "running", "the copy has ended")
+    wait_or_raise(lambda: source.get_run_state() != "running", "the copy has ended")
     paused_at = time.monotonic()
-    driver.wait_until(lambda: source.get_run_state() == "running", "the source runs again", 90)
+    wait_or_raise(lambda: source.get_run_state() == "running", "the source runs again", 90)
     pause_seconds = time.monotonic() - paused_at
     exit_code, _ = testbed.finish_client(client)
     decision = testbed.get_vm("web")["current_migration"]["decision"]
     has_bug = pause_seconds > MAX_PAUSE_SECONDS or (exit_code == 6 and decision == "abort")
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: the guest was paused for {pause_seconds:.1f} s; exit code {exit_code}; "
-        f"the migration's decision is {decision}"
+        f"the guest was paused for {pause_seconds:.1f} s; exit code {exit_code}; the migration's decision is {decision}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -2,20 +2,22 @@
 
 Trigger: the target's uplink is down, as after `ip link add` without `up`.
 --deleted-during-copy: the uplink is deleted after the command's first check, so `port list` names it in `disconnections`.
-Expected (E12; bug 95): a refusal or a rollback, and a guest that stays reachable on its source.
+Expected (docs/hypervisor.md): a refusal or a rollback, and a guest that stays reachable on its source.
 Got: exit code 0, and an unreachable guest.
 `--control` leaves the uplink alone.
 """
 
-import migration_driver as driver
-from packet_driver import run_shell
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer on its source")
+    require(is_guest_reachable(), "the guest does not answer on its source")
     uplink = testbed.run_local_command("host-1", "port", "list")[0]["uplink"]
     if not arguments.control and not arguments.deleted_during_copy:
         run_shell(f"ip link set {uplink} down")
@@ -27,14 +29,14 @@ def run_case(testbed, arguments):
             run_shell(f"ip link delete {uplink}")
     source.set_copy_rate(1 << 30)
     exit_code, _ = testbed.finish_client(client)
-    driver.require_condition(exit_code == 0 or not arguments.control, "the migration without a fault failed")
-    is_reachable = driver.is_guest_reachable(5)
+    require(exit_code == 0 or not arguments.control, "the migration without a fault failed")
+    is_reachable = is_guest_reachable(5)
     return (
         not is_reachable,
-        f"{'OK' if is_reachable else 'BUG'}: exit code {exit_code}; the guest answers: {is_reachable}",
+        f"exit code {exit_code}; the guest answers: {is_reachable}",
     )
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--deleted-during-copy", action="store_true")
+run_testbed_case(
+    check_case, add_arguments=lambda parser: parser.add_argument("--deleted-during-copy", action="store_true")
 )

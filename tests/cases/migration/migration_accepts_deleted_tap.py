@@ -8,18 +8,20 @@ answering on host-1, or the command succeeds and the guest answers on host-0.
 Got: `port list` on host-0 shows the dead port with no disconnection, the command exits with 0, and the guest never answers.
 """
 
-import migration_driver as driver
-import packet_driver
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
 def start_copy(testbed, tap, is_incoming):
     copy = testbed.start_linux_guest(["-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"], is_incoming)
-    packet_driver.run_shell(f"ip link set {tap} up")
+    run_shell(f"ip link set {tap} up")
     copy.set_copy_rate(1 << 30)
     return copy
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     sides = {host: ["--tap", f"tap-{host}", "--uplink", testbed.create_uplink()] for host in ("host-0", "host-1")}
     first_copy = start_copy(testbed, "tap-host-0", False)
@@ -29,7 +31,7 @@ def run_case(testbed, arguments):
     exit_code, _ = testbed.run_client(
         *testbed.get_migration_arguments("web", "host-0", "host-1", first_copy, second_copy)
     )
-    driver.require_condition(exit_code == 0 and driver.is_guest_reachable(), "the first migration failed")
+    require(exit_code == 0 and is_guest_reachable(), "the first migration failed")
     first_copy.process.wait(30)
     third_copy = start_copy(testbed, "tap-host-0", True)
     if arguments.control:
@@ -38,11 +40,11 @@ def run_case(testbed, arguments):
     exit_code, _ = testbed.run_client(
         *testbed.get_migration_arguments("web", "host-1", "host-0", second_copy, third_copy)
     )
-    is_reachable = driver.is_guest_reachable()
+    is_reachable = is_guest_reachable()
     return (
         not is_reachable,
         f"the migration back exited with {exit_code}, and the guest {'answers' if is_reachable else 'did not answer for 10 s'}",
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -1,12 +1,15 @@
 """`vm migrate` succeeds although the guest's NIC is not on its own port on the target.
 
 Trigger: the VM has two NICs, and the target QEMU has their TAPs swapped.
-Expected (E12): the command fails and the VM runs on its source, or the guest answers on its target.
+Expected (docs/hypervisor.md): the command fails and the VM runs on its source, or the guest answers on its target.
 Got: exit code 0, and the guest does not answer.
 `--replace` has the TAPs right, and replaces the primary NIC's port with a third NIC's during the copy. `--control` does neither.
 """
 
-import migration_driver as driver
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 STORAGE_MAC = "52:54:00:00:00:77"
 
@@ -15,7 +18,7 @@ def attach_ports(testbed, host):
     """Returns the names of the TAPs of the primary NIC and of the NIC `storage`."""
     taps = [f"{host}-a", f"{host}-b"]
     for tap, options in zip(taps, [[], ["--nic", "storage"]], strict=True):
-        driver.packet_driver.run_shell(f"ip tuntap add {tap} mode tap vnet_hdr; ip link set {tap} up")
+        run_shell(f"ip tuntap add {tap} mode tap vnet_hdr; ip link set {tap} up")
         testbed.run_local_command(
             host, "port", "attach", "web", *options, "--tap", tap, "--uplink", testbed.create_uplink()
         )
@@ -32,16 +35,16 @@ def build_options(taps):
     return ["-netdev", netdevs[0], "-netdev", netdevs[1], "-device", device]
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     update = testbed.start_client(
         "vm", "update", "web", "--nic", "storage", "--mac", STORAGE_MAC, "--addresses", "10.1.0.5"
     )
-    driver.require_condition(testbed.finish_client(update)[0] == 0, "the NIC was not added")
+    require(testbed.finish_client(update)[0] == 0, "the NIC was not added")
     update = testbed.start_client("vm", "update", "web", "--nic", "third", "--source-check", "false")
-    driver.require_condition(testbed.finish_client(update)[0] == 0, "the third NIC was not added")
+    require(testbed.finish_client(update)[0] == 0, "the third NIC was not added")
     source = testbed.start_linux_guest(build_options(attach_ports(testbed, "host-0")))
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer before the migration")
+    require(is_guest_reachable(), "the guest does not answer before the migration")
     taps = attach_ports(testbed, "host-1")
     is_swapped = not arguments.control and not arguments.replace
     target = testbed.start_linux_guest(build_options(taps[::-1] if is_swapped else taps), is_incoming=True)
@@ -51,14 +54,14 @@ def run_case(testbed, arguments):
     if arguments.replace:
         source.wait_for_copy_start()
         testbed.run_local_command("host-1", "port", "detach", "web")
-        driver.packet_driver.run_shell("ip tuntap add third mode tap vnet_hdr; ip link set third up")
+        run_shell("ip tuntap add third mode tap vnet_hdr; ip link set third up")
         options = ["--nic", "third", "--tap", "third", "--uplink", testbed.create_uplink()]
         testbed.run_local_command("host-1", "port", "attach", "web", *options)
         source.set_copy_rate(1 << 30)
     exit_code, _ = testbed.finish_client(command)
-    is_reachable = driver.is_guest_reachable(20)
+    is_reachable = is_guest_reachable(20)
     has_bug = not is_reachable or (arguments.control and exit_code != 0)
     return has_bug, f"exit code {exit_code}; the guest answers: {is_reachable}"
 
 
-driver.run_script(run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--replace", action="store_true"))
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--replace", action="store_true"))

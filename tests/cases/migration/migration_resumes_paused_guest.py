@@ -10,10 +10,13 @@ Got: the target runs.
 import signal
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.qemu import wait_for_disk_write
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_slowly_copied_guests(disk)
@@ -24,19 +27,17 @@ def run_case(testbed, arguments):
     for command, run_state in [("stop", "paused"), ("cont", "running")][: 2 if arguments.control else 1]:
         source.execute_command(command)
         time.sleep(0.5)
-        driver.require_condition(source.get_run_state() == run_state, "the copy ended too early")
+        require(source.get_run_state() == run_state, "the copy ended too early")
     source.set_copy_rate(1 << 30)
     if arguments.stop_command:
-        driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
+        wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
         client.send_signal(signal.SIGCONT)
-    driver.require_condition(testbed.finish_client(client)[0] == 0, "the migration failed")
+    require(testbed.finish_client(client)[0] == 0, "the migration failed")
     run_state = target.get_run_state()
     target.execute_command("cont")
-    driver.wait_for_disk_write(disk)
+    wait_for_disk_write(disk)
     has_bug = run_state != ("running" if arguments.control else "paused") or target.has_disk_mismatch()
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the target was {run_state}"
+    return has_bug, f"the target was {run_state}"
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--stop-command", action="store_true")
-)
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--stop-command", action="store_true"))

@@ -2,19 +2,22 @@
 
 Trigger: `port detach` on the source during `vm migrate`. The command is killed, and the copy ends. The operator attaches the
 port again, and repeats the command. The control leaves the port detached.
-Expected (E12; docs/hypervisor.md: "QEMU sets that link down, and the driver raises it on the target"): the guest answers.
+Expected (docs/hypervisor.md: "QEMU sets that link down, and the driver raises it on the target"): the guest answers.
 Got: exit code 0, and the link stays down.
 """
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-0", "web"))
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer before the migration")
+    require(is_guest_reachable(), "the guest does not answer before the migration")
     target = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-1", "web"), is_incoming=True)
     source.set_copy_rate(1 << 20)
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
@@ -24,15 +27,15 @@ def run_case(testbed, arguments):
     client.kill()
     client.wait()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
+    wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
     if not arguments.control:
         testbed.attach_vhost_user_port("host-0", "web")
         time.sleep(3)
     command += ["--link-state", "up"] * arguments.control
     exit_code, _ = testbed.finish_client(testbed.start_client(*command, "--run-state", "running"))
-    driver.require_condition(exit_code == 0, "the repeat failed")
-    is_reachable = driver.is_guest_reachable(20)
+    require(exit_code == 0, "the repeat failed")
+    is_reachable = is_guest_reachable(20)
     return not is_reachable, f"the repeat succeeded; the guest answers: {is_reachable}"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

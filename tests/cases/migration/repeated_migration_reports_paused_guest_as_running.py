@@ -8,10 +8,11 @@ Got: the repeat exits with 0 and prints "running on host-1", while the guest sta
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_slowly_copied_guests(disk)
@@ -21,12 +22,12 @@ def run_case(testbed, arguments):
     source.execute_command("stop")
     time.sleep(0.5)
     source.set_copy_rate(1 << 30)
-    driver.require_condition("paused on" in testbed.finish_client(client)[1], "the first run did not see the pause")
+    require("paused on" in testbed.finish_client(client)[1], "the first run did not see the pause")
     if arguments.control:
         target.execute_command("cont")
     output, run_state = testbed.run_client(*command)[1], target.get_run_state()
     has_bug = "running on" in output and run_state != "running"
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the repeat printed {output!r}, and the target is {run_state}"
+    return has_bug, f"the repeat printed {output!r}, and the target is {run_state}"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

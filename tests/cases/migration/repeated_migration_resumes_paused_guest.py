@@ -9,10 +9,12 @@ Got: the target runs.
 
 import time
 
-import migration_driver as driver
+from driver.errors import require
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_slowly_copied_guests(disk)
@@ -25,19 +27,17 @@ def run_case(testbed, arguments):
     for name, run_state in [("stop", "paused"), ("cont", "running")][: 2 if arguments.control else 1]:
         source.execute_command(name)
         time.sleep(1)
-        driver.require_condition(source.get_run_state() == run_state, "the copy ended too early")
+        require(source.get_run_state() == run_state, "the copy ended too early")
     client.kill()
     client.wait()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
+    wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended")
     if not testbed.is_run_state_required(command, source, target):
         return True, "the repeat chose a run state that it had not observed"
     expected_state = "running" if arguments.control else "paused"
-    driver.require_condition(testbed.run_client(*command, "--run-state", expected_state)[0] == 0, "the repeat failed")
+    require(testbed.run_client(*command, "--run-state", expected_state)[0] == 0, "the repeat failed")
     run_state = target.get_run_state()
     return run_state != expected_state, f"the target was {run_state}"
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--unobserved", action="store_true")
-)
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--unobserved", action="store_true"))

@@ -10,25 +10,28 @@ Got: the command first waits for the source's port list until the local client's
 import signal
 import time
 
-import migration_driver as driver
+from driver.processes import replace_option
+from driver.proxies import start_unix_proxy
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 PAUSE_LIMIT_S = 10
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_counter_guest(disk), testbed.start_counter_guest(disk, is_incoming=True)
-    proxy, proxy_path = driver.start_unix_proxy(testbed.get_agent_socket("host-0"))
+    proxy, proxy_path = start_unix_proxy(testbed.get_agent_socket("host-0"))
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
-    command = driver.replace_option(command, "--source-agent", proxy_path)
+    command = replace_option(command, "--source-agent", proxy_path)
     source.set_copy_rate(64 << 10)
     client = testbed.start_client(*command)
     source.wait_for_copy_start()
     client.kill()
     client.wait()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: target.get_run_state() == "paused", "the copy has ended")
+    wait_or_raise(lambda: target.get_run_state() == "paused", "the copy has ended")
     if arguments.control:
         proxy.cut_connections()
     elif arguments.stop_agent:
@@ -37,15 +40,13 @@ def run_case(testbed, arguments):
         proxy.requests_pass.clear()
     start_time = time.monotonic()
     testbed.start_client(*command, "--run-state", "running")
-    driver.wait_until(lambda: target.get_run_state() == "running", "the target runs", 90)
+    wait_or_raise(lambda: target.get_run_state() == "running", "the target runs", 90)
     pause_s = time.monotonic() - start_time
     has_bug = pause_s > PAUSE_LIMIT_S
     return (
         has_bug,
-        f"{'BUG' if has_bug else 'OK'}: the guest stayed paused for {pause_s:.1f} s after the repeat started",
+        f"the guest stayed paused for {pause_s:.1f} s after the repeat started",
     )
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--stop-agent", action="store_true")
-)
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--stop-agent", action="store_true"))

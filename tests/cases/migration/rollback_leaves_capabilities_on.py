@@ -7,10 +7,12 @@ Got: `return-path` stays on, so the owner cannot save the VM to a file.
 
 import signal
 
-import migration_driver as driver
+from driver.errors import require
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     disk = testbed.create_counter_disk()
     source, target = testbed.start_slowly_copied_guests(disk)
@@ -23,11 +25,11 @@ def run_case(testbed, arguments):
     client.send_signal(signal.SIGKILL if arguments.kill else signal.SIGINT)
     testbed.finish_client(client)
     if arguments.kill:
-        driver.wait_until(lambda: source.get_run_state() == "postmigrate", "the copy has ended", 120)
+        wait_or_raise(lambda: source.get_run_state() == "postmigrate", "the copy has ended", 120)
         testbed.run_client(*command, "--roll-back", "--run-state", "running")
-    driver.require_condition(source.get_run_state() == "running", "the VM does not run on its source")
+    require(source.get_run_state() == "running", "the VM does not run on its source")
     is_unchanged = read_settings() == expected_settings
     return not is_unchanged, f"the source's capabilities and parameters are unchanged: {is_unchanged}"
 
 
-driver.run_script(run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--kill", action="store_true"))
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--kill", action="store_true"))

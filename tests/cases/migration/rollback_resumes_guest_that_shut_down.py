@@ -7,12 +7,15 @@ Got: the driver rolls back, sends `cont` to the source, and reports that the VM 
 `--control` stops the guest with `stop`.
 """
 
-import migration_driver as driver
+from driver.errors import require
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 ACTION_OPTIONS = ["-action", "reboot=shutdown,shutdown=pause"]
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web") + ACTION_OPTIONS)
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web") + ACTION_OPTIONS, is_incoming=True)
@@ -21,16 +24,16 @@ def run_case(testbed, arguments):
     source.wait_for_copy_start()
     source.execute_command("stop" if arguments.control else "system_reset")
     expected_state = "paused" if arguments.control else "shutdown"
-    driver.wait_until(lambda: source.get_run_state() == expected_state, f"the source is {expected_state}")
-    driver.require_condition(not driver.is_guest_reachable(1), "the stopped guest answers")
+    wait_or_raise(lambda: source.get_run_state() == expected_state, f"the source is {expected_state}")
+    require(not is_guest_reachable(1), "the stopped guest answers")
     source.set_copy_rate(1 << 30)
     exit_code, _ = testbed.finish_client(client)
     run_states = [source.get_run_state(), target.get_run_state()]
     has_bug = "running" in run_states
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the source and target QEMU are {run_states}; "
-        f"the guest answers: {driver.is_guest_reachable(2)}"
+        f"exit code {exit_code}; the source and target QEMU are {run_states}; "
+        f"the guest answers: {is_guest_reachable(2)}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -7,31 +7,33 @@ Got: exit code 0, and the disconnected guest answers on the target.
 --control: agent.sock does not stall. --kill-agent: the source's agent is killed during the copy instead.
 """
 
-import migration_driver as driver
+from driver.errors import require
+from driver.processes import replace_option
+from driver.proxies import start_unix_proxy
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-1", "web"), is_incoming=True)
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer on its source")
+    require(is_guest_reachable(), "the guest does not answer on its source")
     source.execute_command("set_link", {"name": "nic", "up": False})
-    driver.require_condition(not driver.is_guest_reachable(2), "the guest answers while its link is down")
-    proxy, proxy_path = driver.start_unix_proxy(testbed.get_agent_socket("host-0"))
+    require(not is_guest_reachable(2), "the guest answers while its link is down")
+    proxy, proxy_path = start_unix_proxy(testbed.get_agent_socket("host-0"))
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     source.set_copy_rate(1 << 20)
-    client = testbed.start_client(*driver.replace_option(command, "--source-agent", proxy_path))
+    client = testbed.start_client(*replace_option(command, "--source-agent", proxy_path))
     source.wait_for_copy_start()
     if arguments.kill_agent:
         testbed.stop_agent("host-0")
     elif not arguments.control:
         proxy.replies_pass.clear()
     source.set_copy_rate(1 << 30)
-    driver.require_condition(testbed.finish_client(client)[0] == 0, "the migration failed")
-    is_reachable = driver.is_guest_reachable(5)
+    require(testbed.finish_client(client)[0] == 0, "the migration failed")
+    is_reachable = is_guest_reachable(5)
     return is_reachable, f"the guest whose link was set down answers on the target: {is_reachable}"
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--kill-agent", action="store_true")
-)
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--kill-agent", action="store_true"))

@@ -8,18 +8,18 @@ let the copy finish.
 `--control` uses 2 Mbit/s.
 """
 
-import migration_driver as driver
-import packet_driver
+from driver.namespaces import run_shell
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": []})
     testbed.cluster.call_api("POST", "/v1/vms/web/place", {"host": "host-0"})
     disk = testbed.create_counter_disk()
     source, target = testbed.start_counter_guest(disk), testbed.start_counter_guest(disk, is_incoming=True)
     command = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     port = command[command.index("--migration-uri") + 1].rsplit(":", 1)[1]
-    packet_driver.run_shell(f"""ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb
+    run_shell(f"""ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb
         tc class add dev lo parent 1: classid 1:1 htb rate {2000 if arguments.control else 128}kbit
         tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1""")
     command += ["--pause-timeout", "5m"] * arguments.long_timeout
@@ -29,9 +29,7 @@ def run_case(testbed, arguments):
         has_bug = exit_code != 0 or run_states[1] != "running"
     else:
         has_bug = "--pause-timeout" not in output or run_states != ["running", "absent"]
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: exit code {exit_code}; the source and target QEMU are {run_states}"
+    return has_bug, f"exit code {exit_code}; the source and target QEMU are {run_states}"
 
 
-driver.run_script(
-    run_case, __doc__, add_arguments=lambda parser: parser.add_argument("--long-timeout", action="store_true")
-)
+run_testbed_case(check_case, add_arguments=lambda parser: parser.add_argument("--long-timeout", action="store_true"))

@@ -11,12 +11,13 @@ import json
 import socket
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.namespaces import run_shell
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
 
 
 def drop_migration_packets(port):
-    packet_driver.run_shell(f"""nft add table ip faults
+    run_shell(f"""nft add table ip faults
         nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
         nft 'add rule ip faults input tcp dport {port} drop'""")
 
@@ -26,7 +27,7 @@ def send_message(connection, lines, message):
     return next(reply for reply in map(json.loads, lines) if "id" in reply)
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
@@ -47,14 +48,14 @@ def run_case(testbed, arguments):
         send_message(connection, lines, {"execute": "migrate-set-parameters", "arguments": parameters})
         started_at = time.monotonic()
         exit_codes = [testbed.finish_client(client, 150)[0]]
-        is_reachable = driver.is_guest_reachable(3)
+        is_reachable = is_guest_reachable(3)
         if not is_reachable:
             exit_codes += [testbed.run_client(*command, *options)[0] for options in ([], ["--roll-back"])]
-            is_reachable = driver.is_guest_reachable(3)
+            is_reachable = is_guest_reachable(3)
     return not is_reachable, (
-        f"{'OK' if is_reachable else 'BUG'}: exit codes {exit_codes}; {time.monotonic() - started_at:.0f} s after the last "
+        f"exit codes {exit_codes}; {time.monotonic() - started_at:.0f} s after the last "
         f"phase began, the guest answers: {is_reachable}"
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

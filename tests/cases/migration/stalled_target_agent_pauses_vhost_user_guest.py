@@ -1,7 +1,7 @@
 """A stalled target agent keeps a vhost-user guest paused without a timeout, and `vm migrate` reports nothing.
 
 Trigger: the target's agent is stopped with SIGSTOP during the copy of a guest with a vhost-user port.
-Expected (E14): the guest runs on its source, as it does after 6 s with a TAP port.
+Expected (docs/hypervisor.md): the guest runs on its source, as it does after 6 s with a TAP port.
 Got: the target QEMU blocks on a vhost-user request while it loads the NIC. The source has paused the guest and waits for the
 return path, and the driver polls it for as long as the stall lasts.
 `--control` uses TAP ports.
@@ -10,13 +10,13 @@ return path, and the driver polls it for as long as the stall lasts.
 import os
 import signal
 
-import migration_driver as driver
-import packet_driver
+from driver.testbed import run_testbed_case
+from driver.waiting import poll_condition, wait_or_raise
 
 OBSERVATION_SECONDS = 75
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     attach_port = testbed.attach_tap_port if arguments.control else testbed.attach_vhost_user_port
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(attach_port("host-0", "web"))
@@ -27,12 +27,12 @@ def run_case(testbed, arguments):
     process_id = testbed.signal_agent("host-1", signal.SIGSTOP)
     testbed.cleanup.callback(os.kill, process_id, signal.SIGCONT)
     source.set_copy_rate(1 << 30)
-    driver.wait_until(lambda: source.get_run_state() != "running", "the source has paused the guest")
-    has_resumed = packet_driver.wait_until(lambda: source.get_run_state() == "running", OBSERVATION_SECONDS)
+    wait_or_raise(lambda: source.get_run_state() != "running", "the source has paused the guest")
+    has_resumed = poll_condition(lambda: source.get_run_state() == "running", OBSERVATION_SECONDS)
     if has_resumed:
-        return False, f"OK: the guest runs on its source; exit code {testbed.finish_client(client)[0]}"
+        return False, f"the guest runs on its source; exit code {testbed.finish_client(client)[0]}"
     result = (
-        f"BUG: after {OBSERVATION_SECONDS} s the source QEMU is {source.get_run_state()}, its migration is "
+        f"after {OBSERVATION_SECONDS} s the source QEMU is {source.get_run_state()}, its migration is "
         f"{source.execute_command('query-migrate')['status']}, and the exit code of the command is {client.poll()}"
     )
     client.send_signal(signal.SIGINT)
@@ -40,4 +40,4 @@ def run_case(testbed, arguments):
     return True, f"{result}; after SIGINT the source QEMU is {source.get_run_state()}"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

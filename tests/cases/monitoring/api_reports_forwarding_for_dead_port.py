@@ -7,11 +7,17 @@ Expected: `vm drops`, `vm ports`, `vm get`, `vm list --ports` and `vm explain` a
 """
 
 import json
+import signal
 import subprocess
 import sys
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, run_local_command, run_shell, start_configured_cluster
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, PEER_ADDRESS, PEER_MAC, require, run_check, stop_node
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE
 
 EXPLAIN = (
     f"vm explain guest --direction egress --source {GUEST_ADDRESS} --destination {PEER_ADDRESS} --destination-port 80"
@@ -63,8 +69,8 @@ def list_answers_without_agent(cluster):
     )
 
 
-def run_case():
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+def check_case():
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         require(is_peer_reachable(10), "the healthy port passes no ping")
@@ -73,12 +79,12 @@ def run_case():
             state = "open"
         elif "--no-port" in sys.argv:
             state = "no_port"
-            run_local_command(cluster, "host-0", "port", "detach", "guest")
+            cluster.run_local_command("host-0", "port", "detach", "guest")
         elif "--recreated" in sys.argv:
             run_shell("ip link delete guest-tap; ip link add guest-tap up type veth peer name eth0 netns guest")
         elif "--stopped-agent" in sys.argv:
             state = None
-            stop_node(cluster, "host-0")
+            cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         else:
             run_shell("ip link set guest-br down")
         require(IS_CONTROL or not is_peer_reachable(1), "the ping still passes")
@@ -86,4 +92,4 @@ def run_case():
         return bool(wrong_answers), f"state {state}; wrong answers: {wrong_answers}"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

@@ -2,7 +2,7 @@
 
 Trigger: the followers lose power, the leader appends five writes, and then loses power too. All three return with their disks.
 An exporter that starts afterwards reads one record at a time.
-Expected (J16): no gap, since no record is lost, and the reader has only cursors that the recovered store gave it.
+Expected (docs/audit.md): no gap, since no record is lost, and the reader has only cursors that the recovered store gave it.
 Got: `audit list --fail-on-gap` exits with 1 at the same cursor for ever.
 `--control` lets the writes commit before the power loss.
 """
@@ -10,18 +10,21 @@ Got: `audit list --fail-on-gap` exits with 1 at the same cursor for ever.
 import concurrent.futures
 import time
 
-from api_driver import require, run_script
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 WRITE_COUNT = 5
 # The leader takes writes for half of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         leader = cluster.get_status()["leader"]
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes(*[store for store in cluster.stores if store != leader])
         with concurrent.futures.ThreadPoolExecutor(WRITE_COUNT) as pool:
             for index in range(WRITE_COUNT):
@@ -31,7 +34,7 @@ def check_promise(is_control):
         time.sleep(0.2)
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores)
         cluster.wait_until_ready()
         require(len(cluster.call_api("GET", "/v1/policies")["items"]) == WRITE_COUNT, "a write did not survive")
@@ -44,4 +47,4 @@ def check_promise(is_control):
         return False, "the reader got no gap"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,7 +1,7 @@
 """`cluster status` gives no answer while the store waits for a voter after a power loss.
 
 Trigger: all three voters lose power, and two return.
-Expected (J17; docs/troubleshooting.md: "`epochwall cluster status`, which also answers without a leader"): output with
+Expected (docs/troubleshooting.md: "`epochwall cluster status`, which also answers without a leader"): output with
 the members and no leader.
 Got: exit code 7, and "a majority of the store's voters must run and reach each other", although a majority runs.
 `--control` stops two processes instead, which also leaves no leader.
@@ -9,12 +9,13 @@ Got: exit code 7, and "a majority of the store's voters must run and reach each 
 
 import time
 
-from store_driver import StoreCluster, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
-        if is_control:
+        if IS_CONTROL:
             cluster.stop_nodes("store-1", "store-2")
         else:
             cluster.stop_nodes(*cluster.stores)

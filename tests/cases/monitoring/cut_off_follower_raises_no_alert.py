@@ -1,22 +1,24 @@
 #!/usr/bin/env python3
 """A follower that runs and answers scrapes, but is cut off from the other nodes, raises no alert.
 
-Expected (J19): an alert on its own `raft_` metrics is true, because the store tolerates one failure fewer.
+Expected (packaging/alerts.yml): an alert on its own `raft_` metrics is true, because the store tolerates one failure fewer.
 --control: it is not cut off, and no such alert is true.
 """
 
 import re
 import time
-from pathlib import Path
 
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.environment import REPOSITORY
 
 
 def list_violations():
-    rules = (Path(__file__).resolve().parents[3] / "packaging/alerts.yml").read_text()
+    rules = (REPOSITORY / "packaging/alerts.yml").read_text()
     conditions = re.findall(r"alert: (\w+)\n\s+expr: epochwall_(raft_\w+) == (\d+)\n", rules)
-    with OperatorCluster(relay_count=0, host_count=0, witness_count=0) as cluster:
+    with Cluster(
+        relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"], has_metrics=True
+    ) as cluster:
         follower = next(store for store in cluster.stores if store != cluster.get_status()["leader"])
         if not IS_CONTROL:
             cluster.isolate_nodes(follower)
@@ -27,4 +29,4 @@ def list_violations():
         return [f"the true alerts of {follower} are {alerts}"] * (bool(alerts) == IS_CONTROL)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -8,12 +8,15 @@ Control: only one witness is cut off.
 
 import time
 
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
-def check_alerts(is_control):
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
-        cluster.isolate_nodes(*cluster.witnesses[: 1 if is_control else 3])
+def check_alerts():
+    with Cluster(
+        relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
+        cluster.isolate_nodes(*cluster.witnesses[: 1 if IS_CONTROL else 3])
         time.sleep(35)
         leader_metrics = cluster.read_metrics(cluster.get_status()["leader"])
         healthy_count, member_count, old_set_count = (
@@ -28,4 +31,4 @@ def check_alerts(is_control):
         return ["no witness can renew a lease, and no witness alert is true"] * (not is_alert_firing)
 
 
-run_script(check_alerts)
+run_case(check_alerts)

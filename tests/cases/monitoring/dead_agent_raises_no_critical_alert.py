@@ -7,14 +7,15 @@ Expected: one that names the host, also while another host has been dead for lon
 import json
 import subprocess
 import tempfile
-from pathlib import Path
 
-from packets_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.environment import REPOSITORY
+from driver.errors import require
 
-RULES = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
+RULES = REPOSITORY / "packaging/alerts.yml"
 
 
-def run_case():
+def check_case():
     series = {
         'up{job="epochwall-agent", instance="host-1:9742"}': "0x40",
         'epochwall_store_is_leader{job="epochwall-store"}': "1x40",
@@ -38,4 +39,4 @@ def run_case():
     return result.returncode != 0, output
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

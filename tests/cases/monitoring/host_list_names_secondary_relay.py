@@ -7,8 +7,9 @@ Expected: it agrees with the relays' host counts in `cluster status`. The bug de
 import collections
 import time
 
-from packet_driver import start_configured_cluster, wait_until
-from packets_driver import IS_CONTROL, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.waiting import poll_condition
 
 SETTLING_SECONDS = 8
 
@@ -25,14 +26,14 @@ def count_listed_hosts(cluster):
     return dict(collections.Counter(host["relay"] for host in cluster.call_api("GET", "/v1/hosts")["items"]))
 
 
-def run_case():
-    with start_configured_cluster(host_count=8, relay_count=3) as cluster:
+def check_case():
+    with DevCluster(host_count=8, relay_count=3) as cluster:
         for attempt in range(1, 7):
             if not IS_CONTROL:
                 cluster.call_api("PUT", "/v1/cluster/leader", {"leader": f"store-{attempt % 3}"})
             time.sleep(SETTLING_SECONDS)
             # A wrong name stays, because the hosts are idle. A link that a busy machine delays does not.
-            if not wait_until(lambda: count_listed_hosts(cluster) == count_primary_hosts(cluster)):
+            if not poll_condition(lambda: count_listed_hosts(cluster) == count_primary_hosts(cluster)):
                 return (
                     True,
                     f"host list has {count_listed_hosts(cluster)}, and cluster status has {count_primary_hosts(cluster)}",
@@ -40,4 +41,4 @@ def run_case():
         return False, "host list and cluster status agree after six changes"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

@@ -7,20 +7,23 @@ Got: 37.
 `--control` has no fault.
 """
 
-from api_driver import create_token, require
-from fault_driver import FORWARDED, Cluster, build_rule, wait_until
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 FLOW_COUNT = 37
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=2) as cluster:
-        token = create_token(cluster, "bob", "tenant", "globex")
+        token = cluster.create_token("bob", "tenant", "globex")
         get_count = lambda: cluster.send_request("GET", "/v1/vms/web/drops", token=token)[1]["connections"]
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
-        cluster.block_links([] if is_control else [("host-0", "host-1"), ("host-1", "host-0")])
+        cluster.block_links([] if IS_CONTROL else [("host-0", "host-1"), ("host-1", "host-0")])
         for index in range(FLOW_COUNT):
             verdict = cluster.send_probe("host-0", "web", 1000, remote_port=40000 + index)[0]
             require(verdict == FORWARDED, "host-0 dropped a permitted packet")

@@ -7,16 +7,18 @@ Control: it stays silent for a VM that uses the probe port, for a staged target,
 import json
 import subprocess
 import tempfile
-from pathlib import Path
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.environment import REPOSITORY
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
-RULES = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
+RULES = REPOSITORY / "packaging/alerts.yml"
 ALERT = 'ALERTS{alertname="EpochwallPortNotWorking", alertstate="firing"}'
 
 
-class ProductionCluster(OperatorCluster):
+class ProductionCluster(Cluster):
     """host-1 has no probe port, like the packaged agent."""
 
     def build_command(self, node):
@@ -60,15 +62,17 @@ def wait_for_metrics(cluster, host, vm_count, open_gate_count):
     return cluster.read_metrics(host)
 
 
-def check_alerts(is_control):
-    with ProductionCluster(relay_count=1, host_count=2) as cluster:
+def check_alerts():
+    with ProductionCluster(
+        relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         probe_only = wait_for_metrics(cluster, "host-0", 1, 1)
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
         staged = wait_for_metrics(cluster, "host-1", 1, 0)
         cluster.call_api("POST", "/v1/vms/web/migration/cutover", {"epoch": epoch})
         first_start = wait_for_metrics(cluster, "host-1", 1, 1)
-        if not is_control:
+        if not IS_CONTROL:
             return ["no alert names the VM"] * (not is_alert_raised_for(["web"], [(staged, 1), (first_start, 7)]))
         cluster.migrate_vm("web", "host-0")
         cluster.create_vm("database", "host-1", [build_rule("service", 1000)])
@@ -83,4 +87,4 @@ def check_alerts(is_control):
         ]
 
 
-run_script(check_alerts)
+run_case(check_alerts)

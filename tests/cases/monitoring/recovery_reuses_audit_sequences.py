@@ -9,13 +9,16 @@ Got: it exits with 0, and prints neither.
 
 import json
 
-from api_driver import create_token, require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         backup = cluster.take_backup("backup")
         for store in cluster.stores:
@@ -24,7 +27,7 @@ def check_promise(is_control):
         for index in range(3):
             cluster.call_api("PUT", f"/v1/policies/acme.unused-{index}", {"rules": []})
         cursor = cluster.call_api("GET", "/v1/audit")["next"]
-        if is_control:
+        if IS_CONTROL:
             cluster.restore_backup(backup, "--confirm-stopped")
         else:
             cluster.stop_nodes(*cluster.stores)
@@ -33,7 +36,7 @@ def check_promise(is_control):
                 cluster.replace_disk(store, image)
             cluster.start_nodes(*cluster.stores)
         cluster.wait_until_ready()
-        create_token(cluster, "second-operator", "operator")
+        cluster.create_token("second-operator", "operator")
         cluster.call_api("PATCH", "/v1/policies/acme.web", {"add": [build_rule("ssh", 22)]})
         require(cluster.is_forwarded("host-0", "web", 22), "the new rule is not in force")
         result = cluster.run_cli("audit", "list", "--after", cursor, "--fail-on-gap", "--json")
@@ -44,4 +47,4 @@ def check_promise(is_control):
         return has_bug, f"--after {cursor} exited with {result.returncode}, printed {paths}; stderr: {result.stderr!r}"
 
 
-run_script(check_promise)
+run_case(check_promise)

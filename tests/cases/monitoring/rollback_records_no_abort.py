@@ -14,21 +14,26 @@ import signal
 import time
 import urllib.parse
 
-import migration_driver as driver
+from driver.errors import require
+from driver.processes import replace_option
+from driver.proxies import start_tcp_proxy, start_unix_proxy
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     source = testbed.start_linux_guest(testbed.attach_tap_port("host-0", "web"))
     target = testbed.start_linux_guest(testbed.attach_tap_port("host-1", "web"), is_incoming=True)
     migration = testbed.get_migration_arguments("web", "host-0", "host-1", source, target)
     api_url = urllib.parse.urlsplit(testbed.cluster.api_urls[0])
-    store_proxy, store_port = driver.start_tcp_proxy(api_url.port, api_url.hostname)
-    agent_proxy, agent_path = driver.start_unix_proxy(testbed.get_agent_socket("host-1"))
+    store_proxy, store_port = start_tcp_proxy(api_url.port, api_url.hostname)
+    agent_proxy, agent_path = start_unix_proxy(testbed.get_agent_socket("host-1"))
     direct_options = testbed.client_options
-    testbed.client_options = driver.replace_option(direct_options, "--api", f"https://{api_url.hostname}:{store_port}")
+    testbed.client_options = replace_option(direct_options, "--api", f"https://{api_url.hostname}:{store_port}")
     source.set_copy_rate(1 << 20)
-    command = testbed.start_client(*driver.replace_option(migration, "--target-agent", agent_path))
+    command = testbed.start_client(*replace_option(migration, "--target-agent", agent_path))
     testbed.client_options = direct_options
     source.wait_for_copy_start()
     if arguments.control:
@@ -36,23 +41,23 @@ def run_case(testbed, arguments):
     else:
         testbed.stop_agent("host-0", signal.SIGTERM)
         testbed.start_agent("host-0")
-        driver.wait_until(lambda: testbed.is_gate_open("host-0", "web"), "the source's gate has reopened")
+        wait_or_raise(lambda: testbed.is_gate_open("host-0", "web"), "the source's gate has reopened")
     store_proxy.requests_pass.clear()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(
+    wait_or_raise(
         lambda: source.get_run_state() == "postmigrate" and store_proxy.held_byte_count > 0, "the cutover is sent"
     )
     time.sleep(0.1)
     command.kill()
     command.wait()
     exit_code, _ = testbed.run_client(*migration, "--roll-back")
-    driver.require_condition(exit_code == 0 and driver.is_guest_reachable(), "the rollback failed")
+    require(exit_code == 0 and is_guest_reachable(), "the rollback failed")
     print(
         f"  after the rollback, recovered_migration_epoch is {testbed.get_vm('web').get('recovered_migration_epoch')}"
     )
     store_proxy.requests_pass.set()
     time.sleep(3)
-    is_reachable = driver.is_guest_reachable(5)
+    is_reachable = is_guest_reachable(5)
     result = (
         f"the source QEMU is {source.get_run_state()}, the target QEMU is {target.get_run_state()}, the store places the VM on "
         f"{testbed.get_vm('web')['host']}, and the guest {'answers' if is_reachable else 'no longer answers'}"
@@ -60,4 +65,4 @@ def run_case(testbed, arguments):
     return not is_reachable, result
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
 """After a restore whose witnesses are gone, the `cluster fence-witnesses` command that `cluster status` prints names no set.
 
-Expected (J17; docs/operations.md, Back up and restore, step 4; CHANGELOG.md, "Run each `cluster fence-witnesses` that
+Expected (docs/troubleshooting.md; docs/operations.md, Back up and restore, step 4; CHANGELOG.md, "Run each `cluster fence-witnesses` that
 `cluster status` prints"): running the printed commands ends the suspension. --control: the witnesses return.
 """
 
 import re
 import time
 
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         backup_file = cluster.take_backup("backup")
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         if not IS_CONTROL:
@@ -33,4 +33,4 @@ def list_violations():
         return ["the store is still suspended after 120 s"]
 
 
-run_check(list_violations)
+run_case(list_violations)

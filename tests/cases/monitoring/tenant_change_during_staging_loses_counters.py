@@ -6,22 +6,25 @@ Got: none.
 `--control` changes the tenant before the staging.
 """
 
-from api_driver import require, run_script
-from fault_driver import Cluster, build_rule, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 DROP_COUNT = 5
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=2) as cluster:
         change_tenant = lambda: cluster.call_api("PUT", "/v1/vms/web", {"tenant": "globex", "policies": []})
         get_traffic = lambda: cluster.call_api("GET", "/v1/vms/web/drops")
         has_drops = lambda: get_traffic()["ingress"]["dropped"].get("no_matching_rule") == DROP_COUNT
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
-        if is_control:
+        if IS_CONTROL:
             change_tenant()
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
-        if not is_control:
+        if not IS_CONTROL:
             change_tenant()
         for _ in range(DROP_COUNT):
             cluster.send_probe("host-0", "web", 23)
@@ -32,4 +35,4 @@ def check_promise(is_control):
         return is_lost, f"after the cutover, ingress is {traffic['ingress']}, with {len(traffic['drops'])} records"
 
 
-run_script(check_promise)
+run_case(check_promise)

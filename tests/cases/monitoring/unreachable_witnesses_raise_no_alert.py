@@ -2,23 +2,26 @@
 """No alert is true for a host that cannot reach the healthy dedicated witnesses, and EpochwallWitnessUnhealthy clears with their set.
 
 Trigger: the datagrams of host-0 to every witness are dropped. Then two of the three witnesses stop.
-Expected (J19): an alert on the metrics of host-0 is true until the repair, and none on those of host-1. Once `store_witnesses` is 0,
+Expected (packaging/alerts.yml): an alert on the metrics of host-0 is true until the repair, and none on those of host-1. Once `store_witnesses` is 0,
 an alert names that value. --control: no fault, and no such alert is true.
 """
 
 import re
 import time
-from pathlib import Path
 
-from fault_driver import wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.environment import REPOSITORY
+from driver.errors import require
+from driver.waiting import wait_until
 
 
 def list_violations():
-    rules = (Path(__file__).resolve().parents[3] / "packaging/alerts.yml").read_text()
+    rules = (REPOSITORY / "packaging/alerts.yml").read_text()
     conditions = re.findall(r"alert: (\w+)\n\s+expr: epochwall_(agent_\w+) == (\d+)\n", rules)
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+    with Cluster(
+        relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
 
         def list_alerts(host):
             metrics = cluster.read_metrics(host)
@@ -49,4 +52,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

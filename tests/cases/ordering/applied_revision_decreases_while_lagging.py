@@ -7,14 +7,23 @@ Got: while the host's report has a lagging range, the leader answers with the re
 Control: the VM on host-0 gets plain edits of its policy, under one leader.
 """
 
-from leases_driver import *
+import concurrent.futures
+import itertools
+import sys
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, build_rule
 
 ROUND_COUNT = 100
 has_transfers = "--transfers" in sys.argv
 
 
-def poll_applied_revision(is_control):
-    with WitnessCluster() as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+def poll_applied_revision():
+    with (
+        Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
         for vm, host in [("near", "host-0"), ("far", "host-1")]:
             cluster.create_vm(vm, host, [ALLOW_RULE])
         ports = itertools.count(2000)
@@ -29,11 +38,11 @@ def poll_applied_revision(is_control):
             for index in range(ROUND_COUNT):
                 for _ in range(3):
                     edit_policy("far")
-                if is_control or has_transfers:
+                if IS_CONTROL or has_transfers:
                     edit_policy("near")
                 else:
                     cluster.call_api("PATCH", "/v1/vms/near", {"policies": [f"acme.other-{index % 2}"]})
-                if has_transfers and not is_control:
+                if has_transfers and not IS_CONTROL:
                     cluster.send_request("PUT", "/v1/cluster/leader", {"leader": cluster.stores[index % 3]})
 
         writer, samples = executor.submit(write_changes), []
@@ -48,6 +57,4 @@ def poll_applied_revision(is_control):
         return bool(decreases), summary
 
 
-enter_namespaces()
-sys.argv = [argument for argument in sys.argv if argument != "--transfers"]
-run_scenario(poll_applied_revision)
+run_case(poll_applied_revision)

@@ -10,9 +10,10 @@ Got: the epochs are equal, so the caller that staged host-2 cuts over to host-1.
 import concurrent.futures
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 # Exceeds the number of entries that a new leader appends by itself.
 FILLER_COUNT = 20
@@ -21,8 +22,10 @@ STORE_FLAGS = ["--election-timeout-ms", "6000"]
 PATH = "/v1/vms/web/migration"
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=3, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=3, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.stop_nodes(*cluster.hosts)
         time.sleep(3 * cluster.lease)
@@ -39,7 +42,7 @@ def check_promise(is_control):
 
         for index in range(2 * FILLER_COUNT):
             filler = cluster.call_api("PUT", f"/v1/policies/other.lost{index}", {"rules": []}, store=others[0])
-            if filler["revision"] + 1 >= tail_revision + 5 * is_control:
+            if filler["revision"] + 1 >= tail_revision + 5 * IS_CONTROL:
                 break
         status, lost = cluster.send_request("POST", f"{PATH}?wait=false", {"target": "host-2"}, others[0])
         require(status == 202, f"the staging got {status}: {lost}")
@@ -49,14 +52,14 @@ def check_promise(is_control):
         cluster.clear_runtime_directories(*cluster.stores)
         for store in others:
             cluster.replace_disk(store)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores, *cluster.hosts)
         cluster.wait_until_ready()
         surviving = cluster.call_api("GET", "/v1/vms/web")["current_migration"]
         require(surviving and surviving["target"] == "host-1", f"the first staging did not survive: {surviving}")
         # An entry of the cut-off leader itself could hide a collision.
         is_near_miss = 0 < abs(lost["epoch"] - surviving["epoch"]) < FILLER_COUNT
-        require(is_control or not is_near_miss, f"the stagings have different indexes: {lost}, {surviving}")
+        require(IS_CONTROL or not is_near_miss, f"the stagings have different indexes: {lost}, {surviving}")
         statuses = [
             cluster.send_request("POST", f"{PATH}/cutover", {"epoch": lost["epoch"]})[0],
             cluster.send_request("GET", f"/v1/changes/{lost['epoch']}")[0],
@@ -65,4 +68,4 @@ def check_promise(is_control):
         return statuses != [409, 410, 200], f"lost epoch {lost['epoch']}, surviving {surviving['epoch']}: {statuses}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,7 +2,7 @@
 
 Trigger: the leader is paused. The other voters acknowledge a revocation, and then lose their disks. A read is sent to the paused
 leader, which is resumed.
-Expected (C9, C10): the read waits, and gets 503 `history-unverified` or `history-stopped`, because host-0 proves the loss.
+Expected (docs/store.md): the read waits, and gets 503 `history-unverified` or `history-stopped`, because host-0 proves the loss.
 Got: 200 with the revoked rule.
 `--control` sends the read three seconds after the leader has resumed.
 """
@@ -11,15 +11,17 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 POLICY_PATH = "/v1/policies/acme.web"
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=2, host_count=1) as cluster:
+def check_promise():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         leader = cluster.get_status()["leader"]
         followers = [store for store in cluster.stores if store != leader]
@@ -37,7 +39,7 @@ def check_promise(is_control):
                 cluster.replace_disk(store)
             cluster.block_links([])
             cluster.start_nodes(*followers)
-            future = None if is_control else pool.submit(read_policy)
+            future = None if IS_CONTROL else pool.submit(read_policy)
             time.sleep(0.5)
             cluster.signal_nodes(signal.SIGCONT, leader)
             time.sleep(3)
@@ -47,4 +49,4 @@ def check_promise(is_control):
         return status == 200, f"revision {change['revision']} was enforced; a later read got {status}: {reply}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -12,15 +12,16 @@ with the version that was read gets 412, and the audit reader gets a gap.
 import concurrent.futures
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 POLICY_PATH = "/v1/policies/acme.web"
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1) as cluster:
+def check_promise():
+    with Cluster(relay_count=0, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         time.sleep(1)
         leader = cluster.get_status()["leader"]
@@ -29,7 +30,7 @@ def check_promise(is_control):
         requests = [("PUT", f"{path}?wait=false", {"rules": []}) for path in paths]
         requests += [("GET", POLICY_PATH, None), ("GET", "/v1/audit", None)]
         cluster.stop_nodes(*followers)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.clear_runtime_directories(*followers)
         with concurrent.futures.ThreadPoolExecutor(len(requests)) as pool:
             futures = []
@@ -51,4 +52,4 @@ def check_promise(is_control):
         return 410 in [*statuses, version_status] or gap is not None, summary
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,21 +2,25 @@
 
 Trigger: a port's uplink is deleted, a new interface gets its name, and the host's address is on a macvlan device above that.
 The operator repeats `port attach`, as docs/hypervisor.md says to do after recreating an interface.
-Expected (E11): a refusal. Got: exit code 0, and the host is unreachable, also after `port detach`.
+Expected (docs/hypervisor.md): a refusal. Got: exit code 0, and the host is unreachable, also after `port detach`.
 `--control` detaches the old port first.
 """
 
 import socket
 import subprocess
 
-import packet_driver
-import packets_driver as driver
+from driver.addresses import PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.namespaces import create_namespace, run_shell
+from driver.sockets import open_connection
 
 HOST_ADDRESS, ROUTER_ADDRESS = "192.0.2.10", "192.0.2.1"
 
 
 def is_host_reachable(listener):
-    return driver.open_connection("router", listener, timeout_s=1.5) is not None
+    return open_connection("router", listener, timeout_s=1.5) is not None
 
 
 def run_port_command(cluster, *arguments):
@@ -25,19 +29,19 @@ def run_port_command(cluster, *arguments):
 
 
 def check_attachment():
-    with packet_driver.start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         attachment = ["attach", "web", "--tap", "tap0", "--uplink", "fabric"]
-        packet_driver.run_shell("ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up")
-        packet_driver.run_shell("ip link add fabric up type veth peer name fabric-br")
-        driver.require(run_port_command(cluster, *attachment) == 0, "the first attachment failed")
-        if driver.IS_CONTROL:
+        run_shell("ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up")
+        run_shell("ip link add fabric up type veth peer name fabric-br")
+        require(run_port_command(cluster, *attachment) == 0, "the first attachment failed")
+        if IS_CONTROL:
             run_port_command(cluster, "detach", "web")
-        packet_driver.run_shell("ip link delete fabric")
-        packet_driver.create_namespace("router", "fabric", driver.PEER_MAC, [f"{ROUTER_ADDRESS}/24"])
-        packet_driver.run_shell(f"""ip link add management link fabric up type macvlan mode bridge
+        run_shell("ip link delete fabric")
+        create_namespace("router", "fabric", PEER_MAC, [f"{ROUTER_ADDRESS}/24"])
+        run_shell(f"""ip link add management link fabric up type macvlan mode bridge
             ip address add {HOST_ADDRESS}/24 dev management""")
         listener = socket.create_server((HOST_ADDRESS, 22))
-        driver.require(is_host_reachable(listener), "the host is unreachable before the attachment")
+        require(is_host_reachable(listener), "the host is unreachable before the attachment")
         exit_code = run_port_command(cluster, *attachment)
         is_reachable = is_host_reachable(listener)
         run_port_command(cluster, "detach", "web")
@@ -47,4 +51,4 @@ def check_attachment():
         )
 
 
-driver.run_check(check_attachment)
+run_case(check_attachment, has_bridge=True)

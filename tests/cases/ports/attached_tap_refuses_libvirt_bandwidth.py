@@ -8,13 +8,14 @@ Got: Linux refuses an `ingress` qdisc beside the port's `clsact`, and libvirt th
 
 import subprocess
 
-from fragmentation_driver import TapGuest
-from packet_driver import run_shell, start_configured_cluster
-from packets_driver import IS_CONTROL, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.namespaces import run_shell
+from driver.tap_guest import TapGuest
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         TapGuest(cluster)
         run_shell("ip tuntap add tap1 mode tap")
         location = ["dev", "tap1" if IS_CONTROL else "tap0", "ingress"]
@@ -23,4 +24,4 @@ def check():
         return result.returncode != 0, f"`tc qdisc add` exited with {result.returncode}: {result.stderr.strip()}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

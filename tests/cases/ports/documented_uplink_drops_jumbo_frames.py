@@ -6,8 +6,13 @@ Expected: `port attach` warns, the port is `lossy`, and `vm drops` counts each l
 
 import subprocess
 
-from packet_driver import EGRESS_RULE, create_guest, create_peer, run_local_command, run_shell, start_configured_cluster
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, PEER_ADDRESS, PEER_MAC, require, run_check
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, run_shell
+from driver.rules import EGRESS_RULE
 
 FRAME_COUNT = 3
 
@@ -19,15 +24,15 @@ def send_pings(options):
     )
 
 
-def run_case():
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+def check_case():
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
-        run_local_command(cluster, "host-0", "port", "detach", "guest")
+        cluster.run_local_command("host-0", "port", "detach", "guest")
         for interface in ["guest-tap", "peer-br", *(["guest-up", "guest-br"] if IS_CONTROL else [])]:
             run_shell(f"ip link set {interface} mtu 9000")
         run_shell("ip -n guest link set eth0 mtu 9000; ip -n peer link set eth0 mtu 9000")
-        port = run_local_command(cluster, "host-0", *"port attach guest --tap guest-tap --uplink guest-up".split())
+        port = cluster.run_local_command("host-0", *"port attach guest --tap guest-tap --uplink guest-up".split())
         require(send_pings("-c 1 -W 10"), "a small ping does not pass")
         require(send_pings(f"-c {FRAME_COUNT} -i 0.2 -W 2 -M do -s 4000") == IS_CONTROL, "the MTUs have no effect")
         traffic = cluster.call_api("GET", "/v1/vms/guest/drops")
@@ -40,4 +45,4 @@ def run_case():
         return list(actual.values()) != expected, str(actual)
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

@@ -10,20 +10,20 @@ Got: "interface uplink0 carries the traffic of interface overlay". `ip` looks th
 import os
 import subprocess
 
-import packet_driver
-import packets_driver as driver
+from driver.addresses import PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.namespaces import create_namespace, run_shell
 
 LOWER_INDEX = 700
 
 
 def check_attachment():
-    with packet_driver.start_configured_cluster(host_count=1) as cluster:
-        packet_driver.create_namespace("underlay", "unused", driver.PEER_MAC, ["198.51.100.1/24"])
-        packet_driver.run_shell("ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up")
-        packet_driver.run_shell(
-            f"ip link add uplink0 index {LOWER_INDEX + driver.IS_CONTROL} up type veth peer name peer0"
-        )
-        packet_driver.run_shell(
+    with DevCluster(host_count=1) as cluster:
+        create_namespace("underlay", "unused", PEER_MAC, ["198.51.100.1/24"])
+        run_shell("ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up")
+        run_shell(f"ip link add uplink0 index {LOWER_INDEX + IS_CONTROL} up type veth peer name peer0")
+        run_shell(
             f"""ip link add fabric index {LOWER_INDEX} up type bridge
             ip link add overlay type vxlan id 4 dev fabric remote 198.51.100.2 dstport 4789
             ip link set overlay netns {os.getpid()}""",
@@ -35,4 +35,4 @@ def check_attachment():
         return result.returncode != 0, f"`port attach` exited with {result.returncode}: {result.stderr.strip()}"
 
 
-driver.run_check(check_attachment)
+run_case(check_attachment, has_bridge=True)

@@ -2,7 +2,7 @@
 
 Trigger: after one such datagram, a burst of them for IPv4 and IPv6, between small and segmented ones. Then a takeover,
 and the same again.
-Expected (F2): the peer receives every datagram, in order.
+Expected (docs/packets.md): the peer receives every datagram, in order.
 Got: only those without the offload.
 --control: the bursts have no datagram with the offload.
 """
@@ -10,9 +10,9 @@ Got: only those without the offload.
 import os
 import socket
 
-from fragmentation_driver import GSO_UDP, GSO_UDP_SEGMENTS, TapGuest
-from packet_driver import run_local_command, start_configured_cluster
-from packets_driver import IS_CONTROL, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.tap_guest import GSO_UDP, GSO_UDP_SEGMENTS, TapGuest
 
 OFFLOADED_DATAGRAMS = [
     (1473, socket.AF_INET, False),
@@ -38,12 +38,12 @@ def is_burst_delivered(guest):
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         guest = TapGuest(cluster)
         results = [is_burst_delivered(guest)]
-        run_local_command(cluster, "host-0", "local", "restart")
+        cluster.run_local_command("host-0", "local", "restart")
         results.append(is_burst_delivered(guest))
         return not all(results), f"the bursts before and after a takeover arrive whole and in order: {results}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -1,7 +1,7 @@
 """One invalid request of a vhost-user front end still hangs the worker and the agent, through the descriptor's close.
 
 Trigger: the descriptor of SET_VRING_CALL is a TCP socket with unsent data and SO_LINGER, of which the agent has the last reference.
-Expected (F20; docs/vhost-user.md: "a call descriptor that is no eventfd ... Other ports continue"): another VM keeps answering.
+Expected (docs/vhost-user.md: "a call descriptor that is no eventfd ... Other ports continue"): another VM keeps answering.
 Got: the worker blocks in `close` for the linger time, which the front end chooses. After `port list`, so does the agent.
 `--control` sends the same socket without SO_LINGER.
 """
@@ -12,16 +12,19 @@ import struct
 import subprocess
 import time
 
-import migration_driver as driver
+from driver.guests import start_echo_guest
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.vhost_user import FrontEnd
 
 LINGER_SECONDS = 30
 
 
-def run_case(testbed, arguments):
-    neighbor_address = driver.start_echo_guest(testbed, "neighbor", "host-0")
+def check_case(testbed, arguments):
+    neighbor_address = start_echo_guest(testbed, "neighbor", "host-0")
     testbed.create_vm("web", "host-0")
     path = testbed.directory / "web.vhost"
-    front_end = driver.FrontEnd(path)
+    front_end = FrontEnd(path)
     testbed.run_local_command(
         "host-0", "port", "attach", "web", "--vhost-user", path, "--uplink", testbed.create_uplink()
     )
@@ -39,7 +42,7 @@ def run_case(testbed, arguments):
             socket.send_fds(front_end.connection, [header], [descriptor.fileno()])
         front_end.connection.sendall(struct.pack("=Q", 0))
         time.sleep(0.5)
-        is_reachable = driver.is_guest_reachable(3, neighbor_address)
+        is_reachable = is_guest_reachable(3, neighbor_address)
         data_directory = testbed.cluster.nodes["host-0"]["data_directory"]
         command = [testbed.cluster.binary, "port", "list", "--data-directory", data_directory]
         testbed.start_process(command, stdout=subprocess.DEVNULL)
@@ -48,8 +51,8 @@ def run_case(testbed, arguments):
     has_bug = not is_reachable or state != "live"
     return (
         has_bug,
-        f"{'BUG' if has_bug else 'OK'}: the other VM answers: {is_reachable}; after `port list`, the host is {state}",
+        f"the other VM answers: {is_reachable}; after `port list`, the host is {state}",
     )
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

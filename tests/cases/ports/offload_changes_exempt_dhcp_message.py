@@ -13,24 +13,13 @@ Got: the DHCP server receives requests with a foreign client MAC in both cases.
 import socket
 import struct
 
-from packet_driver import (
-    build_udp_frame,
-    compute_checksum,
-    create_guest,
-    create_peer,
-    create_socket,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    disable_transmit_offloads,
-    require,
-    run_check,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import build_udp_frame, compute_checksum
+from driver.guests import create_guest, disable_transmit_offloads
+from driver.namespaces import create_peer, create_socket
 
 UDP_SEGMENT, SOL_PACKET, PACKET_VNET_HDR = 103, 263, 15
 OWN_MAC, FOREIGN_MAC = bytes.fromhex(GUEST_MAC.replace(":", "")), bytes.fromhex("525400000042")
@@ -52,7 +41,7 @@ def receive_client_macs(server):
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [], GUEST_MAC, [f"{GUEST_ADDRESS}/24"], dhcp_servers=[PEER_ADDRESS])
         disable_transmit_offloads("guest-up")
@@ -92,4 +81,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

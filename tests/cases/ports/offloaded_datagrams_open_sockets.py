@@ -10,22 +10,25 @@ Got: 200, each with a `close` and several `ioctl` calls.
 import subprocess
 from pathlib import Path
 
-from fragmentation_driver import GSO_NONE, GSO_UDP, TapGuest
-from packet_driver import run_local_command, start_configured_cluster, wait_until
-from packets_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.tap_guest import GSO_NONE, GSO_UDP, TapGuest
+from driver.waiting import poll_condition
 
 DATAGRAM_COUNT = 100
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         guest, trace_file = TapGuest(cluster), cluster.directory / "worker.trace"
-        tasks = Path(f"/proc/{run_local_command(cluster, 'host-0', 'local', 'status')['process_id']}/task").iterdir()
+        tasks = Path(f"/proc/{cluster.run_local_command('host-0', 'local', 'status')['process_id']}/task").iterdir()
         worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
         with subprocess.Popen(["strace", "-q", "-o", trace_file, "-e", "trace=socket", "-p", worker.name]) as tracer:
             try:
                 require(
-                    wait_until(lambda: "TracerPid:\t0" not in (worker / "status").read_text()), "strace does not attach"
+                    poll_condition(lambda: "TracerPid:\t0" not in (worker / "status").read_text()),
+                    "strace does not attach",
                 )
                 guest.receiver.settimeout(5)
                 for _ in range(DATAGRAM_COUNT):
@@ -40,4 +43,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

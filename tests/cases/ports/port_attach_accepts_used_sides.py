@@ -8,11 +8,12 @@ Got: both are attached.
 
 import subprocess
 
-import migration_driver as driver
-from packet_driver import run_shell
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.testbed import run_testbed_case
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     def is_attached(vm, *guest_side):
         testbed.create_vm(vm, "host-0")
         command = [testbed.cluster.binary, "port", "attach", vm, *guest_side, "--uplink", testbed.create_uplink()]
@@ -23,12 +24,12 @@ def run_case(testbed, arguments):
     link.symlink_to(path)
     run_shell(f"""ip tuntap add used-tap mode tap; ip link set used-tap up
                   ip address add 169.254.0.1/30 dev used-tap scope {"global" if arguments.control else "link"}""")
-    driver.require_condition(is_attached("web", "--vhost-user", path), "an unused socket is refused")
+    require(is_attached("web", "--vhost-user", path), "an unused socket is refused")
     results = [
         is_attached("second", "--vhost-user", path if arguments.control else link),
         is_attached("third", "--tap", "used-tap"),
     ]
-    return any(results), f"{'BUG' if any(results) else 'OK'}: the socket and the TAP are accepted: {results}"
+    return any(results), f"the socket and the TAP are accepted: {results}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

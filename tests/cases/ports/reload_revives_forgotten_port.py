@@ -11,34 +11,38 @@ import fcntl
 import signal
 import struct
 
-import migration_driver as driver
-import packet_driver
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC
+from driver.errors import require
+from driver.namespaces import create_namespace, run_shell
+from driver.sockets import is_guest_reachable, start_echo_server
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 TUNSETIFF, TAP_FLAGS = 0x400454CA, 0x5002
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
-    packet_driver.create_namespace("web", "web-tap", driver.GUEST_MAC, [f"{driver.GUEST_ADDRESS}/24"])
-    driver.start_echo_server("web")
-    packet_driver.run_shell("ip tuntap add web-uplink mode tap vnet_hdr; ip link set web-uplink up master br0")
+    create_namespace("web", "web-tap", GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
+    start_echo_server("web")
+    run_shell("ip tuntap add web-uplink mode tap vnet_hdr; ip link set web-uplink up master br0")
     attachment = ["port", "attach", "web", "--tap", "web-tap", "--uplink", "web-uplink"]
     testbed.run_local_command("host-0", *attachment)
-    driver.require_condition(driver.is_guest_reachable(), "the VM does not answer at the start")
+    require(is_guest_reachable(), "the VM does not answer at the start")
     testbed.stop_agent("host-0", signal.SIGTERM)
     with open("/dev/net/tun", "r+b", buffering=0) as tap:
         fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"web-uplink", TAP_FLAGS))
         testbed.start_agent("host-0")
-    driver.wait_until(lambda: testbed.is_gate_open("host-0", "web"), "the gate has reopened")
+    wait_or_raise(lambda: testbed.is_gate_open("host-0", "web"), "the gate has reopened")
     if not arguments.control:
         testbed.run_local_command("host-0", "local", "restart")
     port_count = len(testbed.run_local_command("host-0", "port", "list"))
     testbed.run_local_command("host-0", *attachment)
-    is_reachable = driver.is_guest_reachable()
+    is_reachable = is_guest_reachable()
     return (
         not is_reachable,
         f"`port list` showed {port_count} ports; after `port attach`, the VM {'answers' if is_reachable else 'did not answer for 10 s'}",
     )
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

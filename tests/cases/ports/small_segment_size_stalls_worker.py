@@ -17,22 +17,13 @@ import struct
 import threading
 import time
 
-from packet_driver import (
-    ACK,
-    EGRESS_RULE,
-    TCP,
-    build_frame,
-    build_rule,
-    build_tcp_frame,
-    build_tcp_segment,
-    create_guest,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, PEER_ADDRESS, PEER_MAC, run_check
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.frames import ACK, TCP, build_frame, build_tcp_frame, build_tcp_segment
+from driver.guests import create_guest
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
 
 TUNSETIFF, TAP_FLAGS = 0x400454CA, 0x0002 | 0x1000 | 0x4000  # IFF_TAP | IFF_NO_PI | IFF_VNET_HDR
 SENDER_MAC, RECEIVER_MAC = bytes.fromhex("020000000001"), bytes.fromhex("020000000002")
@@ -52,15 +43,17 @@ def create_tap_vm(cluster, name, mac, address):
         {"tenant": "other", "policies": ["other.web"], "mac": mac.hex(":"), "addresses": [address]},
     )
     cluster.call_api("POST", f"/v1/vms/{name}/place", {"host": "host-0"})
-    run_local_command(cluster, "host-0", "port", "attach", name, "--tap", f"{name}-tap", "--uplink", f"{name}-up")
+    cluster.run_local_command("host-0", "port", "attach", name, "--tap", f"{name}-tap", "--uplink", f"{name}-up")
     return descriptor
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "neighbor", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
-        cluster.call_api("PUT", "/v1/policies/other.web", {"rules": [EGRESS_RULE, build_rule("web", 80, "allow")]})
+        cluster.call_api(
+            "PUT", "/v1/policies/other.web", {"rules": [EGRESS_RULE, build_rule("web", 80, protocol="tcp")]}
+        )
         sender_tap = create_tap_vm(cluster, "sender", SENDER_MAC, SENDER_ADDRESS)
         receiver_tap = create_tap_vm(cluster, "receiver", RECEIVER_MAC, RECEIVER_ADDRESS)
         # Teaches the bridge the receiver's MAC.
@@ -98,7 +91,7 @@ def check():
             delays.append(measure_delay())
             time.sleep(0.01)
         started_at = time.monotonic()
-        run_local_command(cluster, "host-0", "port", "list")
+        cluster.run_local_command("host-0", "port", "list")
         list_s = time.monotonic() - started_at
         is_finished.set()
         return statistics.median(delays) > MAX_DELAY_S, (
@@ -107,4 +100,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

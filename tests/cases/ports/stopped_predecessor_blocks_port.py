@@ -3,7 +3,7 @@
 
 Trigger: the predecessor gets SIGSTOP after the successor has logged "took over", within a turn of a vhost-user port. strace widens
 the pause and that turn.
-Expected (P6, E16): the port forwards, or at least `port list` shows that it does not, or the successor logs that.
+Expected (P6, docs/hypervisor.md): the port forwards, or at least `port list` shows that it does not, or the successor logs that.
 Got: no frame passes and the front end's requests get no reply, while `port list` shows an open port without a fault.
 --control: the predecessor is not stopped.
 """
@@ -15,9 +15,10 @@ import subprocess
 import time
 from pathlib import Path
 
-import migration_driver as driver
-import packet_driver
-import ring_driver
+from driver.processes import has_exited
+from driver.testbed import run_testbed_case
+from driver.vhost_user import attach_ring_port, wait_for_delivery
+from driver.waiting import poll_condition, wait_or_raise
 
 
 def trace_worker(testbed, process_id):
@@ -26,7 +27,7 @@ def trace_worker(testbed, process_id):
     worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
     injection = ["-e", "trace=io_submit", "-e", "inject=io_submit:delay_enter=2s:when=1"]
     testbed.start_process(["strace", "-q", "-o", os.devnull, "-p", worker.name, *injection], stderr=subprocess.DEVNULL)
-    driver.wait_until(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
+    wait_or_raise(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
 
 
 def list_port_states(testbed):
@@ -41,10 +42,10 @@ def list_port_states(testbed):
     return [word for line in lines for word in line.split() if not word.isdigit()]
 
 
-def run_case(testbed, arguments):
-    guest, switch, _ = ring_driver.attach_ring_port(testbed)
+def check_case(testbed, arguments):
+    guest, switch, _ = attach_ring_port(testbed)
     guest.send_request(guest.SET_VRING_CALL, struct.pack("=Q", guest.TRANSMIT_QUEUE), [os.eventfd(0)])
-    ring_driver.wait_for_delivery(guest, switch)
+    wait_for_delivery(guest, switch)
     predecessor_id, healthy_states = testbed.signal_agent("host-0", 0), list_port_states(testbed)
     trace_worker(testbed, predecessor_id)
     trace_file, log_file = testbed.directory / "successor.trace", testbed.directory / "successor.log"
@@ -64,23 +65,23 @@ def run_case(testbed, arguments):
         testbed.start_process(
             [*tracer, *testbed.cluster.nodes["host-0"]["command"], "--take-over"], stdout=log, stderr=log
         )
-    driver.wait_until(lambda: "dup3(" in trace_file.read_text(), "the successor restores the port")
+    wait_or_raise(lambda: "dup3(" in trace_file.read_text(), "the successor restores the port")
     start_count = switch.get_used_index()
     guest.offer_descriptors(1)
-    driver.wait_until(lambda: "took over" in log_file.read_text(), "the successor has passed the commit point")
-    if not arguments.control and not driver.has_exited(predecessor_id):
+    wait_or_raise(lambda: "took over" in log_file.read_text(), "the successor has passed the commit point")
+    if not arguments.control and not has_exited(predecessor_id):
         os.kill(predecessor_id, signal.SIGSTOP)
     time.sleep(0.1)
     guest.offer_descriptors(10)
-    is_forwarding = packet_driver.wait_until(lambda: switch.get_used_index() - start_count >= 10, 10)
+    is_forwarding = poll_condition(lambda: switch.get_used_index() - start_count >= 10, 10)
     is_reported = list_port_states(testbed) != healthy_states
     print(" ".join(list_port_states(testbed)), log_file.read_text(), sep="\n")
-    if not driver.has_exited(predecessor_id):
+    if not has_exited(predecessor_id):
         os.kill(predecessor_id, signal.SIGCONT)
-    driver.wait_until(lambda: switch.get_used_index() - start_count >= 10, "the port forwards after SIGCONT")
+    wait_or_raise(lambda: switch.get_used_index() - start_count >= 10, "the port forwards after SIGCONT")
     has_bug = not (is_forwarding or is_reported)
     result = f"the port forwarded within 10 s: {is_forwarding}; `port list` showed a fault: {is_reported}"
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: {result}"
+    return has_bug, f"{result}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False, host_count=1)
+run_testbed_case(check_case, needs_qemu=False, host_count=1)

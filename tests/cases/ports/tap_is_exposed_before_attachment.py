@@ -7,12 +7,15 @@ former order, `port attach` warns. Both hold again after the TAP is recreated.
 """
 
 import re
-from pathlib import Path
 
-from packet_driver import run_local_command, run_shell, start_configured_cluster, wait_until
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, run_check
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.environment import REPOSITORY
+from driver.namespaces import run_shell
+from driver.waiting import poll_condition
 
-MANUAL = Path(__file__).resolve().parents[3] / "docs/hypervisor.md"
+MANUAL = REPOSITORY / "docs/hypervisor.md"
 
 
 def list_exposed_interfaces():
@@ -20,8 +23,8 @@ def list_exposed_interfaces():
     return [name for name in up_names if "bytecode" not in run_shell(f"tc filter show dev {name} ingress")]
 
 
-def run_case():
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+def check_case():
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         cluster.create_vm("web-1", "host-0", [])
         cluster.call_api("PATCH", "/v1/vms/web-1", {"mac": GUEST_MAC, "addresses": [GUEST_ADDRESS]})
         environment = (
@@ -31,15 +34,15 @@ def run_case():
         for line in re.search(r"```sh\n(.*?)```", MANUAL.read_text(), re.DOTALL)[1].splitlines():
             run_shell(f"{environment}\n{line}")
             failures += [f"{name} is up without a filter after `{line}`" for name in list_exposed_interfaces()]
-        list_ports = lambda: run_local_command(cluster, "host-0", "port", "list")
-        if not wait_until(lambda: list_ports()[0]["disconnections"] == []):
+        list_ports = lambda: cluster.run_local_command("host-0", "port", "list")
+        if not poll_condition(lambda: list_ports()[0]["disconnections"] == []):
             failures.append(f"the manual's port does not work: {list_ports()}")
         for is_up in [] if IS_CONTROL else [True, False]:
             run_shell("ip link delete tap0; ip tuntap add tap0 mode tap vnet_hdr" + "; ip link set tap0 up" * is_up)
-            port = run_local_command(cluster, "host-0", *"port attach web-1 --tap tap0 --uplink uplink0".split())
+            port = cluster.run_local_command("host-0", *"port attach web-1 --tap tap0 --uplink uplink0".split())
             if any("without a filter" in warning for warning in port.get("warnings", [])) != is_up:
                 failures.append(f"a recreated TAP that is {'up' if is_up else 'down'} gave {port}")
         return bool(failures), f"failures: {failures}"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

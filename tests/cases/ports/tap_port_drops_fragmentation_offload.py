@@ -3,7 +3,7 @@
 
 Trigger: the guest writes a 4,000-byte datagram with gso_type 3 to its TAP. QEMU offers that offload by default
 (`host_ufo=on`), and Linux before 4.14 uses it for every datagram above the MTU. This script holds the TAP in place of QEMU.
-Expected: the peer receives the datagram (F2: offloaded frames up to 64 KiB pass; P6).
+Expected: the peer receives the datagram (docs/packets.md: offloaded frames up to 64 KiB pass; P6).
 Got: the packet socket refuses the frame with EINVAL, and the port counts it in `receive_errors`.
 --control: the same frames, with the TAP directly in the bridge.
 """
@@ -13,19 +13,14 @@ import os
 import socket
 import struct
 
-from packet_driver import (
-    EGRESS_RULE,
-    UDP,
-    build_udp_frame,
-    compute_checksum,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-    wait_until,
-)
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, PEER_ADDRESS, PEER_MAC, require, run_check
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import UDP, build_udp_frame, compute_checksum
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE
+from driver.waiting import poll_condition
 
 TUNSETIFF, IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x400454CA, 0x2, 0x1000, 0x4000
 NEEDS_CHECKSUM, GSO_NONE, GSO_UDP = 1, 0, 3
@@ -55,7 +50,7 @@ def is_datagram_delivered(tap_descriptor, receiver, payload, gso_type=GSO_NONE, 
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell("""ip link add uplink up type veth peer name uplink-br; ip link set uplink-br up master br0
                      ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up""")
@@ -64,13 +59,13 @@ def check():
         if IS_CONTROL:
             run_shell("ip link set tap0 master br0")
         else:
-            run_local_command(cluster, "host-0", "port", "attach", "guest", "--tap", "tap0", "--uplink", "uplink")
+            cluster.run_local_command("host-0", "port", "attach", "guest", "--tap", "tap0", "--uplink", "uplink")
         tap_descriptor = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(tap_descriptor, TUNSETIFF, struct.pack("16sH22x", b"tap0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR))
         receiver = create_socket("peer", socket.SOCK_DGRAM, timeout_s=1)
         receiver.bind(("", PORT))
         require(
-            wait_until(lambda: is_datagram_delivered(tap_descriptor, receiver, b"small")),
+            poll_condition(lambda: is_datagram_delivered(tap_descriptor, receiver, b"small")),
             "a datagram below the MTU is not delivered",
         )
         lost_count = sum(
@@ -80,4 +75,4 @@ def check():
         return lost_count > 0, f"{lost_count} of {DATAGRAM_COUNT} permitted datagrams with UFO were lost"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -9,12 +9,13 @@ Got: every takeover fails, because the successor cannot map that one port's memo
 
 import subprocess
 
-import migration_driver as driver
+from driver.testbed import run_testbed_case
+from driver.vhost_user import MockGuest
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
-    guest = driver.MockGuest(testbed.directory / "web.vhost")
+    guest = MockGuest(testbed.directory / "web.vhost")
     testbed.run_local_command(
         "host-0",
         "port",
@@ -40,4 +41,4 @@ def run_case(testbed, arguments):
     return any(exit_codes), f"`local restart` exited with {exit_codes} {results[-1].stderr.strip()}"
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

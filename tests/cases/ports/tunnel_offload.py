@@ -1,9 +1,16 @@
 #!/usr/bin/env python3
 """TCP inside VXLAN reaches a VM behind a veth uplink at 1% of an unfiltered machine's rate or more. Needs root."""
 
+import contextlib
 import threading
+import time
 
-from packet_driver import *
+from driver.addresses import VM_ADDRESS
+from driver.case import run_case
+from driver.dev_cluster import DevCluster
+from driver.guests import create_guest
+from driver.namespaces import create_bridge, create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
 
 DURATION_S = 3
 
@@ -35,15 +42,19 @@ def measure_rate_mbit(namespace, address, network_id):
     return byte_count * 8 / DURATION_S / 1e6
 
 
-enter_private_network()
-create_peer("peer", "52:54:00:00:00:01", ["10.0.0.1/24"])
-create_peer("reference", "52:54:00:00:00:02", ["10.0.0.2/24"])
-with start_configured_cluster() as cluster:
-    rules = [build_rule("vxlan", 4789, "allow", protocol="udp"), EGRESS_RULE]
-    create_guest(cluster, "node", "host-0", rules, "52:54:00:00:00:05", [f"{VM_ADDRESS}/24"])
-    filtered_rate = measure_rate_mbit("node", VM_ADDRESS, 7)
-    reference_rate = measure_rate_mbit("reference", "10.0.0.2", 8)
-report_result(
-    ["tunneled TCP stalls"] if filtered_rate < reference_rate / 100 else [],
-    f"{filtered_rate:.1f} Mbit/s through the port, {reference_rate:.0f} Mbit/s unfiltered",
-)
+def check_case():
+    create_bridge()
+    create_peer("peer", "52:54:00:00:00:01", ["10.0.0.1/24"])
+    create_peer("reference", "52:54:00:00:00:02", ["10.0.0.2/24"])
+    with DevCluster() as cluster:
+        rules = [build_rule("vxlan", 4789), EGRESS_RULE]
+        create_guest(cluster, "node", "host-0", rules, "52:54:00:00:00:05", [f"{VM_ADDRESS}/24"])
+        filtered_rate = measure_rate_mbit("node", VM_ADDRESS, 7)
+        reference_rate = measure_rate_mbit("reference", "10.0.0.2", 8)
+    failures = ["tunneled TCP stalls"] if filtered_rate < reference_rate / 100 else []
+    return bool(failures), "; ".join(
+        [*failures, f"{filtered_rate:.1f} Mbit/s through the port, {reference_rate:.0f} Mbit/s unfiltered"]
+    )
+
+
+run_case(check_case)

@@ -13,8 +13,13 @@ import struct
 import sys
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC
+from driver.frames import ACK, TCP, build_frame, build_tcp_segment, build_udp_frame
+from driver.guests import create_guest
+from driver.namespaces import create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
+from driver.testbed import run_testbed_case
+from driver.vhost_user import MockGuest
 
 NEIGHBOR_ADDRESS, SINK_MAC, SEGMENT_COUNT, LIMIT_MS = "10.0.0.9", "02:00:00:00:00:ee", 256, 20
 # VIRTIO_NET_F_CSUM, VIRTIO_NET_F_HOST_TSO4 and VIRTIO_F_VERSION_1.
@@ -29,26 +34,22 @@ while True:
 
 
 def build_message(is_segmented):
-    segment = packet_driver.build_tcp_segment("10.9.0.1", "10.9.0.2", 1000, 80, packet_driver.ACK) + bytes(
-        SEGMENT_COUNT
-    )
-    inner_packet = packet_driver.build_frame("10.9.0.1", "10.9.0.2", packet_driver.TCP, segment)[14:]
-    frame = packet_driver.build_udp_frame(driver.GUEST_ADDRESS, "10.0.0.77", 1000, 4789, bytes(8) + inner_packet)
-    frame = bytes.fromhex((SINK_MAC + driver.GUEST_MAC).replace(":", "")) + frame[12:]
+    segment = build_tcp_segment("10.9.0.1", "10.9.0.2", 1000, 80, ACK) + bytes(SEGMENT_COUNT)
+    inner_packet = build_frame("10.9.0.1", "10.9.0.2", TCP, segment)[14:]
+    frame = build_udp_frame(GUEST_ADDRESS, "10.0.0.77", 1000, 4789, bytes(8) + inner_packet)
+    frame = bytes.fromhex((SINK_MAC + GUEST_MAC).replace(":", "")) + frame[12:]
     header = struct.pack("=BBHHHHH", 1, 1, 0, 1, len(frame) - len(segment), 16, 0) if is_segmented else bytes(12)
     return header + frame
 
 
-def run_case(testbed, arguments):
-    rules = [packet_driver.build_rule("echo", 7, "allow", protocol="udp")]
-    packet_driver.create_guest(
-        testbed.cluster, "neighbor", "host-0", rules, "02:00:00:00:00:09", [f"{NEIGHBOR_ADDRESS}/24"]
-    )
+def check_case(testbed, arguments):
+    rules = [build_rule("echo", 7)]
+    create_guest(testbed.cluster, "neighbor", "host-0", rules, "02:00:00:00:00:09", [f"{NEIGHBOR_ADDRESS}/24"])
     testbed.start_process(["ip", "netns", "exec", "neighbor", sys.executable, "-c", ECHO_SERVER])
     # The bridge drops the flood itself, so that none of it reaches the neighbor's port.
-    packet_driver.run_shell(f"bridge fdb add {SINK_MAC} dev br0 self permanent")
-    testbed.create_vm("web", "host-0", [packet_driver.EGRESS_RULE])
-    guest = driver.MockGuest(testbed.directory / "web.vhost")
+    run_shell(f"bridge fdb add {SINK_MAC} dev br0 self permanent")
+    testbed.create_vm("web", "host-0", [EGRESS_RULE])
+    guest = MockGuest(testbed.directory / "web.vhost")
     testbed.run_local_command(
         "host-0",
         "port",
@@ -63,7 +64,7 @@ def run_case(testbed, arguments):
     message = build_message(is_segmented=not arguments.control)
     guest.memory[guest.BUFFER_START : guest.BUFFER_START + len(message)] = message
     guest.write_descriptor(guest.TRANSMIT_QUEUE, 0, guest.BUFFER_START, len(message))
-    client = packet_driver.create_socket("client", socket.SOCK_DGRAM)
+    client = create_socket("client", socket.SOCK_DGRAM)
     client.connect((NEIGHBOR_ADDRESS, 7))
     time.sleep(1)
     round_trips_ms, deadline = [], time.monotonic() + 5
@@ -82,4 +83,4 @@ def run_case(testbed, arguments):
     )
 
 
-driver.run_script(run_case, __doc__, needs_qemu=False)
+run_testbed_case(check_case, needs_qemu=False)

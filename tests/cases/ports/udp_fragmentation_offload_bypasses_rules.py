@@ -4,7 +4,7 @@
 Trigger: the port has --vhost-user and a kernel --uplink. The guest sends a permitted first fragment (UDP 53) to an unused
 MAC, then a later fragment whose virtio header has gso_type 3 (UFO, never offered) and whose payload starts with another
 UDP header. The filter does not read that payload. The uplink's kernel fragments the frame again from offset 0.
-Expected: nothing reaches UDP 5000, which a rule denies (P5, F15, F16), or UDP 68, which no rule can allow (F8).
+Expected: nothing reaches UDP 5000, which a rule denies (P5, docs/packets.md), or UDP 68, which no rule can allow (docs/packets.md).
 Got: the peer's sockets receive both datagrams.
 --control: the same frames with gso_type 0.
 """
@@ -15,18 +15,13 @@ import socket
 import struct
 import time
 
-from packet_driver import (
-    EGRESS_RULE,
-    UDP,
-    build_frame,
-    build_rule,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, IS_CONTROL, PEER_ADDRESS, PEER_MAC, require, run_check
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import UDP, build_frame
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import EGRESS_RULE, build_rule
 
 MEMORY_SIZE, QUEUE_SIZE, TRANSMIT_QUEUE = 1 << 20, 256, 1
 DESCRIPTOR_TABLE, AVAILABLE_RING, USED_RING, FIRST_BUFFER = 0, 0x4000, 0x8000, 0x10000
@@ -87,16 +82,16 @@ def is_received(receiver, payload):
 
 
 def check():
-    with start_configured_cluster() as cluster:
+    with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell("ip link add uplink up type veth peer name uplink-br; ip link set uplink-br up master br0")
-        cluster.create_vm("guest", "host-0", [build_rule("blocked", 5000, "deny", "egress", "udp"), EGRESS_RULE])
+        cluster.create_vm("guest", "host-0", [build_rule("blocked", 5000, "deny", direction="egress"), EGRESS_RULE])
         cluster.call_api("PATCH", "/v1/vms/guest", {"mac": GUEST_MAC, "addresses": [GUEST_ADDRESS]})
         listener, path = socket.socket(socket.AF_UNIX), str(cluster.directory / "guest.sock")
         listener.settimeout(10)
         listener.bind(path)
         listener.listen()
-        run_local_command(cluster, "host-0", "port", "attach", "guest", "--vhost-user", path, "--uplink", "uplink")
+        cluster.run_local_command("host-0", "port", "attach", "guest", "--vhost-user", path, "--uplink", "uplink")
         front_end, payload, reached_ports = FrontEnd(listener), b"payload of the guest " * 10, []
         for port in (53, 5000, 68):
             receiver = create_socket("peer", socket.SOCK_DGRAM, timeout_s=1)
@@ -117,4 +112,4 @@ def check():
         return bool(reached_ports), f"denied UDP ports that received the guest's datagram: {reached_ports}"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

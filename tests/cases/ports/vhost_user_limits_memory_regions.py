@@ -5,25 +5,27 @@ Expected: all 12 DIMMs are added, as with a TAP port.
 --control: the guest has a TAP port.
 """
 
-import migration_driver as driver
+from driver.addresses import GUEST_MAC
+from driver.errors import SetupError
+from driver.testbed import run_testbed_case
 
 DIMM_COUNT = 12
 
 
-def run_case(testbed, arguments):
+def check_case(testbed, arguments):
     testbed.create_vm("web", "host-0")
     attach_port = testbed.attach_tap_port if arguments.control else testbed.attach_vhost_user_port
     memory = "-object memory-backend-memfd,id=memory,size=128M,share=on -machine memory-backend=memory"
-    device = f"-m 128M,slots=16,maxmem=8G -device virtio-net-pci,netdev=net,mac={driver.GUEST_MAC},romfile="
+    device = f"-m 128M,slots=16,maxmem=8G -device virtio-net-pci,netdev=net,mac={GUEST_MAC},romfile="
     guest = testbed.start_qemu([*memory.split(), *attach_port("host-0", "web"), *device.split()], is_incoming=False)
     for index in range(DIMM_COUNT):
         backend = {"qom-type": "memory-backend-memfd", "id": f"memory{index}", "size": 128 << 20, "share": True}
         guest.execute_command("object-add", backend)
         try:
             guest.execute_command("device_add", {"driver": "pc-dimm", "id": f"dimm{index}", "memdev": backend["id"]})
-        except driver.HarnessError as error:
+        except SetupError as error:
             return True, f"after {index} DIMMs: {error}"
     return False, f"all {DIMM_COUNT} DIMMs were added"
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -14,7 +14,10 @@ import struct
 import subprocess
 import time
 
-import migration_driver as driver
+from driver.guests import start_echo_guest
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.vhost_user import FrontEnd
 
 INVALID_REQUESTS = ("too-many-descriptors", "blocking-call")
 
@@ -32,11 +35,11 @@ def send_invalid_request(front_end, kind):
                 os.set_blocking(event, True)
 
 
-def run_case(testbed, arguments):
-    neighbor_address = driver.start_echo_guest(testbed, "neighbor", "host-0")
+def check_case(testbed, arguments):
+    neighbor_address = start_echo_guest(testbed, "neighbor", "host-0")
     testbed.create_vm("web", "host-0")
     path = testbed.directory / "web.vhost"
-    front_end = driver.FrontEnd(path)
+    front_end = FrontEnd(path)
     testbed.run_local_command(
         "host-0", "port", "attach", "web", "--vhost-user", path, "--uplink", testbed.create_uplink()
     )
@@ -50,7 +53,7 @@ def run_case(testbed, arguments):
         except OSError as error:
             print(f"  the front end's socket failed: {error!r}")
     time.sleep(1)
-    is_reachable = driver.is_guest_reachable(8, neighbor_address)
+    is_reachable = is_guest_reachable(8, neighbor_address)
     data_directory = testbed.cluster.nodes["host-0"]["data_directory"]
     testbed.start_process(
         [testbed.cluster.binary, "port", "list", "--data-directory", data_directory], stdout=subprocess.DEVNULL
@@ -65,9 +68,8 @@ def run_case(testbed, arguments):
     return not (is_reachable and is_answering), result
 
 
-driver.run_script(
-    run_case,
-    __doc__,
+run_testbed_case(
+    check_case,
     needs_qemu=False,
     add_arguments=lambda parser: parser.add_argument(
         "--request", choices=INVALID_REQUESTS, default=INVALID_REQUESTS[0]

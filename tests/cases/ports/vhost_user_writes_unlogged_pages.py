@@ -16,8 +16,13 @@ import subprocess
 import sys
 import time
 
-import migration_driver as driver
-import packet_driver
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC
+from driver.errors import require
+from driver.namespaces import run_shell
+from driver.rules import ECHO_RULE, build_rule
+from driver.sockets import is_guest_reachable
+from driver.testbed import run_testbed_case
+from driver.waiting import wait_or_raise
 
 MEMORY_BYTES, PAGE_BYTES = 128 << 20, 4096
 SENDER = """
@@ -48,27 +53,25 @@ def resume_and_pause(copy):
         next(reply for reply in map(json.loads, connection.makefile()) if reply.get("id") == "stop")
 
 
-def run_case(testbed, arguments):
-    testbed.create_vm(
-        "web", "host-0", [driver.ECHO_RULE, packet_driver.build_rule("udp", 6000, "allow", protocol="udp")]
-    )
+def check_case(testbed, arguments):
+    testbed.create_vm("web", "host-0", [ECHO_RULE, build_rule("udp", 6000)])
     source = testbed.start_linux_guest(
         testbed.attach_vhost_user_port("host-0", "web"), device_options=",rx_queue_size=1024"
     )
     target = testbed.start_linux_guest(testbed.attach_vhost_user_port("host-1", "web"), True, ",rx_queue_size=1024")
-    driver.require_condition(driver.is_guest_reachable(), "the guest does not answer")
-    packet_driver.run_shell(f"ip neighbor replace {driver.GUEST_ADDRESS} lladdr {driver.GUEST_MAC} dev eth0", "client")
+    require(is_guest_reachable(), "the guest does not answer")
+    run_shell(f"ip neighbor replace {GUEST_ADDRESS} lladdr {GUEST_MAC} dev eth0", "client")
     source.set_copy_rate(16 << 20)
     command = testbed.start_client(*testbed.get_migration_arguments("web", "host-0", "host-1", source, target))
     source.wait_for_copy_start()
     command.kill()
-    driver.wait_until(
+    wait_or_raise(
         lambda: source.execute_command("query-migrate")["ram"]["remaining"] < 12 << 20, "most pages are copied"
     )
     source.set_copy_rate(64 << 10)
     marker = os.urandom(8).hex()
     start_sender = lambda: testbed.start_process(
-        ["ip", "netns", "exec", "client", sys.executable, "-c", SENDER, driver.GUEST_ADDRESS, marker],
+        ["ip", "netns", "exec", "client", sys.executable, "-c", SENDER, GUEST_ADDRESS, marker],
         stdout=subprocess.PIPE,
     )
     if not arguments.control:
@@ -76,21 +79,19 @@ def run_case(testbed, arguments):
     sender = start_sender()
     sender.stdout.readline()
     time.sleep(0.02)
-    driver.require_condition(
-        source.execute_command("query-migrate")["status"] == "active", "the copy has ended too early"
-    )
+    require(source.execute_command("query-migrate")["status"] == "active", "the copy has ended too early")
     if arguments.control:
         source.execute_command("stop")
     else:
         resume_and_pause(source)
     sender.kill()
     source.set_copy_rate(1 << 30)
-    driver.wait_until(
+    wait_or_raise(
         lambda: (source.get_run_state(), target.get_run_state()) == ("postmigrate", "paused"), "the copy has ended"
     )
     source_memory, target_memory = read_memory(source), read_memory(target)
     written_count, copied_count = source_memory.count(marker.encode()), target_memory.count(marker.encode())
-    driver.require_condition(written_count > 0 or not arguments.control, "no datagram reached the guest's memory")
+    require(written_count > 0 or not arguments.control, "no datagram reached the guest's memory")
     pages = (slice(start, start + PAGE_BYTES) for start in range(0, MEMORY_BYTES, PAGE_BYTES))
     page_count = sum(source_memory[page] != target_memory[page] for page in pages)
     return (
@@ -99,4 +100,4 @@ def run_case(testbed, arguments):
     )
 
 
-driver.run_script(run_case, __doc__)
+run_testbed_case(check_case)

@@ -1,7 +1,7 @@
 """A leader whose API port is blocked keeps leading, so no node serves a request.
 
 Trigger: a firewall drops every packet for the leader's API port. Its links to the other nodes work.
-Expected (B14, B15): another voter leads and serves requests, and the leadership then stays there.
+Expected (Progress, Recovery): another voter leads and serves requests, and the leadership then stays there.
 Got: every request fails for as long as the port is blocked.
 `--control` blocks a follower's port. `--from-others` lets the node reach its own port.
 """
@@ -10,13 +10,16 @@ import subprocess
 import sys
 import time
 
-from fault_driver import CLIENT_PORT, get_address, wait_until
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.waiting import wait_until
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-0")
         time.sleep(2)
         # The metric can lag the handover, so the elections are counted from before the fault.
@@ -41,4 +44,4 @@ def list_violations():
         return [f"{election_count} elections since the fault"] * (election_count > (0 if IS_CONTROL else 1))
 
 
-run_check(list_violations)
+run_case(list_violations)

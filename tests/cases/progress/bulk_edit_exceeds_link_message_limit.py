@@ -1,4 +1,4 @@
-"""One bulk load of 9 MB closes every relay's link to the leader again and again, and is never enforced (H1, B14).
+"""One bulk load of 9 MB closes every relay's link to the leader again and again, and is never enforced (docs/api.md, Progress).
 
 Trigger: no fault. 32 hosts behind two relays have VMs that share 64 policies of 500 rules. One bulk load edits the
     description of each of those rules, and patches one VM on each host. No verdict changes. With --control the same edits
@@ -11,8 +11,10 @@ Got: the leader copies the edits into each host's effect, and sends a relay all 
 
 import concurrent.futures
 
-from fault_driver import build_rule
-from history_driver import Cluster, read_clock, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import read_clock, wait_until
 
 HOST_COUNT, VM_COUNT, POLICY_COUNT, RULE_COUNT, OBSERVATION_SECONDS = 32, 4, 16, 500, 31
 
@@ -25,8 +27,11 @@ def build_policies(ticket):
     return [{"id": f"acme.p{index}", "rules": rules} for index in range(VM_COUNT * POLICY_COUNT)]
 
 
-def find_violation(is_control):
-    with Cluster(host_count=HOST_COUNT + 1) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+def find_violation():
+    with (
+        Cluster(relay_count=2, host_count=HOST_COUNT + 1, witness_count=3, has_runtime_directories=True) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
         hosts, other_host = cluster.hosts[:-1], cluster.hosts[-1]
         cluster.create_vm("other", other_host, [build_rule("r", 80)])
         cluster.call_api("POST", "/v1/bulk", {"policies": build_policies(1)})
@@ -49,7 +54,7 @@ def find_violation(is_control):
         def send_loads():
             replies = [
                 cluster.send_request("POST", "/v1/bulk?timeout_ms=30000", load, store=leader)
-                for load in ([edits, patches] if is_control else [edits | patches])
+                for load in ([edits, patches] if IS_CONTROL else [edits | patches])
             ]
             return replies[-1], read_clock() - start
 
@@ -74,7 +79,10 @@ def find_violation(is_control):
                 f"an unrelated write: {other_status}; then the bulk load's change: {change_status} after {read_clock() - start:.1f} s"
             )
         if status != 200 or any(dropping_counts):
-            return f"the bulk load returned {status} after {duration:.1f} s without any fault; {closed_count} links were closed; up to {max(dropping_counts)} hosts dropped permitted traffic"
+            return [
+                f"the bulk load returned {status} after {duration:.1f} s without any fault; {closed_count} links were closed; up to {max(dropping_counts)} hosts dropped permitted traffic"
+            ]
+    return []
 
 
 run_case(find_violation)

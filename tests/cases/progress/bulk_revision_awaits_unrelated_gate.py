@@ -2,7 +2,7 @@
 
 Trigger: one bulk load creates the policy acme.web and places two VMs. `other`, which does not use that policy, is edited later,
 and its host is shut down. The operator applies the unchanged file of acme.web.
-Expected (H1, B14): exit code 0, because that version is enforced; `/v1/changes/{revision}` answers as the bulk load did.
+Expected (docs/api.md, Progress): exit code 0, because that version is enforced; `/v1/changes/{revision}` answers as the bulk load did.
 Got: exit code 6, "committed but not yet enforced", for as long as the host is down.
 `--control` leaves out the edit.
 """
@@ -10,12 +10,14 @@ Got: exit code 6, "committed but not yet enforced", for as long as the host is d
 import json
 import signal
 
-from api_driver import require
-from fault_driver import Cluster, build_rule, wait_until
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, lease_ms=1000) as cluster:
         rules = [build_rule("https", 443)]
         vms = [
@@ -25,7 +27,7 @@ def check_case(is_control):
         bulk = {"policies": [{"id": "acme.web", "rules": rules}], "vms": vms}
         revision = cluster.call_api("POST", "/v1/bulk", bulk)["revision"]
         require(wait_until(lambda: cluster.is_forwarded("host-0", "web", 443), 5) is not None, "web has no open gate")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.call_api("PATCH", "/v1/vms/other", {"addresses": ["10.0.0.6"]})
         cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
         path = cluster.directory / "web.json"

@@ -2,7 +2,7 @@
 
 Trigger: the target is 1 s from the store nodes and relays, and the VM's rules change continuously during its cutover. Bulk
 loads edit a policy of another tenant, whose only VM is on a third host.
-Expected (D11; docs/api.md: only "writes that would change them wait for the cutover"): they take milliseconds.
+Expected (docs/architecture.md; docs/api.md: only "writes that would change them wait for the cutover"): they take milliseconds.
 Got: each one that arrives during a hold waits for its end.
 --control: the same edits are sent as `PUT /v1/policies/{id}`.
 """
@@ -11,18 +11,19 @@ import itertools
 import threading
 import time
 
-from api_driver import require
-from delay_driver import DelayNetwork
-from fault_driver import build_rule
-from leases_driver import ALLOW_RULE, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.errors import require
+from driver.rules import ALLOW_RULE, build_rule
 
 ROUND_TRIP = 1.0
 LATENCY_LIMIT = 0.5
 
 
-def check_cutover(is_control):
+def check_cutover():
     network = DelayNetwork()
-    with WitnessCluster(host_count=3) as cluster:
+    with Cluster(relay_count=2, host_count=3, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.call_api("PUT", "/v1/policies/globex.db", {"rules": []})
         cluster.call_api("PUT", "/v1/vms/db", {"tenant": "globex", "policies": ["globex.db"]})
@@ -41,7 +42,7 @@ def check_cutover(is_control):
                 policy = {"rules": [build_rule("service", port)]}
                 bulk = ("POST", "/v1/bulk", {"policies": [{"id": "globex.db", **policy}]})
                 results.append(
-                    cluster.send_timed_request(*(("PUT", "/v1/policies/globex.db", policy) if is_control else bulk))
+                    cluster.send_timed_request(*(("PUT", "/v1/policies/globex.db", policy) if IS_CONTROL else bulk))
                 )
 
         writers = [threading.Thread(target=edit, daemon=True) for edit in (edit_migrating_vm, edit_other_tenant)]
@@ -58,4 +59,4 @@ def check_cutover(is_control):
         return latency > LATENCY_LIMIT, summary
 
 
-run_scenario(check_cutover)
+run_case(check_cutover)

@@ -11,14 +11,16 @@ import signal
 import statistics
 import time
 
-from api_driver import require
-from delay_driver import DelayNetwork
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.delay import DelayNetwork
+from driver.errors import require
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 
 def measure_election(cluster, signal_number):
     """Returns the seconds and the terms until another voter leads."""
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(timeout=40)
     time.sleep(1)
     leader = cluster.find_leader()
     followers = [store for store in cluster.stores if store != leader]
@@ -32,10 +34,10 @@ def measure_election(cluster, signal_number):
     return round(seconds, 2), term_count
 
 
-def check_case(is_control):
+def check_case():
     network = DelayNetwork()
     with StoreCluster() as cluster:
-        network.set_round_trip(cluster.stores, cluster.stores, 0.002 if is_control else 0.07)
+        network.set_round_trip(cluster.stores, cluster.stores, 0.002 if IS_CONTROL else 0.07)
         elections = [measure_election(cluster, number) for number in [signal.SIGSTOP, signal.SIGKILL] * 3]
         return statistics.median(count for _, count in elections) >= 2, f"(seconds, terms): {elections}"
 

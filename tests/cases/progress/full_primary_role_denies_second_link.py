@@ -8,22 +8,31 @@ Got: it has one link, and its change is not enforced for as long as relay-1 hang
 --control: relay-0 has --max-hosts 4.
 """
 
-from leases_driver import *
+import signal
+import subprocess
+import time
+
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, build_rule
 
 SETTLE_SECONDS, DELAY_LIMIT_SECONDS = 20, 0.5
 
 
-class ZonedCluster(WitnessCluster):
+class ZonedCluster(Cluster):
     def __init__(self, local_capacity):
-        super().__init__(host_count=4, role_flags={"store": ["--max-hosts", "1"]})
-        self.node_flags = {
+        super().__init__(
+            relay_count=2, host_count=4, witness_count=3, settle_seconds=6, node_flags={"store": ["--max-hosts", "1"]}
+        )
+        self.node_flags |= {
             "relay-0": ["--zone", "local", "--max-hosts", str(local_capacity)],
             "relay-1": ["--zone", "remote"],
         }
         self.node_flags |= {host: ["--zone", "local"] for host in self.hosts}
 
     def build_command(self, node):
-        command = super().build_command(node) + self.node_flags.get(node, [])
+        command = super().build_command(node)
         # relay-0 as the only seed would let a host subscribe there before it has a directory.
         if node in self.hosts:
             command[command.index("--relays") + 1] = f"{get_address('relay-1')}:{LINK_PORT}"
@@ -35,8 +44,8 @@ class ZonedCluster(WitnessCluster):
         return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
-def hang_remote_relay(is_control):
-    with ZonedCluster(4 if is_control else 3) as cluster:
+def hang_remote_relay():
+    with ZonedCluster(4 if IS_CONTROL else 3) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         time.sleep(SETTLE_SECONDS)
@@ -56,4 +65,4 @@ def hang_remote_relay(is_control):
         return has_bug, f"{host} had links to {links[host]}, and its change returned {status} after {seconds:.2f} s"
 
 
-run_scenario(hang_remote_relay)
+run_case(hang_remote_relay)

@@ -9,15 +9,22 @@ Got: 504, until an operator transfers the leadership.
 Control: the leader reaches both followers.
 """
 
-from leases_driver import *
+import signal
+import sys
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
+from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 20
 is_cut_from_relays = "--relays" in sys.argv
 
 
-def change_policy(is_control):
+def change_policy():
     options = {"host_count": 6, "store_flags": ["--max-hosts", "1"]} if is_cut_from_relays else {}
-    with WitnessCluster(lease_ms=2000, **options) as cluster:
+    with Cluster(relay_count=2, witness_count=3, lease_ms=2000, settle_seconds=6, **options) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.shared", {"rules": [ALLOW_RULE]})
         for host in cluster.hosts:
             cluster.call_api("PUT", f"/v1/vms/vm-{host}", {"tenant": "acme", "policies": ["acme.shared"]})
@@ -30,7 +37,7 @@ def change_policy(is_control):
         if wait_until(lambda: cluster.send_request("GET", "/readyz", store=unreachable)[0] == 200, 20) is None:
             raise RuntimeError(f"{unreachable} was not ready within 20 s")
         time.sleep(5)
-        peers = (cluster.relays if is_cut_from_relays else cluster.witnesses) + ([] if is_control else [unreachable])
+        peers = (cluster.relays if is_cut_from_relays else cluster.witnesses) + ([] if IS_CONTROL else [unreachable])
         links = [(leader, peer) for peer in peers]
         cluster.block_links(links + [link[::-1] for link in links])
         if not is_cut_from_relays:
@@ -50,6 +57,4 @@ def change_policy(is_control):
         return status == 504, summary
 
 
-enter_namespaces()
-sys.argv = [argument for argument in sys.argv if argument != "--relays"]
-run_scenario(change_policy)
+run_case(change_policy)

@@ -3,7 +3,7 @@
 
 Trigger: the fleet exceeds `--max-hosts`. store-0 and store-1 reach no relay, and cannot connect to the API port of the leader, store-2.
 Clients reach that port, and their changes are acknowledged.
-Expected (B14): they still are 20 s later.
+Expected (Progress): they still are 20 s later.
 Got: after 10 s store-0 or store-1 leads, never hands back, and every change gets 504.
 --control: the API port is open.
 --outbound: store-2 is the one that reaches no relay, and it cannot connect to the others' API ports. It never hands over.
@@ -13,17 +13,27 @@ import itertools
 import subprocess
 import sys
 import time
-import traceback
 
-from fault_driver import CLIENT_PORT, DRIVER_ADDRESS, build_rule, enter_namespaces, get_address, wait_until
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.addresses import CLIENT_PORT, DRIVER_ADDRESS, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 IS_OUTBOUND = "--outbound" in sys.argv
 
 
 def check_promise():
-    with OperatorCluster(relay_count=2, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+    with Cluster(
+        relay_count=2,
+        host_count=4,
+        witness_count=3,
+        lease_ms=2000,
+        store_flags=["--max-hosts", "1"],
+        settle_seconds=1,
+        has_metrics=True,
+    ) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(host, host, [])
         cluster.run_client("cluster", "transfer-leadership", "store-2")
@@ -52,11 +62,4 @@ def check_promise():
         return elapsed_seconds is None, f"{leaders} leads, and the last changes returned {statuses}"
 
 
-enter_namespaces()
-try:
-    has_bug, summary = check_promise()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print(f"{'BUG' if has_bug else 'OK'}: {summary}")
-sys.exit(int(has_bug))
+run_case(check_promise)

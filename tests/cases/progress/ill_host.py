@@ -4,9 +4,16 @@
 Usage: ill_host.py [CASE ...], where a case is STOP_MS/RUN_MS, restart-SECONDS, throttled, dead or relay-STOP_MS/RUN_MS.
 Fails if a host that keeps stalling still delays changes by over 300 ms at p99 in the last third of the run."""
 
+import asyncio
+import os
 import signal
+import subprocess
+import sys
+import time
 
-from load_driver import *
+from driver.case import run_case
+from driver.load import Latencies, LoadCluster, run_in_background
+from driver.rules import BASE_RULE
 
 DURATION = 24
 CASES = sys.argv[1:] or ["900/100", "3000/1000", "6000/1000", "restart-2", "dead"]
@@ -71,27 +78,30 @@ def measure_victims(cluster, tokens, label, duration, host):
     return late.get_percentile(99)
 
 
-with start_cluster(len(HOSTS)) as cluster:
-    tokens = {"wide": cluster.create_tenant("wide", HOSTS), "remote": cluster.create_tenant("remote", HOSTS[:2])}
-    time.sleep(4)
-    results = {"control": measure_victims(cluster, tokens, "control", 8, HOSTS[-1])}
-    for case, host in zip(CASES, reversed(HOSTS), strict=False):
-        node = cluster.nodes[host]
-        if case == "dead":
-            inject_fault = lambda: os.kill(node["pid"], signal.SIGKILL)
-        elif case == "throttled":
-            inject_fault = lambda: throttle_process(node["pid"])
-        elif case.startswith("relay-"):
-            inject_fault = lambda: stall_process(
-                cluster.nodes["relay-0"]["pid"], *(int(part) / 1000 for part in case[6:].split("/"))
-            )
-        elif case.startswith("restart-"):
-            inject_fault = lambda: restart_process(node, float(case.split("-")[1]))
-        else:
-            inject_fault = lambda: stall_process(node["pid"], *(int(part) / 1000 for part in case.split("/")))
-        with run_in_background(inject_fault):
-            results[case] = measure_victims(cluster, tokens, case, DURATION, host)
-        cluster.call_api("PUT", "/v1/policies/wide.main", {"rules": [BASE_RULE]})
-report_result(
-    max(results.values()) <= 300, "late p99, ms: " + ", ".join(f"{case} {p99:.0f}" for case, p99 in results.items())
-)
+def check_case():
+    with LoadCluster(host_count=len(HOSTS), relay_count=3) as cluster:
+        tokens = {"wide": cluster.create_tenant("wide", HOSTS), "remote": cluster.create_tenant("remote", HOSTS[:2])}
+        time.sleep(4)
+        results = {"control": measure_victims(cluster, tokens, "control", 8, HOSTS[-1])}
+        for case, host in zip(CASES, reversed(HOSTS), strict=False):
+            node = cluster.nodes[host]
+            if case == "dead":
+                inject_fault = lambda: os.kill(node["pid"], signal.SIGKILL)
+            elif case == "throttled":
+                inject_fault = lambda: throttle_process(node["pid"])
+            elif case.startswith("relay-"):
+                inject_fault = lambda: stall_process(
+                    cluster.nodes["relay-0"]["pid"], *(int(part) / 1000 for part in case[6:].split("/"))
+                )
+            elif case.startswith("restart-"):
+                inject_fault = lambda: restart_process(node, float(case.split("-")[1]))
+            else:
+                inject_fault = lambda: stall_process(node["pid"], *(int(part) / 1000 for part in case.split("/")))
+            with run_in_background(inject_fault):
+                results[case] = measure_victims(cluster, tokens, case, DURATION, host)
+            cluster.call_api("PUT", "/v1/policies/wide.main", {"rules": [BASE_RULE]})
+    is_passing = max(results.values()) <= 300
+    return not is_passing, ("late p99, ms: " + ", ".join(f"{case} {p99:.0f}" for case, p99 in results.items()))
+
+
+run_case(check_case)

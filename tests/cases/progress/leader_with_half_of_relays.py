@@ -8,19 +8,21 @@ Expected (P6, Progress): every change is enforced, and no host drops permitted t
 
 import time
 
-from fault_driver import build_rule
-from leases_driver import ALLOW_RULE, Prober, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
 
 ROUND_COUNT = 40
 
 
-def check_progress(is_control):
-    with WitnessCluster(relay_count=4, host_count=8) as cluster:
+def check_progress():
+    with Cluster(relay_count=4, host_count=8, witness_count=3, settle_seconds=6) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         leader = cluster.get_status()["leader"]
         probers = [Prober(cluster, host, f"vm-{host}", interval=0.02) for host in cluster.hosts]
-        links = [] if is_control else [(leader, relay) for relay in cluster.relays[:2]]
+        links = [] if IS_CONTROL else [(leader, relay) for relay in cluster.relays[:2]]
         cluster.block_links(links + [link[::-1] for link in links])
         failure_count, longest_seconds = 0, 0
         for port in range(2000, 2000 + ROUND_COUNT):
@@ -41,4 +43,4 @@ def check_progress(is_control):
         )
 
 
-run_scenario(check_progress)
+run_case(check_progress)

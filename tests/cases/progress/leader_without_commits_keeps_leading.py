@@ -4,7 +4,7 @@ Trigger, three voters, of which only the leader is faulty; the followers are hea
   default  the leader's disk stalls, and its link to one follower fails;
   --mtu    the leader's packets of over 1,400 bytes are dropped (an MTU black hole), and nothing else;
   --five   five voters: the leader loses its links to two followers, and a third follower's disk stalls.
-Expected (B14, C1, C7; "Progress: a majority of the stores reach each other"): the others elect a leader and commit.
+Expected (docs/store.md; "Progress: a majority of the stores reach each other"): the others elect a leader and commit.
 Got: no election, and no write is acknowledged for as long as the fault lasts. The leader stays ready.
 `--control` isolates the leader completely instead of partly, with the same disk fault. Needs strace.
 """
@@ -13,8 +13,10 @@ import subprocess
 import sys
 import time
 
-from fault_driver import get_address
-from store_driver import StoreCluster, build_rules, run_case
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
 
 WRITE_TIMEOUT_SECONDS = 40
 STALL_MS = 600_000
@@ -27,7 +29,7 @@ def drop_large_packets(source, destinations):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def check_case(is_control):
+def check_case():
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     with StoreCluster(store_count=5 if "--five" in sys.argv else 3) as cluster:
         leader = cluster.find_leader()
@@ -41,7 +43,7 @@ def check_case(is_control):
             tracer, cut_followers = cluster.delay_log_syncs(followers.pop(), STALL_MS), followers[:2]
         else:
             tracer, cut_followers = cluster.delay_log_syncs(leader, STALL_MS), followers[:1]
-        if is_control:
+        if IS_CONTROL:
             cluster.isolate_nodes(leader)
         else:
             cluster.block_links([link for store in cut_followers for link in ((leader, store), (store, leader))])

@@ -8,20 +8,22 @@ Got: 504 after nine leases. The leader hands over when another voter reaches mor
 --control cuts a follower off from the witnesses in place of the leader.
 """
 
-from leases_driver import *
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
 
 TIMEOUT_SECONDS = 45
 
 
-def change_policy_of_dead_host(is_control):
-    with WitnessCluster() as cluster:
+def change_policy_of_dead_host():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.shared", {"rules": [ALLOW_RULE]})
         for host in cluster.hosts:
             cluster.call_api("PUT", f"/v1/vms/vm-{host}", {"tenant": "acme", "policies": ["acme.shared"]})
             cluster.call_api("POST", f"/v1/vms/vm-{host}/place", {"host": host})
         leader = cluster.get_status()["leader"]
         follower = next(store for store in cluster.stores if store != leader)
-        links = [(follower if is_control else leader, witness) for witness in cluster.witnesses]
+        links = [(follower if IS_CONTROL else leader, witness) for witness in cluster.witnesses]
         cluster.block_links(links + [link[::-1] for link in links])
         cluster.stop_nodes("host-0")
         status, reply, seconds = cluster.send_timed_request(
@@ -43,4 +45,4 @@ def change_policy_of_dead_host(is_control):
         return status == 504, summary
 
 
-run_scenario(change_policy_of_dead_host)
+run_case(change_policy_of_dead_host)

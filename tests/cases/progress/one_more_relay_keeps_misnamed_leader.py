@@ -2,7 +2,7 @@
 
 Trigger: the fleet exceeds `--max-hosts`. The leader's certificate lacks the host of its `api-advertise`.
 The other voters reach two of three relays, which serve the whole fleet.
-Expected (B14; docs/operations.md, Failures): the leader hands over within seconds, and changes are acknowledged.
+Expected (Progress; docs/operations.md, Failures): the leader hands over within seconds, and changes are acknowledged.
 Got: it never hands over, and every request fails.
 `--control` lets the other voters reach all relays.
 """
@@ -10,9 +10,11 @@ Got: it never hands over, and every request fails.
 import shutil
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 25
 
@@ -26,11 +28,18 @@ def install_misnamed_certificate(cluster, store):
     cluster.read_metrics(store)
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=3, host_count=4, store_flags=["--max-hosts", "1"]) as cluster:
+def check_promise():
+    with Cluster(
+        host_count=4,
+        witness_count=3,
+        lease_ms=2000,
+        store_flags=["--max-hosts", "1"],
+        settle_seconds=1,
+        has_metrics=True,
+    ) as cluster:
         cluster.create_vm("web", "host-0", [])
         cluster.run_client("cluster", "transfer-leadership", "store-2")
-        if not is_control:
+        if not IS_CONTROL:
             links = [(store, "relay-0") for store in ("store-0", "store-1")]
             cluster.block_links(links + [link[::-1] for link in links])
         time.sleep(2)
@@ -47,10 +56,10 @@ def check_promise(is_control):
         # This closes store-0's established connection to the leader's API.
         cluster.stop_nodes("store-0")
         cluster.start_nodes("store-0")
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         elapsed_seconds = wait_until(is_change_acknowledged, RECOVERY_TIMEOUT_SECONDS)
         leaders = [store for store in cluster.stores if cluster.read_metrics(store)["raft_is_leader"]]
         return elapsed_seconds is None, f"{leaders} leads; acknowledged after {elapsed_seconds} s; statuses: {statuses}"
 
 
-run_script(check_promise)
+run_case(check_promise)

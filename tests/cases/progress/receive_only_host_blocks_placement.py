@@ -9,17 +9,19 @@ after eight leases and names the healthy host-1, and no host forwards the VM.
 --control drops both directions of the same links.
 """
 
-from leases_driver import *
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
 
 TIMEOUT_SECONDS = 40
 
 
-def move_from_receive_only_host(is_control):
-    with WitnessCluster() as cluster:
+def move_from_receive_only_host():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         links = [("host-0", node) for node in cluster.list_nodes() if node not in ["host-0", *cluster.witnesses]]
-        cluster.block_links(links + [link[::-1] for link in links if is_control])
+        cluster.block_links(links + [link[::-1] for link in links if IS_CONTROL])
         status, reply, seconds = cluster.send_timed_request(
             "POST",
             f"/v1/vms/vm/place?timeout_ms={TIMEOUT_SECONDS * 1000}",
@@ -37,4 +39,4 @@ def move_from_receive_only_host(is_control):
         return status != 200 or forwarding_hosts != ["host-1"], summary
 
 
-run_scenario(move_from_receive_only_host)
+run_case(move_from_receive_only_host)

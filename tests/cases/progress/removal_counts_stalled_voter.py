@@ -2,7 +2,7 @@
 
 Trigger: of three voters, one follower's disk has been stalled for 8 s under writes, which the store tolerates. The
 operator removes the other follower.
-Expected (C14, B14): the removal is refused, as it is when that follower is down, or writes continue after it.
+Expected (docs/store.md, Progress): the removal is refused, as it is when that follower is down, or writes continue after it.
 Got: the check passes, because the stalled node still answers heartbeats. The new membership takes effect at once, and
 needs the stalled disk. The removal and every later write get 504, and the removal cannot be undone.
 `--control` stops the follower instead of stalling its disk. Needs strace.
@@ -10,17 +10,20 @@ needs the stalled disk. The removal and every later write get 504, and the remov
 
 import time
 
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 WRITE_TIMEOUT_SECONDS = 30
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         leader = cluster.find_leader()
         faulty_follower, healthy_follower = [store for store in cluster.stores if store != leader]
         tracer = (
-            cluster.stop_nodes(faulty_follower) if is_control else cluster.delay_log_syncs(faulty_follower, 600_000)
+            cluster.stop_nodes(faulty_follower) if IS_CONTROL else cluster.delay_log_syncs(faulty_follower, 600_000)
         )
         for port in range(1, 81):
             cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": build_rules(1, port)}, leader)

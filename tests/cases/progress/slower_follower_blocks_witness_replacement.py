@@ -2,7 +2,7 @@
 
 Trigger: every voter runs and is ready, and each `fdatasync` of the follower store-2 takes 2 s. A client writes 20 times a
 second. One of three witnesses stops, and the operator gives its slot to a spare. Later a second witness stops, and then the store.
-Expected (D3, D1): the spare replaces the first witness once every voter has stored the change, so a majority
+Expected (docs/leases.md): the spare replaces the first witness once every voter has stored the change, so a majority
 of the set survives the second failure, and traffic survives the store's outage.
 Got: no set is installed while the writes last, and the host drops all traffic.
 `--control` leaves the disk fast. With `--slowest`, each `fdatasync` takes 4 s.
@@ -12,8 +12,10 @@ import sys
 import threading
 import time
 
-from known_driver import ALLOW_RULE, WITNESSES, Cluster, build_rule
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import WITNESSES, Cluster
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 SYNC_DELAY_MS = 4000 if "--slowest" in sys.argv else 2000
 REPLACEMENT_TIMEOUT_SECONDS = 30
@@ -26,18 +28,16 @@ def list_members(cluster):
     return [member["id"] for item in current_sets for member in item["members"]]
 
 
-def check_case(is_control):
-    with Cluster(host_count=1, lease_ms=2000) as cluster:
+def check_case():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-0"})
         cluster.create_vm("web", "host-0", [ALLOW_RULE])
-        cluster.run_command(
-            "certificate", "issue", "--authority-directory", cluster.certificates, "--role", "witness", SPARE
-        )
+        cluster.issue_certificates("witness", SPARE)
         cluster.start_nodes(SPARE)
         time.sleep(2)
         if list_members(cluster) != WITNESSES:
             raise RuntimeError(f"the set is {list_members(cluster)}; expected {WITNESSES}")
-        tracer = None if is_control else StoreCluster.delay_log_syncs(cluster, "store-2", SYNC_DELAY_MS)
+        tracer = None if IS_CONTROL else cluster.delay_log_syncs("store-2", SYNC_DELAY_MS)
         is_done = threading.Event()
 
         def write_policies():

@@ -9,14 +9,16 @@ Control: the removal alone.
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import wait_until
-from store_driver import StoreCluster, build_rules, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.delay import DelayNetwork
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 ROUND_TRIP = 0.04
 
 
-def check_case(is_control):
+def check_case():
     network = DelayNetwork()
     with StoreCluster(store_count=2) as cluster:
         network.set_round_trip(cluster.stores, cluster.stores, ROUND_TRIP)
@@ -29,7 +31,7 @@ def check_case(is_control):
             removal.start()
             time.sleep(delay)
             transfer = None
-            if not is_control:
+            if not IS_CONTROL:
                 transfer = cluster.send_request(
                     "PUT", "/v1/cluster/leader?timeout_ms=3000", {"leader": follower}, leader, timeout=5
                 )

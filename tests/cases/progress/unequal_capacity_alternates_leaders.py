@@ -10,17 +10,25 @@ Got: store-2 hands over to store-0, which hands back, every 14 s.
 import subprocess
 import time
 
-from api_driver import run_script
-from fault_driver import CLIENT_PORT, get_address
-from operator_driver import OperatorCluster
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 OBSERVATION_SECONDS, HANDOVER_LIMIT = 60, 4
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=2, host_count=3, store_flags=["--max-hosts", "1"]) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=2,
+        host_count=3,
+        witness_count=3,
+        lease_ms=2000,
+        store_flags=["--max-hosts", "1"],
+        settle_seconds=1,
+        has_metrics=True,
+    ) as cluster:
         cluster.run_client("cluster", "transfer-leadership", "store-2")
-        links = [("store-0", node) for node in [*cluster.relays, *([] if is_control else ["store-1"])]]
+        links = [("store-0", node) for node in [*cluster.relays, *([] if IS_CONTROL else ["store-1"])]]
         cluster.block_links(links + [link[::-1] for link in links])
         script = "table ip ports {\nchain input {\ntype filter hook input priority 0;\n"
         script += (
@@ -36,4 +44,4 @@ def check_promise(is_control):
         return len(changes) - 1 > HANDOVER_LIMIT, f"seconds and leaders: {changes}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,7 +1,7 @@
 """A request that has waited for a recovery's verification is executed, and its answer is discarded.
 
 Trigger: all store nodes lose power and return with their disks. Each gets a read and a token creation while no leader exists.
-Expected (C9, docs/store.md): the requests wait for the verification, and get 200, as at 03b7f7b.
+Expected (docs/store.md): the requests wait for the verification, and get 200, as at 03b7f7b.
 Got: reads get 503 `no-leader` at the moment at which the store serves again. A token is created, its secret is discarded, and the
 caller gets 409 `token-exists`.
 With PLAIN_RESTART=1 the nodes restart without a reboot, so without a recovery. The token creation still gets 409.
@@ -12,25 +12,27 @@ import concurrent.futures
 import os
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 ROUND_COUNT = 3
 # The verification must outlast the 3 s for which a request waits for a leader.
 LEASE_MS = 4000
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, lease_ms=LEASE_MS) as cluster:
+def check_promise():
+    with Cluster(relay_count=0, host_count=1, witness_count=3, lease_ms=LEASE_MS, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         for round_index in range(ROUND_COUNT):
             cluster.stop_nodes(*cluster.stores)
             if not os.environ.get("PLAIN_RESTART"):
                 cluster.clear_runtime_directories(*cluster.stores)
-            vars(cluster.connections).clear()
+            cluster.forget_connections()
             cluster.start_nodes(*cluster.stores)
-            if is_control:
+            if IS_CONTROL:
                 cluster.wait_until_ready()
             futures = []
             with concurrent.futures.ThreadPoolExecutor(2 * len(cluster.stores)) as pool:
@@ -57,4 +59,4 @@ def send_timed_request(cluster, request, store):
     return status, reply.get("type"), round(time.monotonic() - start, 1)
 
 
-run_script(check_promise)
+run_case(check_promise)

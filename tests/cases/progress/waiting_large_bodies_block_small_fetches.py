@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While large policies fan out, a relay fetches no other policy: unrelated changes stall, and gates stay closed (A10, D11, J4).
+"""While large policies fan out, a relay fetches no other policy: unrelated changes stall, and gates stay closed (Progress, docs/architecture.md, docs/operations.md).
 
 Trigger: three tenants each replace a policy of 11.5 MB (11,000 rules with descriptions) that is on 200 hosts, at the same
 time. Meanwhile, on three other hosts and for other tenants, one-rule policies are attached, VMs are placed, and an agent
@@ -14,7 +14,12 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from stress_driver import BASE_RULE, build_rule, encode_json, require, run_script, start_cluster, wait_until
+from driver.api import encode_json
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.load import OUTAGE_RETRIES, LoadCluster
+from driver.rules import BASE_RULE, build_rule
+from driver.waiting import wait_until
 
 WIDE_HOST_COUNT, TENANTS, LATENCY_LIMIT_SECONDS = 200, ["wide-0", "wide-1", "wide-2"], 3
 
@@ -24,7 +29,10 @@ def measure_attachments(cluster, token, replacements):
     longest_seconds = 0
     for index in itertools.takewhile(lambda _: not all(future.done() for future in replacements), itertools.count()):
         cluster.call_api(
-            "PUT", f"/v1/policies/small.extra-{index}", {"rules": [build_rule("extra", 2000 + index)]}, token
+            "PUT",
+            f"/v1/policies/small.extra-{index}",
+            {"rules": [build_rule("extra", 2000 + index, "allow-stateless", protocol="tcp")]},
+            token=token,
         )
         status, seconds, reply = cluster.time_request(
             "PATCH", "/v1/vms/small-0", {"policies": ["small.main", f"small.extra-{index}"]}, token
@@ -53,27 +61,32 @@ def measure_restarts(cluster, host, replacements):
     longest_seconds = 0
     for index in itertools.takewhile(lambda _: not all(future.done() for future in replacements), itertools.count()):
         cluster.call_api(
-            "PUT", "/v1/policies/restarted.main", {"rules": [BASE_RULE, build_rule("extra", 2000 + index)]}
+            "PUT",
+            "/v1/policies/restarted.main",
+            {"rules": [BASE_RULE, build_rule("extra", 2000 + index, "allow-stateless", protocol="tcp")]},
         )
         start_time = time.monotonic()
-        cluster.stop_nodes(host, signal_number=signal.SIGTERM)
+        cluster.stop_nodes(host, signal_number=signal.SIGTERM, timeout=60)
         cluster.start_nodes(host)
-        wait_until(lambda: cluster.send_probe(host, "restarted-0", timeout=0.05) == "forwarded", 60)
+        wait_until(lambda: cluster.send_syn(host, "restarted-0", timeout=0.05) == "forwarded", 60)
         longest_seconds = max(longest_seconds, round(time.monotonic() - start_time, 3))
         time.sleep(1)
     return longest_seconds
 
 
-def check_promise(is_control):
-    rules = [build_rule(f"rule-{index}", 1024 + index, description="x" * 1024) for index in range(11_000)]
+def check_promise():
+    rules = [
+        build_rule(f"rule-{index}", 1024 + index, "allow-stateless", protocol="tcp", description="x" * 1024)
+        for index in range(11_000)
+    ]
     body = encode_json({"rules": [BASE_RULE, *rules]})
-    with start_cluster(WIDE_HOST_COUNT + 3) as cluster:
+    with LoadCluster(host_count=WIDE_HOST_COUNT + 3, retry_policy=OUTAGE_RETRIES) as cluster:
         hosts = cluster.list_nodes("agent")
         tokens = [cluster.create_tenant(tenant, hosts[3:]) for tenant in TENANTS]
         small_token = cluster.create_tenant("small", hosts[:1])
         cluster.create_tenant("restarted", hosts[2:3])
         time.sleep(4)
-        with ThreadPoolExecutor(1 if is_control else 3) as writer, ThreadPoolExecutor(3) as executor:
+        with ThreadPoolExecutor(1 if IS_CONTROL else 3) as writer, ThreadPoolExecutor(3) as executor:
             replacements = [
                 writer.submit(
                     cluster.time_request, "PUT", f"/v1/policies/{tenant}.main?timeout_ms=60000", body, token, 70
@@ -92,4 +105,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -3,7 +3,7 @@
 
 Trigger: clients use a DNS name that every store node's certificate has. Only store-2's certificate also has the IP address
 of its default `api-advertise`. store-2 is then cut off from the relays and the dedicated witnesses.
-Expected (B14): a voter that reaches them leads, and acknowledges the changes that clients send to it.
+Expected (Progress): a voter that reaches them leads, and acknowledges the changes that clients send to it.
 Got: store-2 leads and never hands over, and every change gets 504.
 --witnesses-only: store-2 keeps its relays, and the VM's host is killed, so each change must wait out its lease.
 --relays-only: store-2 keeps its witnesses, and the fleet exceeds `--max-hosts`.
@@ -15,20 +15,16 @@ import shutil
 import sys
 import time
 
-from fault_driver import build_rule, enter_namespaces, get_address, wait_until
-from leases_driver import ALLOW_RULE, run_scenario
-from operator_driver import OperatorCluster
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 DNS_NAME = "store.example.net"
 RECOVERY_TIMEOUT_SECONDS = 25
 HAS_RELAYS = "--witnesses-only" in sys.argv
 HAS_WITNESSES = "--relays-only" in sys.argv
-# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
-enter_namespaces()
-if HAS_RELAYS:
-    sys.argv.remove("--witnesses-only")
-if HAS_WITNESSES:
-    sys.argv.remove("--relays-only")
 
 
 def install_certificate(cluster, store, names):
@@ -43,15 +39,23 @@ def install_certificate(cluster, store, names):
 def use_dns_name(cluster):
     wrap_socket = cluster.tls_context.wrap_socket
     cluster.tls_context.wrap_socket = lambda connection, **_: wrap_socket(connection, server_hostname=DNS_NAME)
-    vars(cluster.connections).clear()
+    cluster.forget_connections()
 
 
-def check_changes(is_control):
-    with OperatorCluster(relay_count=2, host_count=1, store_flags=["--max-hosts", "0"] * HAS_WITNESSES) as cluster:
+def check_changes():
+    with Cluster(
+        relay_count=2,
+        host_count=1,
+        witness_count=3,
+        lease_ms=2000,
+        store_flags=["--max-hosts", "0"] * HAS_WITNESSES,
+        settle_seconds=1,
+        has_metrics=True,
+    ) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.run_client("cluster", "transfer-leadership", "store-2")
         for store in cluster.stores:
-            has_address = store == "store-2" and not is_control
+            has_address = store == "store-2" and not IS_CONTROL
             install_certificate(cluster, store, [DNS_NAME, *[get_address(store)] * has_address])
         time.sleep(6)
         use_dns_name(cluster)
@@ -80,4 +84,4 @@ def check_changes(is_control):
         )
 
 
-run_scenario(check_changes)
+run_case(check_changes)

@@ -6,13 +6,15 @@ Got: it exits with 1 because the host is unreported, and does not name the VM's 
 `--control` does not restart the agent.
 """
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_promise():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         get_session = lambda: cluster.call_api("GET", "/v1/hosts/host-0")["session"]
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("deny", 1000, "deny")]})
@@ -21,7 +23,7 @@ def check_promise(is_control):
         cluster.restore_backup(backup, "--confirm-stopped")
         cluster.wait_until_ready()
 
-        if not is_control:
+        if not IS_CONTROL:
             session = get_session()
             cluster.stop_nodes("host-0")
             cluster.start_nodes("host-0")
@@ -35,4 +37,4 @@ def check_promise(is_control):
         return is_lost, f"reconcile exited with {result.returncode}, and the operator policies are {policies}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,21 +2,20 @@
 """One host's wall clock steps back by 3 s between two restores, and the second `cluster reconcile` blocks every other host.
 
 Needs Debian's libfaketime. No host loses its lease before the others in either outage.
-Expected (J11; docs/promises.md: "wall clocks may step"): the second restore's lost quarantine on host-1 is applied, with exit code 0.
+Expected (docs/operations.md; docs/promises.md: "wall clocks may step"): the second restore's lost quarantine on host-1 is applied, with exit code 0.
 --control: the clock does not step.
 """
 
 import glob
-import sys
 import time
-import traceback
 
-from fault_driver import build_rule, enter_namespaces
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-class ClockCluster(OperatorCluster):
+class ClockCluster(Cluster):
     def set_clock_offset(self, offset_seconds):
         (self.directory / "offset.new").write_text(f"{offset_seconds:+}\n")
         (self.directory / "offset.new").rename(self.directory / "offset")
@@ -37,7 +36,7 @@ def restore_and_reconcile(cluster, backup_file):
 
 
 def list_violations():
-    cluster = ClockCluster(relay_count=1, host_count=3)
+    cluster = ClockCluster(relay_count=1, host_count=3, witness_count=3, lease_ms=2000, settle_seconds=1)
     cluster.set_clock_offset(3)
     with cluster:
         cluster.create_vm("web", "host-1", [build_rule("service", 1000)])
@@ -52,11 +51,4 @@ def list_violations():
         return violations + ["host-1 forwards for the quarantined VM"] * cluster.is_forwarded("host-1", "web", 1000)
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -3,22 +3,20 @@
 
 Needs Debian's libfaketime. Trigger: host-0 is cut off while one of its VMs is quarantined and another is deleted. The store is
 restored. After host-0 has returned, its wall clock steps back by 60 s.
-Expected (J11; docs/promises.md: "wall clocks may step"): host-0 is named, and the deleted VM is not created.
+Expected (docs/operations.md; docs/promises.md: "wall clocks may step"): host-0 is named, and the deleted VM is not created.
 --control: the clock does not step.
 """
 
 import glob
 import json
-import sys
 import time
-import traceback
 
-from fault_driver import build_rule, enter_namespaces
-from known_driver import IS_CONTROL
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-class ClockCluster(OperatorCluster):
+class ClockCluster(Cluster):
     def set_clock_offset(self, offset_seconds):
         (self.directory / "offset.new").write_text(f"{offset_seconds:+}\n")
         (self.directory / "offset.new").rename(self.directory / "offset")
@@ -31,7 +29,7 @@ class ClockCluster(OperatorCluster):
 
 
 def list_violations():
-    cluster = ClockCluster(relay_count=1)
+    cluster = ClockCluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1)
     cluster.set_clock_offset(60)
     with cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
@@ -57,11 +55,4 @@ def list_violations():
         return violations + ["host-0 forwards for the deleted VM"] * cluster.is_forwarded("host-0", "deleted", 1000)
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

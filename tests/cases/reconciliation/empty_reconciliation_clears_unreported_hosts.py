@@ -9,13 +9,14 @@ Expected (docs/operations.md, Reconcile): nobody passed --ignore-unreported-host
 
 import time
 
-from fault_driver import build_rule
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+    with Cluster(relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
@@ -38,4 +39,4 @@ def list_violations():
         return ["exit code 0, and host-0 forwards for the quarantined VM"] * is_lost
 
 
-run_check(list_violations)
+run_case(list_violations)

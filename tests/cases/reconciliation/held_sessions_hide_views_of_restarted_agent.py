@@ -8,13 +8,15 @@ Expected (docs/operations.md, Back up and restore): the quarantine is applied fi
 
 import signal
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         for vm in ("web", "other"):
             cluster.create_vm(vm, "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
@@ -37,4 +39,4 @@ def list_violations():
         return ["host-0 forwards for the quarantined VM"] * cluster.is_forwarded("host-0", "web", 1000)
 
 
-run_check(list_violations)
+run_case(list_violations)

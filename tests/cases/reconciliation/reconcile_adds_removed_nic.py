@@ -7,12 +7,13 @@ Got: reconcile adds the NIC, and exits with 0.
 `--control` removes the NIC after the reconciliation, and then reconciles again.
 """
 
-from api_driver import require, run_script
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_promise():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
 
         def run_cli(command):
             result = cluster.run_cli(*command.split(), input_text="yes\n")
@@ -26,7 +27,7 @@ def check_promise(is_control):
         cluster.wait_until_ready()
 
         reconcile_command = "cluster reconcile {} {}".format(*cluster.build_acceptance_flags())
-        if is_control:
+        if IS_CONTROL:
             require(run_cli(reconcile_command).returncode == 0, "the first reconciliation failed")
         removal = run_cli("vm update web --remove-nics a")
         require(removal.returncode == 0 or "no such additional NIC" in removal.stderr, "the removal had another error")
@@ -35,4 +36,4 @@ def check_promise(is_control):
         return bool(nics), f"reconcile exited with {exit_code}, and the additional NICs are {nics}"
 
 
-run_script(check_promise)
+run_case(check_promise)

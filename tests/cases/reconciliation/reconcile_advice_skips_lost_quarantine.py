@@ -3,15 +3,16 @@
 
 Trigger: after the backup, host-0 is cut off, and its VM is recovered on host-1 and quarantined there. The store is restored, and
 the operator follows the difference's `blocked_reason`.
-Expected (J11): the VM is placed on host-1 with its quarantine. --control: the VM has no quarantine.
+Expected (docs/operations.md): the VM is placed on host-1 with its quarantine. --control: the VM has no quarantine.
 """
 
 import json
 import time
 
-from fault_driver import build_rule
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def place_vm(cluster, host):
@@ -20,7 +21,7 @@ def place_vm(cluster, host):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1) as cluster:
+    with Cluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
@@ -49,4 +50,4 @@ def list_violations():
         return [] if is_forwarded == IS_CONTROL else [f"is_forwarded is {is_forwarded} on host-1"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: every store node's disk is rolled back by a few acknowledged writes, so the store stops with `history-stopped`.
 The operator follows "Starting a new history" in docs/store.md with --from-data-directory, and runs `cluster reconcile`.
-Expected: reconcile lists and applies the lost VM changes, and names the policy whose revocation was lost (J11).
+Expected: reconcile lists and applies the lost VM changes, and names the policy whose revocation was lost (docs/operations.md).
 Got: it omits the first lost writes. It exits 0 after it has deleted a running VM that had migrated, left a quarantine
 lifted, and not named the policy whose revoked rule is in force again.
 Control: the same writes are lost, and the new history starts from a backup of the same state.
@@ -11,16 +11,18 @@ import json
 import shutil
 import time
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
 def describe_vms(cluster):
     return {vm_id: (vm["host"], vm["operator_policies"]) for vm_id, vm in cluster.list_vms().items()}
 
 
-def check_reconciliation(is_control):
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+def check_reconciliation():
+    with Cluster(relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         for vm in ("moved", "quarantined", "revoked", "busy"):
             cluster.create_vm(vm, "host-0", [build_rule("service", 1000)])
@@ -55,7 +57,7 @@ def check_reconciliation(is_control):
         cluster.start_new_history(
             *(
                 ("--from-backup", backup)
-                if is_control
+                if IS_CONTROL
                 else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
             )
         )
@@ -77,4 +79,4 @@ def check_reconciliation(is_control):
         return violations
 
 
-run_script(check_reconciliation)
+run_case(check_reconciliation)

@@ -1,22 +1,23 @@
 #!/usr/bin/env python3
 """Trigger: restore an old backup by mistake, notice it, and restore the newest backup; then run `cluster reconcile`.
 No agent restarts, and nothing is written between the two restores.
-Expected: the VMs are as the last acknowledged writes left them (J11), which is what the newest backup holds.
+Expected: the VMs are as the last acknowledged writes left them (docs/operations.md), which is what the newest backup holds.
 Got: reconcile exits 0 after it has reverted the newest backup to the old one: it deletes a running VM, creates a deleted
 VM again, moves a VM back to its former host, and removes an operator's quarantine, so that denied traffic passes.
 Control: only the newest backup is restored.
 """
 
-from fault_driver import build_rule
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
 def describe_vms(cluster):
     return {vm_id: (vm["host"], vm["operator_policies"]) for vm_id, vm in cluster.list_vms().items()}
 
 
-def check_reconciliation(is_control):
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+def check_reconciliation():
+    with Cluster(relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         for vm in ("moved", "quarantined", "deleted"):
             cluster.create_vm(vm, "host-0", [build_rule("service", 1000)])
@@ -29,7 +30,7 @@ def check_reconciliation(is_control):
         newest_backup = cluster.take_backup("newest.backup")
         expected = describe_vms(cluster)
 
-        for backup in [newest_backup] if is_control else [old_backup, newest_backup]:
+        for backup in [newest_backup] if IS_CONTROL else [old_backup, newest_backup]:
             cluster.restore_backup(backup)
             cluster.wait_until_ready()
         if describe_vms(cluster) != expected:
@@ -47,4 +48,4 @@ def check_reconciliation(is_control):
         return violations
 
 
-run_script(check_reconciliation)
+run_case(check_reconciliation)

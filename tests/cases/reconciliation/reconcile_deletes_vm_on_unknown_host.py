@@ -3,7 +3,7 @@
 
 Trigger: after a backup, host-1 joins and the VM migrates to it. The backup is restored as documented, while host-1 is cut off.
 The operator runs `cluster reconcile`, and again once host-1 is live.
-Expected (J11): the VM exists in the end, and host-1 forwards it.
+Expected (docs/operations.md): the VM exists in the end, and host-1 forwards it.
 Got: the first run deletes the VM with no warning and exit code 0. The second run ignores host-1's claim, and exits with 0.
 --control: host-1 is not cut off.
 --reload: host-1 is not cut off, but its agent is reloaded before the reconciliation. The VM is then reported as blocked
@@ -12,19 +12,21 @@ Got: the first run deletes the VM with no warning and exit code 0. The second ru
 
 import sys
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 IS_RELOAD = "--reload" in sys.argv
 
 
 def reconcile_vms(cluster):
-    result = cluster.run_cli("cluster", "reconcile", *cluster.build_acceptance_flags(), input_text="yes\n")
+    result = cluster.run_cli("cluster", "reconcile", *cluster.build_acceptance_flags(), timeout=60, input_text="yes\n")
     print(f"{result.stderr}{result.stdout}exit code {result.returncode}")
 
 
 def list_violations():
-    with Cluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=1, host_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
@@ -37,7 +39,7 @@ def list_violations():
         if is_cut_off:
             cluster.isolate_nodes("host-1")
         cluster.stop_nodes(*cluster.witnesses)
-        cluster.restore_backup(backup_file)
+        cluster.restore_backup(backup_file, restarted_nodes=cluster.relays)
         cluster.start_nodes(*cluster.witnesses)
         cluster.wait_until_ready(live_host_count=2 - is_cut_off)
         if IS_RELOAD and not IS_CONTROL:
@@ -55,4 +57,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

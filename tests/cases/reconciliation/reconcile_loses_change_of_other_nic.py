@@ -2,17 +2,17 @@
 
 Trigger: after a backup, the operator turns on the address check of NIC b. The store is restored. Before step 5, somebody runs
 `vm update --nic a --addresses ...`. Then `cluster reconcile` runs.
-Expected (J11; the fix of bug 28): the lost change is applied, or listed as blocked with exit code 1.
+Expected (docs/operations.md): the lost change is applied, or listed as blocked with exit code 1.
 Got: reconcile lists nothing and exits with 0, and NIC b may send from any address again.
 `--control` edits the addresses of the first NIC instead.
 """
 
-from operator_driver import OperatorCluster
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
-def check_case(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_case():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         update_vm = lambda flags: cluster.run_client("vm", "update", "web", *flags.split())
         cluster.create_vm("web", "host-0", [])
         update_vm("--nic a --mac 52:54:00:00:01:01 --addresses 10.0.1.1")
@@ -22,7 +22,7 @@ def check_case(is_control):
         cluster.restore_backup(backup, "--confirm-stopped")
         cluster.wait_until_ready()
 
-        update_vm("--addresses 10.0.1.9" if is_control else "--nic a --addresses 10.0.1.9")
+        update_vm("--addresses 10.0.1.9" if IS_CONTROL else "--nic a --addresses 10.0.1.9")
         result = cluster.run_reconciliation()
         print(result.stderr, result.stdout)
         nics = {nic["id"]: nic for nic in cluster.list_vms()["web"]["additional_nics"]}

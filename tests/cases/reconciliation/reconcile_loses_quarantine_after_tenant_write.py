@@ -1,17 +1,18 @@
 #!/usr/bin/env python3
 """Trigger: after a backup, the operator quarantines a VM with `operator_policies`. The store is restored. Before step 5, the
 VM's tenant changes its own `policies`. Then `cluster reconcile` runs.
-Expected (J11; I2: a tenant changes only `policies`): reconcile restores the quarantine, or names the VM and exits with 1.
+Expected (docs/operations.md; docs/api.md: a tenant changes only `policies`): reconcile restores the quarantine, or names the VM and exits with 1.
 Got: no difference is listed, the exit code is 0, and the quarantined VM forwards.
 Control: the tenant writes nothing.
 """
 
-from fault_driver import build_rule
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-def check_quarantine(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_quarantine():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         tenant_token = cluster.call_api("POST", "/v1/tokens", {"id": "alice", "role": "tenant", "tenant": "acme"})[
             "secret"
         ]
@@ -24,7 +25,7 @@ def check_quarantine(is_control):
             raise RuntimeError("the quarantine does not deny port 1000")
         cluster.restore_backup(backup)
         cluster.wait_until_ready()
-        if not is_control:
+        if not IS_CONTROL:
             status, reply = cluster.send_request(
                 "PATCH", "/v1/vms/web", {"policies": ["acme.web", "acme.empty"]}, token=tenant_token
             )
@@ -41,4 +42,4 @@ def check_quarantine(is_control):
         return []
 
 
-run_script(check_quarantine)
+run_case(check_quarantine)

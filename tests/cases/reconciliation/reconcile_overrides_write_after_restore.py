@@ -1,18 +1,19 @@
 #!/usr/bin/env python3
 """Trigger: after a backup, a tenant attaches a permissive policy. The store is restored. Before step 5, the tenant detaches
 that policy with a write that equals the backup's specification, and gets 200 `enforced`. Then `cluster reconcile` runs.
-Expected: "A specification, placement or deletion that was written after the restore is kept" (J11), and no host forwards
-under rules older than that acknowledged write (A2).
+Expected: "A specification, placement or deletion that was written after the restore is kept" (docs/operations.md), and no host forwards
+under rules older than that acknowledged write (P2).
 Got: reconcile attaches the policy again, exits 0, and the revoked port is open.
 Control: the tenant's write also attaches another, empty policy, so that it differs from the backup.
 """
 
-from fault_driver import build_rule
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-def check_later_write(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_later_write():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         tenant_token = cluster.call_api("POST", "/v1/tokens", {"id": "alice", "role": "tenant", "tenant": "acme"})[
             "secret"
         ]
@@ -24,7 +25,7 @@ def check_later_write(is_control):
         cluster.restore_backup(backup)
         cluster.wait_until_ready()
 
-        expected_policies = ["acme.web", "acme.empty"] if is_control else ["acme.web"]
+        expected_policies = ["acme.web", "acme.empty"] if IS_CONTROL else ["acme.web"]
         status, reply = cluster.send_request(
             "PATCH", "/v1/vms/web", {"policies": expected_policies}, token=tenant_token
         )
@@ -42,4 +43,4 @@ def check_later_write(is_control):
         return violations
 
 
-run_script(check_later_write)
+run_case(check_later_write)

@@ -3,17 +3,16 @@
 
 Trigger: a restore is reconciled completely. After a new backup, a VM is moved and quarantined. That backup is restored, and
 `cluster reconcile` applies both changes. The operator repeats the command.
-Expected (J11; docs/operations.md, Reconcile: "the command can be repeated", "across three successive restores"): the repeat lists
+Expected (docs/operations.md, Reconcile: "the command can be repeated", "across three successive restores"): the repeat lists
 nothing, and exits with 0. --control: the cluster has had no earlier restore.
 """
 
 import json
-import sys
-import traceback
 
-from fault_driver import build_rule, enter_namespaces
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def run_reconcile(cluster):
@@ -23,7 +22,7 @@ def run_reconcile(cluster):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1) as cluster:
+    with Cluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("first-backup")
@@ -51,11 +50,4 @@ def list_violations():
         return violations + [f"the repeat exits with {exit_code}"] * (exit_code != 0)
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: the repeat lists nothing")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -1,19 +1,21 @@
 #!/usr/bin/env python3
 """Trigger: a VM is created after a backup. The store is restored. Before step 5, the orchestrator deletes that VM, gets 404,
 and gives its address to a new VM of another tenant, which joins no group. Then `cluster reconcile` runs.
-Expected (J11: a "deletion that was written after the restore is kept"; H4: 404 means that no host forwards under the VM;
-B11): the VM stays deleted.
+Expected (docs/operations.md: a "deletion that was written after the restore is kept"; docs/api.md: 404 means that no host forwards under the VM;
+Address reuse): the VM stays deleted.
 Got: reconcile creates it again and exits with 0. Its address is back in its old tenant's group, so the new owner of the
 address passes that tenant's group rule.
 Control: the VM is created before the backup, so that the deletion returns 200.
 """
 
-from fault_driver import REMOTE_ADDRESS, build_rule
-from operator_driver import OperatorCluster, run_script
+from driver.addresses import REMOTE_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-def check_deletion(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_deletion():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
 
         def create_worker():
             cluster.call_api(
@@ -23,10 +25,10 @@ def check_deletion(is_control):
 
         cluster.call_api("PUT", "/v1/policies/acme.workers", {"rules": []})
         cluster.create_vm("database", "host-0", [{**build_rule("workers", 1000), "source_group": "acme.workers"}])
-        if is_control:
+        if IS_CONTROL:
             create_worker()
         backup = cluster.take_backup("backup")
-        if not is_control:
+        if not IS_CONTROL:
             create_worker()
         if not cluster.is_forwarded("host-0", "database", 1000):
             raise RuntimeError("the group rule does not admit the worker's address")
@@ -46,4 +48,4 @@ def check_deletion(is_control):
         return violations
 
 
-run_script(check_deletion)
+run_case(check_deletion)

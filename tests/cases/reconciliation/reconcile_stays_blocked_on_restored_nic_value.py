@@ -2,20 +2,20 @@
 
 Trigger: after a backup, NIC b gets a second address, and the VM moves to host-1. The store is restored. The operator sets
 the addresses of NIC b to the backup's value, before and after reconcile asks for a `vm update`.
-Expected (J11; docs/operations.md): that write answers the lost change, and reconcile moves the VM to host-1.
+Expected (docs/operations.md): that write answers the lost change, and reconcile moves the VM to host-1.
 Got: the VM stays blocked, reconcile exits with 1, and host-1 drops its traffic.
 `--control` does the same with the first NIC.
 """
 
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-def check_case(is_control):
-    with OperatorCluster(relay_count=1, host_count=2) as cluster:
+def check_case():
+    with Cluster(relay_count=1, host_count=2, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         update_vm = lambda flags: cluster.run_client("vm", "update", "web", *flags.split())
-        nic_flag = "" if is_control else "--nic b"
+        nic_flag = "" if IS_CONTROL else "--nic b"
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         update_vm("--nic b --mac 52:54:00:00:01:02 --addresses 10.0.2.1")
         update_vm(f"{nic_flag} --addresses 10.0.3.1")

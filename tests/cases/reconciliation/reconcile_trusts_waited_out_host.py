@@ -3,7 +3,7 @@
 
 Trigger: after the backup, host-0 is cut off. One of its VMs is quarantined and another is deleted, and both writes are `enforced`
 once its lease has ended. The store is restored, and host-0 returns.
-Expected (J11; docs/operations.md, Reconcile): the command applies the quarantine and leaves the deleted VM absent, or it names
+Expected (docs/operations.md, Reconcile): the command applies the quarantine and leaves the deleted VM absent, or it names
 the host or the VMs and exits with 1. --control: host-0 is not cut off, and no host is named. --only-host: the cluster has no other host,
 so nothing shows the loss, and the command must exit with 1 until it is accepted.
 --second-restore: nobody reconciles before a backup of the restored store is restored.
@@ -12,13 +12,19 @@ so nothing shows the loss, and the command must exit with 1 until it is accepted
 import sys
 import time
 
-from fault_driver import build_rule
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1 if "--only-host" in sys.argv else 2) as cluster:
+    with Cluster(
+        relay_count=1,
+        host_count=1 if "--only-host" in sys.argv else 2,
+        witness_count=3,
+        lease_ms=2000,
+        settle_seconds=1,
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
@@ -51,4 +57,4 @@ def list_violations():
         return [f"exit code 0, and host-0 forwards for VM {vm}" for vm in forwarded_vms if result.returncode == 0]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -4,16 +4,17 @@
 Trigger: after the backup, host-0 is cut off, and its VMs are recovered on host-1 and quarantined there. The store is restored. The
 first `cluster reconcile` does not reach host-1, applies the outdated claims of host-0, and exits with 1. The operator repairs
 the link and repeats the command.
-Expected (J11; docs/operations.md, Reconcile: "the command can be repeated"): the second run lists or applies the lost
+Expected (docs/operations.md, Reconcile: "the command can be repeated"): the second run lists or applies the lost
 quarantine and placement of each VM. --control: host-1 answers the first run.
 """
 
 import json
 import time
 
-from fault_driver import build_rule
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 VMS = ["changed", "created"]
 
@@ -30,7 +31,7 @@ def run_reconcile(cluster):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1) as cluster:
+    with Cluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("changed", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/acme.other", {"rules": []})
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
@@ -70,4 +71,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,20 +3,22 @@
 
 Trigger: the agent has reached the restored store, and has written `final-views`. It restarts, which docs/operations.md permits from
 then on. The operator repeats the restore before the first one has opened sessions.
-Expected (J11; docs/operations.md, Reconcile: "across three successive restores"): `cluster reconcile` lists the lost quarantine.
+Expected (docs/operations.md, Reconcile: "across three successive restores"): `cluster reconcile` lists the lost quarantine.
 --control: the agent does not restart.
 """
 
 import json
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
@@ -37,4 +39,4 @@ def list_violations():
         return [] if is_listed else ["the lost quarantine of VM web is not listed"]
 
 
-run_check(list_violations)
+run_case(list_violations)

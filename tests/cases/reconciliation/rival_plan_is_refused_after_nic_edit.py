@@ -3,22 +3,20 @@
 
 Trigger: host-0 is cut off. Its VM is recovered on host-1 and quarantined, and NIC `storage` gets another address. After the restore,
 a request adds NIC `other`. The operator confirms the difference in a plan, as its `blocked_reason` says.
-Expected (J11; docs/operations.md, Reconcile): the plan applies the quarantine and the move, or the reason advises `vm update`.
+Expected (docs/operations.md, Reconcile): the plan applies the quarantine and the move, or the reason advises `vm update`.
 --control: no request adds a NIC.
 """
 
 import json
-import sys
 import time
-import traceback
 
-from fault_driver import build_rule, enter_namespaces
-from known_driver import IS_CONTROL
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1) as cluster:
+    with Cluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         update_nic = lambda nic, *flags: cluster.run_client("vm", "update", "web", "--nic", nic, *flags)
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
@@ -50,11 +48,4 @@ def list_violations():
         return [] if is_applied else [f"the advised plan is refused: {result.stdout.splitlines()[0]}"]
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -1,7 +1,7 @@
 """A store node whose stderr is blocked does not exit after a write error of its log.
 
 Trigger: stderr is a full pipe, and a file size limit makes the next write of the log fail.
-Expected (C6): the process exits, so that its service manager restarts it.
+Expected (docs/store.md): the process exits, so that its service manager restarts it.
 Got: it stays blocked in the write of its last message.
 `--control`: the pipe has room.
 """
@@ -12,15 +12,18 @@ import resource
 import signal
 import subprocess
 
-from fault_driver import wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.waiting import wait_until
 
 
-def check_exit(is_control):
-    with OperatorCluster(relay_count=0, host_count=1, witness_count=0) as cluster:
+def check_exit():
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"], has_metrics=True
+    ) as cluster:
         cluster.stop_nodes("store-2", signal_number=signal.SIGTERM)
         _, writer = os.pipe()
-        if not is_control:
+        if not IS_CONTROL:
             # Another open file description, so that the node's stays blocking.
             filler = os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_NONBLOCK)
             with contextlib.suppress(BlockingIOError):
@@ -38,4 +41,4 @@ def check_exit(is_control):
         return [] if has_exited else ["store-2 still runs 15 s after the write error"]
 
 
-run_script(check_exit)
+run_case(check_exit)

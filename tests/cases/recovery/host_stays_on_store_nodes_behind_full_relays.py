@@ -8,12 +8,19 @@ Got: two admitted links clear the refusal counts, so the full relays take turns,
 --control: only one relay is full.
 """
 
-from leases_driver import *
+import signal
+import subprocess
+import time
+
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.waiting import wait_until
 
 OUTAGE_SECONDS, TIMEOUT_SECONDS = 15, 45
 
 
-class ZonedCluster(WitnessCluster):
+class ZonedCluster(Cluster):
     def build_command(self, node):
         command = super().build_command(node)
         if node in self.hosts:
@@ -28,8 +35,8 @@ class ZonedCluster(WitnessCluster):
         return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
-def restart_relay_with_room(is_control):
-    with ZonedCluster(relay_count=2 if is_control else 7, host_count=3) as cluster:
+def restart_relay_with_room():
+    with ZonedCluster(relay_count=2 if IS_CONTROL else 7, host_count=3, witness_count=3, settle_seconds=6) as cluster:
         list_links = lambda: {host: cluster.list_linked_nodes(host) for host in cluster.hosts}
         print("before the outage:", list_links())
         cluster.stop_nodes("relay-0", signal_number=signal.SIGTERM)
@@ -43,4 +50,4 @@ def restart_relay_with_room(is_control):
         return True, f"{list_absent_hosts()} have not returned to relay-0 after {TIMEOUT_SECONDS} s"
 
 
-run_scenario(restart_relay_with_room)
+run_case(restart_relay_with_room)

@@ -2,14 +2,17 @@
 
 Trigger: one byte of the leader's `snapshot` file changes while the leader runs (bit rot). Later a follower's machine is
 replaced as in "Replace a voter": same id, empty data directory. Default settings.
-Expected (C3, C5, J6, B15): the damage is reported, and the follower rejoins by itself. The leader's memory and the third
+Expected (docs/store.md, docs/operations.md, Recovery): the damage is reported, and the follower rejoins by itself. The leader's memory and the third
 voter both hold an intact state.
 Got: the leader sends the same damaged file about once a second, without end. It neither verifies nor rewrites the
 file. The follower logs a checksum mismatch of its own temporary file, and is never admitted.
 `--control` leaves the byte unchanged.
 """
 
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 REJOIN_TIMEOUT_SECONDS = 45
 
@@ -23,12 +26,12 @@ def flip_byte(path):
         file.write(bytes([value ^ 1]))
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": build_rules(3)})
         leader = cluster.find_leader()
         follower = next(store for store in cluster.stores if store != leader)
-        if not is_control:
+        if not IS_CONTROL:
             flip_byte(cluster.get_data_directory(leader) / "snapshot")
         cluster.stop_nodes(follower)
         cluster.clear_runtime_directories(follower)

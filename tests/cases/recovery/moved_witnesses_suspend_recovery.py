@@ -6,22 +6,23 @@ Got: it waits for the witnesses at their old addresses, until `cluster fence-wit
 `--control` keeps the addresses.
 """
 
-import fault_driver
-from api_driver import require, run_script
-from fault_driver import wait_until
-from operator_driver import OperatorCluster
+from driver.addresses import SUBNETS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 45
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_promise():
+    with Cluster(relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [])
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         cluster.clear_runtime_directories(*cluster.stores)
-        if not is_control:
-            fault_driver.SUBNETS["witness"] = 5
-        vars(cluster.connections).clear()
+        if not IS_CONTROL:
+            SUBNETS["witness"] = 5
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)
         can_write = lambda: (
             cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0] == 200
@@ -34,4 +35,4 @@ def check_promise(is_control):
         return True, f"no write for {SERVICE_TIMEOUT_SECONDS} s; suspension: {suspension}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,15 +2,17 @@
 
 Trigger: store-1 and store-2 restart with their disks, new addresses and empty runtime directories, while store-0 still reports
 as their leader. They join under new Raft ids, and then recover.
-Expected (C8, B15): the store serves after one maximum lease with no operator action.
+Expected (docs/store.md, Recovery): the store serves after one maximum lease with no operator action.
 Got: every write gets 503 `history-unverified`. The store waits for witnesses that are running.
 `--control` starts them only after store-0 has given up.
 """
 
 import time
 
-from fault_driver import LINK_PORT, get_address
-from store_driver import StoreCluster, run_case, wait_until
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 30
 MOVED_STORES = ["store-1", "store-2"]
@@ -31,7 +33,7 @@ class MovingCluster(StoreCluster):
         return command
 
 
-def check_case(is_control):
+def check_case():
     with MovingCluster(store_flags=STORE_FLAGS) as cluster:
         send_write = lambda: cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0]
         cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-0"})
@@ -40,7 +42,7 @@ def check_case(is_control):
         cluster.stop_nodes(*MOVED_STORES)
         cluster.clear_runtime_directories(*MOVED_STORES)
         cluster.has_moved = True
-        time.sleep(CONTROL_DELAY_SECONDS if is_control else 0)
+        time.sleep(CONTROL_DELAY_SECONDS if IS_CONTROL else 0)
         cluster.start_nodes(*MOVED_STORES)
         seconds = wait_until(lambda: send_write() == 200, SERVICE_TIMEOUT_SECONDS)
         status = cluster.get_status()

@@ -11,16 +11,18 @@ import os
 import re
 import time
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 # The leader takes writes for half of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 POLICY_PATH, MIGRATION_PATH = "/v1/policies/acme.unused", "/v1/vms/web/migration"
 
 
-class UpgradingCluster(OperatorCluster):
+class UpgradingCluster(Cluster):
     previous_nodes = ("store-2",)
 
     def initialize_store(self, *flags):
@@ -35,8 +37,10 @@ class UpgradingCluster(OperatorCluster):
         return [os.environ["EPOCHWALL_0_3_BINARY"] if node in self.previous_nodes else binary, *arguments]
 
 
-def check_promise(_):
-    with UpgradingCluster(relay_count=0, host_count=2, witness_count=0, store_flags=STORE_FLAGS) as cluster:
+def check_promise():
+    with UpgradingCluster(
+        relay_count=0, host_count=2, lease_ms=2000, store_flags=[*(STORE_FLAGS), "--witnesses", "0"], settle_seconds=1
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.run_client("cluster", "transfer-leadership", "store-0")
         require(cluster.get_status()["feature_level"] == 3, "the feature level is not 3")
@@ -49,7 +53,7 @@ def check_promise(_):
                 time.sleep(0.1)
         cluster.stop_nodes("store-0")
         cluster.clear_runtime_directories(*cluster.stores)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.previous_nodes = ()
         cluster.start_nodes(*cluster.stores)
         # A log of release 0.3 has no witness slots, so the operator attests that no other witness runs.
@@ -77,4 +81,4 @@ def check_promise(_):
         return not is_correct, f"{statuses=}, {version=}, {epoch=}, {exit_code=}, {is_upgraded=}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,7 +2,7 @@
 
 Trigger: store-3 replaces store-0. store-0's address is deleted from every voter's configuration, without a restart, as
 "Changing voters" says. Later store-2 and store-3 lose power, and return with their disks and the corrected list.
-Expected (B15, C4; "That needs no restart, since a recovery follows one"): every voter runs, so the store recovers.
+Expected (Recovery, docs/store.md; "That needs no restart, since a recovery follows one"): every voter runs, so the store recovers.
 Got: store-1 kept running with its earlier `--stores`, so all three wait for the removed node without limit.
 `--control` restarts store-1 after the removal.
 """
@@ -11,12 +11,14 @@ import signal
 import threading
 import time
 
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 30
 
 
-def check_case(is_control):
+def check_case():
     pool = [f"store-{index}" for index in range(4)]
     with StoreCluster(pool_size=4, store_lists=dict.fromkeys(pool, pool)) as cluster:
         cluster.start_nodes("store-3")
@@ -26,11 +28,11 @@ def check_case(is_control):
         cluster.stop_nodes("store-0", signal_number=signal.SIGTERM)
         cluster.stores = pool[1:]
         cluster.store_lists = dict.fromkeys(pool, cluster.stores)
-        if is_control:
+        if IS_CONTROL:
             cluster.stop_nodes("store-1", signal_number=signal.SIGTERM)
             cluster.start_nodes("store-1")
             cluster.connections = threading.local()
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         cluster.call_api("PUT", "/v1/policies/acme.before", {"rules": []})
         time.sleep(3)
 

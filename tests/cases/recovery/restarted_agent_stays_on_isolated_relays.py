@@ -9,13 +9,19 @@ Got: the relays answer its pings, so it keeps both links. It has no session afte
 --control also kills the relays, 2 s after the restart.
 """
 
-from leases_driver import *
+import signal
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 45
 
 
-def restart_agent_behind_isolated_relays(is_control):
-    with WitnessCluster() as cluster:
+def restart_agent_behind_isolated_relays():
+    with Cluster(relay_count=2, witness_count=3, settle_seconds=6) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         links = [(relay, store) for relay in cluster.relays for store in cluster.stores]
@@ -24,7 +30,7 @@ def restart_agent_behind_isolated_relays(is_control):
         cluster.stop_nodes(*cluster.hosts, signal_number=signal.SIGTERM)
         cluster.start_nodes(*cluster.hosts)
         time.sleep(2)
-        if is_control:
+        if IS_CONTROL:
             cluster.stop_nodes(*cluster.relays)
         list_closed_hosts = lambda: [
             host for host in cluster.hosts if not cluster.is_forwarded(host, f"vm-{host}", ALLOWED_PORT)
@@ -41,4 +47,4 @@ def restart_agent_behind_isolated_relays(is_control):
         )
 
 
-run_scenario(restart_agent_behind_isolated_relays)
+run_case(restart_agent_behind_isolated_relays)

@@ -10,13 +10,21 @@ Got: each host has one link for about 30 s, and the changes wait until the hosts
 """
 
 import concurrent.futures
+import signal
+import subprocess
+import time
 
-from leases_driver import *
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 LOCAL_RELAYS, RESTART_SECONDS, RECOVERY_SECONDS, DELAY_LIMIT_SECONDS = ["relay-0", "relay-1"], 4, 10, 0.5
 
 
-class ZonedCluster(WitnessCluster):
+class ZonedCluster(Cluster):
     def build_command(self, node):
         command = super().build_command(node)
         if node in self.relays or node in self.hosts:
@@ -29,15 +37,15 @@ class ZonedCluster(WitnessCluster):
         return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
-def restart_local_relay(is_control):
-    with ZonedCluster(relay_count=8, host_count=3) as cluster:
+def restart_local_relay():
+    with ZonedCluster(relay_count=8, host_count=3, witness_count=3, settle_seconds=6) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         list_links = lambda: {host: cluster.list_linked_nodes(host) for host in cluster.hosts}
         has_local_links = lambda: all(links == LOCAL_RELAYS for links in list_links().values())
         if wait_until(has_local_links, 20, 0.2) is None:
             raise RuntimeError(f"the hosts do not use {LOCAL_RELAYS}: {list_links()}")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.block_links([(host, relay) for host in cluster.hosts for relay in cluster.relays[2:]])
         cluster.stop_nodes("relay-0", signal_number=signal.SIGTERM)
         time.sleep(RESTART_SECONDS)
@@ -63,4 +71,4 @@ def restart_local_relay(is_control):
         return single_link_count > 0 and delay > DELAY_LIMIT_SECONDS, f"{summary}, and {drop_count} probes were dropped"
 
 
-run_scenario(restart_local_relay)
+run_case(restart_local_relay)

@@ -12,9 +12,11 @@ import signal
 import sys
 import time
 
-from fault_driver import LINK_PORT, build_rule, get_address, wait_until
-from known_driver import IS_CONTROL, run_check
-from operator_driver import OperatorCluster
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 DO_VOTERS_MOVE = "--voters" in sys.argv
 MOVED_NODES = ["store-1", "store-2"] if DO_VOTERS_MOVE else ["witness-0", "witness-1"]
@@ -24,7 +26,7 @@ def get_new_endpoint(node):
     return f"{get_address(node)}:{LINK_PORT + 10}"
 
 
-class MovingCluster(OperatorCluster):
+class MovingCluster(Cluster):
     moved_nodes = ()
 
     def build_command(self, node):
@@ -44,7 +46,9 @@ class MovingCluster(OperatorCluster):
 
 
 def list_violations():
-    with MovingCluster(relay_count=0, host_count=3) as cluster:
+    with MovingCluster(
+        relay_count=0, host_count=3, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-0"})
         cluster.create_vm("vm", "host-1", [build_rule("allow", 1000)])
         if wait_until(cluster.are_sets_settled, 40) is None:
@@ -65,4 +69,4 @@ def list_violations():
         return [f"the change returned {status} after 30 s: {reply.get('detail')}"] * (status != 200)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,7 +3,7 @@
 Trigger: three voters with default settings hold 600,000 VMs whose policies name groups, loaded since the last snapshot
 (49 MB of log; the threshold is 128 MiB). The operator restarts one node at a time with SIGTERM, and waits for its
 `/readyz`, as "Restart or upgrade" says. There is no fault.
-Expected (J4, J3, B7): the store keeps serving, and the host keeps forwarding.
+Expected (docs/operations.md, P6): the store keeps serving, and the host keeps forwarding.
 Got: `/readyz` succeeds while `raft_applied_index` is 0. Leadership goes to a node that is still replaying its log, and no
 request is served until the replay ends. The restarted witnesses cannot register meanwhile, so the host loses its lease.
 `--control` also waits after each restart until the node has applied its log.
@@ -13,8 +13,10 @@ import signal
 import threading
 import time
 
-from fault_driver import build_rule
-from store_driver import StoreCluster, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rule
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 TENANT_COUNT, BULK_COUNT, BULK_VM_COUNT = 20000, 60, 10000
 MAX_OUTAGE_SECONDS = 3
@@ -40,7 +42,7 @@ def load_fleet(cluster, leader):
         cluster.call_api("POST", "/v1/bulk", {"vms": vms}, leader)
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster(host_count=1) as cluster:
         load_fleet(cluster, cluster.find_leader())
         cluster.create_vm("probe", "host-0", [build_rule("allow", 1000)])
@@ -76,7 +78,7 @@ def check_case(is_control):
             print(
                 f"{store}: ready after {seconds:.1f} s, applied index {metrics['applied_index']} of {metrics['last_index']}"
             )
-            if is_control:
+            if IS_CONTROL:
                 wait_until(lambda: has_applied_log(store), 60)
             time.sleep(1)
         wait_until(lambda: all(map(has_applied_log, cluster.stores)) and all(check() for check in checks.values()), 60)

@@ -2,7 +2,7 @@
 
 Trigger: three voters, under 100 small writes per second. One follower reboots, and its disk takes 400 ms per `fdatasync`.
 It keeps up with the log, under one second behind. Later the leader's machine fails.
-Expected (C3, C1; "Nodes may ... return with a slow ... disk"): the node rejoins by itself, and the two remaining voters
+Expected (docs/store.md; "Nodes may ... return with a slow ... disk"): the node rejoins by itself, and the two remaining voters
 continue, as they do with the same disk and no reboot.
 Got: the node stays a learner, because promotion needs it to reach the commit index within 300 ms. After the leader's
 failure there is no majority, and recovery waits for every voter.
@@ -12,8 +12,11 @@ failure there is no majority, and recovery waits for every voter.
 import subprocess
 import threading
 
-from fault_driver import LINK_PORT, get_address
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 SYNC_DELAY_MS, ADMISSION_TIMEOUT_SECONDS, WRITE_TIMEOUT_SECONDS = 400, 45, 20
 
@@ -25,7 +28,7 @@ def block_inbound_connections(store):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def check_case(is_control):
+def check_case():
     with StoreCluster() as cluster:
         leader = cluster.find_leader()
         slow_follower, other_follower = [store for store in cluster.stores if store != leader]
@@ -44,7 +47,7 @@ def check_case(is_control):
 
         threading.Thread(target=write_policies, daemon=True).start()
         cluster.stop_nodes(slow_follower)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.clear_runtime_directories(slow_follower)
         # The log's writer starts with the join. The node must receive no entry until strace has attached to that thread.
         block_inbound_connections(slow_follower)

@@ -12,19 +12,21 @@ import signal
 import subprocess
 import time
 
-from fault_driver import wait_until
-from leases_driver import ALLOW_RULE, ALLOWED_PORT, WitnessCluster, run_scenario
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 WRITE_DELAY_SECONDS, RECOVERY_TIMEOUT = 20, 10
 
 
-def check_recovery(is_control):
-    with WitnessCluster(lease_ms=1000) as cluster:
+def check_recovery():
+    with Cluster(relay_count=2, witness_count=3, lease_ms=1000, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         lock_path = cluster.get_data_directory("host-0") / "agent.lock"
         old_secrets = lock_path.read_bytes()
         fence = {"session": cluster.get_host("host-0")["session"]}
-        injection = [] if is_control else ["-e", f"inject=pwrite64:delay_exit={WRITE_DELAY_SECONDS}s"]
+        injection = [] if IS_CONTROL else ["-e", f"inject=pwrite64:delay_exit={WRITE_DELAY_SECONDS}s"]
         target = ["-f", "-p", str(cluster.processes["host-0"].pid), "-P", lock_path]
         tracer = subprocess.Popen(["strace", "-qq", "-o", "/dev/null", *target, "-e", "trace=pwrite64", *injection])
         try:
@@ -44,4 +46,4 @@ def check_recovery(is_control):
         return elapsed is None, f"host-0 forwarded again {outcome}"
 
 
-run_scenario(check_recovery)
+run_case(check_recovery)

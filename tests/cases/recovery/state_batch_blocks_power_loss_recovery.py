@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a power loss of the store, the hosts' states exceed one link message together, and the store stays suspended (B15, C9).
+"""After a power loss of the store, the hosts' states exceed one link message together, and the store stays suspended (Recovery, docs/store.md).
 
 Trigger: 280 hosts behind two relays each hold 20 VMs with 16 NICs of 256 IPv6 addresses, so a host's state has 1.5 MB.
 All three store nodes lose power, and start again at once. Witnesses, relays and agents keep running.
@@ -13,16 +13,13 @@ import random
 import shutil
 import time
 
-from stress_driver import (
-    BASE_RULE,
-    TrafficMonitor,
-    build_rule,
-    encode_json,
-    require,
-    run_script,
-    start_cluster,
-    wait_until,
-)
+from driver.api import encode_json
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.load import OUTAGE_RETRIES, LoadCluster, TrafficMonitor
+from driver.processes import get_option
+from driver.rules import BASE_RULE, build_rule
+from driver.waiting import wait_until
 
 HOST_COUNT, OBSERVATION_SECONDS = 280, 45
 
@@ -41,29 +38,29 @@ def load_vms(cluster, vm_count):
         cluster.call_api("POST", "/v1/bulk", b'{"policies":[],"vms":[' + b",".join(vms) + b"]}")
 
 
-def check_promise(is_control):
-    with start_cluster(HOST_COUNT) as cluster:
+def check_promise():
+    with LoadCluster(host_count=HOST_COUNT, retry_policy=OUTAGE_RETRIES) as cluster:
         hosts, stores = cluster.list_nodes("agent"), cluster.list_nodes("store")
         cluster.create_tenant("small", hosts)
-        load_vms(cluster, 3 if is_control else 20)
+        load_vms(cluster, 3 if IS_CONTROL else 20)
         targets = [(hosts[index], f"small-{index}") for index in range(0, HOST_COUNT, 20)]
         require(
-            all(cluster.send_probe(*target) == "forwarded" for target in targets),
+            all(cluster.send_syn(*target) == "forwarded" for target in targets),
             "a host does not forward before the trigger",
         )
         time.sleep(3)
         with TrafficMonitor(cluster, targets, 0.2) as monitor:
-            cluster.stop_nodes(*stores)
+            cluster.stop_nodes(*stores, timeout=60)
             for store in stores:
-                shutil.rmtree(cluster.get_flag(store, "--runtime-directory"))
+                shutil.rmtree(get_option(cluster.nodes[store]["command"], "--runtime-directory"))
             cluster.start_nodes(*stores)
-            body = {"rules": [BASE_RULE, build_rule("new", 80)]}
+            body = {"rules": [BASE_RULE, build_rule("new", 80, "allow-stateless", protocol="tcp")]}
             is_acknowledged = lambda: (
                 cluster.time_request("PUT", "/v1/policies/small.main?timeout_ms=3000", body, timeout=5)[0] == 200
             )
             recovery_seconds = wait_until(is_acknowledged, OBSERVATION_SECONDS, 0.5)
             time.sleep(8)
-        final_verdicts = [cluster.send_probe(*target) for target in targets]
+        final_verdicts = [cluster.send_syn(*target) for target in targets]
         outcome = (
             f"no change was acknowledged within {OBSERVATION_SECONDS} s"
             if recovery_seconds is None
@@ -76,4 +73,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

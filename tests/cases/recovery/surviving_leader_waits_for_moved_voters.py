@@ -2,7 +2,7 @@
 
 Trigger: store-1 and store-2 reboot with their disks and new IP addresses. store-0 keeps running, and has the longest log,
 because a write reached it after the power loss.
-Expected (C8, B15, C9; the fix of bug 77): the store serves after one maximum lease with no operator action.
+Expected (docs/store.md, Recovery): the store serves after one maximum lease with no operator action.
 Got: every node is ready, and every write gets 503 `history-unverified`. The store waits for witnesses that are running.
 `--control` reboots store-0 too.
 """
@@ -10,8 +10,10 @@ Got: every node is ready, and every write gets 503 `history-unverified`. The sto
 import threading
 import time
 
-from fault_driver import LINK_PORT, get_address
-from store_driver import StoreCluster, run_case, wait_until
+from driver.addresses import LINK_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 30
 MOVED_STORES = ["store-1", "store-2"]
@@ -29,7 +31,7 @@ class MovingCluster(StoreCluster):
         return command
 
 
-def check_case(is_control):
+def check_case():
     with MovingCluster() as cluster:
         send_write = lambda: cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0]
         cluster.call_api("PUT", "/v1/cluster/leader", {"leader": "store-0"})
@@ -39,7 +41,7 @@ def check_case(is_control):
         cluster.clear_runtime_directories(*MOVED_STORES)
         send_write()
         cluster.has_moved = True
-        if is_control:
+        if IS_CONTROL:
             cluster.reboot_nodes("store-0")
             cluster.connections = threading.local()
         cluster.start_nodes(*MOVED_STORES)

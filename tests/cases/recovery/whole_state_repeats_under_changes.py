@@ -3,7 +3,7 @@
 
 Trigger: host-0 has 900 VMs with 4,096 addresses each, and a link of 6 MB/s. The policy of one small VM on it changes
 300 times a second. The agent is restarted with SIGTERM.
-Expected (B15, E17): the host gets its whole state, follows the later changes, and forwards for a VM that has no change.
+Expected (Recovery, docs/hypervisor.md): the host gets its whole state, follows the later changes, and forwards for a VM that has no change.
 Got: each state arrives over 256 effects late, so the leader sends another one, and the host gets no lease.
 --slow: the link has 2 MB/s, so the state takes longer than a lease. The host has three times as long.
 --control: no edits.
@@ -15,18 +15,17 @@ import sys
 import threading
 import time
 
-from delay_driver import DelayNetwork
-from fault_driver import build_rule, enter_namespaces, read_clock, wait_until
-from leases_driver import ALLOW_RULE, ALLOWED_PORT, Prober, run_scenario
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.delay import DelayNetwork
+from driver.probes import Prober
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, build_rule
+from driver.waiting import read_clock, wait_until
 
 VM_COUNT, LOAD_VM_COUNT, BYTE_RATE = 900, 100, 6_000_000
 EDIT_RATE, WRITER_COUNT = 300, 4
 OBSERVATION_SECONDS, RECOVERY_TIMEOUT_SECONDS = 28, 15
 if "--slow" in sys.argv:
-    # `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
-    enter_namespaces()
-    sys.argv.remove("--slow")
     BYTE_RATE, OBSERVATION_SECONDS, RECOVERY_TIMEOUT_SECONDS = 2_000_000, 56, 45
 
 
@@ -53,15 +52,15 @@ def run_edits(cluster, ports, stop_event):
         cluster.send_request("PUT", "/v1/policies/acme.edited?wait=false", {"rules": rules})
 
 
-def check_restart(is_control):
+def check_restart():
     network = DelayNetwork()
-    with OperatorCluster(lease_ms=5000, store_count=1, host_count=1) as cluster:
+    with Cluster(store_count=1, host_count=1, witness_count=3, settle_seconds=1, has_metrics=True) as cluster:
         cluster.create_vm("edited", "host-0", [ALLOW_RULE])
         cluster.create_vm("unchanged", "host-0", [ALLOW_RULE])
         load_vms(cluster)
         network.set_round_trip(["host-0"], [*cluster.relays, *cluster.stores], 0.001, byte_rate=BYTE_RATE)
         stop_event, ports = threading.Event(), itertools.count(2000)
-        for _ in range(0 if is_control else WRITER_COUNT):
+        for _ in range(0 if IS_CONTROL else WRITER_COUNT):
             threading.Thread(target=run_edits, args=(cluster, ports, stop_event), daemon=True).start()
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         time.sleep(1)
@@ -82,4 +81,4 @@ def check_restart(is_control):
         )
 
 
-run_scenario(check_restart)
+run_case(check_restart)

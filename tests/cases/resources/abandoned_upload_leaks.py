@@ -10,16 +10,17 @@ import signal
 import threading
 import time
 
-from api_driver import run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 WRITER_COUNT = 6
 MARKER = "uploaded-rule"
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=0) as cluster:
+def check_promise():
+    with Cluster(relay_count=0, host_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         status = cluster.get_status()
         leader, is_finished = status["leader"], threading.Event()
         followers = [store for store in cluster.stores if store != leader]
@@ -35,7 +36,7 @@ def check_promise(is_control):
             writer.start()
         for _ in range(20):
             time.sleep(0.5)
-            if not is_control:
+            if not IS_CONTROL:
                 cluster.signal_nodes(signal.SIGSTOP, *followers)
                 time.sleep(0.45)
                 cluster.signal_nodes(signal.SIGCONT, *followers)
@@ -51,4 +52,4 @@ def check_promise(is_control):
         return count_rules() > 0, f"the backup names {count_rules()} of the rules whose ids start with {MARKER}-10"
 
 
-run_script(check_promise)
+run_case(check_promise)

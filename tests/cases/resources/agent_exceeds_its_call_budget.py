@@ -22,9 +22,11 @@ import sys
 import time
 from pathlib import Path
 
-from fault_driver import build_rule, read_clock, wait_until
-from known_driver import ALLOW_RULE, Cluster, require
-from store_driver import run_case
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import read_clock, wait_until
 
 HOST, EDIT_COUNT = "host-0", 200
 IDLE_THREAD_COUNT, BUSY_THREAD_COUNT, CALLS_PER_UPDATE = 2, 3, 3
@@ -117,9 +119,9 @@ def list_update_excesses(cluster, pid, path):
     return [message for is_exceeded, message in checks if is_exceeded]
 
 
-def check_case(_):
+def check_case():
     role_flags = {} if HAS_DEFAULT_DIRECTORY else {"host": ["--runtime-directory", "/dev/shm/agent"]}
-    with Cluster(store_count=1, host_count=1, has_witnesses=False, lease_ms=5000, role_flags=role_flags) as cluster:
+    with Cluster(store_count=1, relay_count=2, host_count=1, spare_store_count=0, node_flags=role_flags) as cluster:
         cluster.create_vm("vm", HOST, [ALLOW_RULE])
         pid, path = cluster.processes[HOST].pid, cluster.directory / "calls"
         wait_until(lambda: count_threads(pid) <= IDLE_THREAD_COUNT, 5)

@@ -9,19 +9,22 @@ Control: every round uses the same 100 ids.
 
 import asyncio
 
-from stress_driver import BASE_RULE, require, run_script, start_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
+from driver.load import OUTAGE_RETRIES, LoadCluster
+from driver.rules import BASE_RULE
 
 ROUND_COUNT, ROUND_VM_COUNT, WARM_UP_ROUND_COUNT, GROWTH_LIMIT_MIB = 300, 100, 20, 8
 
 
-def check_promise(is_control):
-    with start_cluster() as cluster:
+def check_promise():
+    with LoadCluster(retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.main", {"rules": [BASE_RULE]})
 
         async def run_rounds():
             samples = []
             for round_index in range(ROUND_COUNT):
-                vms = [f"vm-{(0 if is_control else round_index):016x}-{index:016x}" for index in range(ROUND_VM_COUNT)]
+                vms = [f"vm-{(0 if IS_CONTROL else round_index):016x}-{index:016x}" for index in range(ROUND_VM_COUNT)]
                 body = {
                     "policies": [],
                     "vms": [{"id": vm, "tenant": "acme", "policies": ["acme.main"], "host": "host-0"} for vm in vms],
@@ -38,4 +41,4 @@ def check_promise(is_control):
         ] > GROWTH_LIMIT_MIB, f"the agent's memory in MiB, every 5,000 VMs: {samples[::50] + samples[-1:]}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -11,7 +11,9 @@ Control: each VM has one address.
 import concurrent.futures
 import time
 
-from stress_driver import BASE_RULE, run_script, start_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.load import OUTAGE_RETRIES, LoadCluster
+from driver.rules import BASE_RULE
 
 GROWTH_LIMIT_MIB, VM_COUNT, MIGRATION_COUNT, TIME_LIMIT_SECONDS = 400, 4, 4000, 80
 
@@ -26,8 +28,8 @@ def migrate_repeatedly(cluster, vm, deadline):
     return index + 1
 
 
-def check_promise(is_control):
-    nic_count, address_count = (1, 1) if is_control else (16, 256)
+def check_promise():
+    nic_count, address_count = (1, 1) if IS_CONTROL else (16, 256)
     list_addresses = lambda nic: [f"10.{nic}.{index // 200}.{index % 200 + 5}" for index in range(address_count)]
     additional_nics = [{"id": f"eth{nic}", "addresses": list_addresses(nic)} for nic in range(1, nic_count)]
     specification = {
@@ -37,7 +39,7 @@ def check_promise(is_control):
         "additional_nics": additional_nics,
     }
     vms = [f"router-{index}" for index in range(VM_COUNT)]
-    with start_cluster() as cluster:
+    with LoadCluster(retry_policy=OUTAGE_RETRIES) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.main", {"rules": [BASE_RULE]})
         for vm in vms:
             cluster.call_api("PUT", f"/v1/vms/{vm}", specification)
@@ -55,4 +57,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -3,23 +3,26 @@
 
 Trigger: 20 VMs, each with 16 policies of 10,000 rules that the operator owns, are placed on a host. Then a running VM of another
 tenant on that host gets the operator's quarantine policy of one rule.
-Expected (D11): the change waits for no other VM's fetch or index build.
+Expected (docs/architecture.md): the change waits for no other VM's fetch or index build.
 Got: it waits until all but 64 of the large policies are fetched.
 --control: the quarantine policy has another owner.
 """
 
 import concurrent.futures
 
-from api_driver import DefaultThreadsCluster, require, run_script
-from fault_driver import build_rule, read_clock, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock, wait_until
 
 VM_COUNT, POLICIES_PER_VM, RULE_COUNT = 20, 16, 10_000
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster(store_count=1, relay_count=1, host_count=1) as cluster:
         cluster.create_vm("small", "host-0", [build_rule("https", 443)])
-        quarantine = "acme.quarantine" if is_control else "quarantine"
+        quarantine = "acme.quarantine" if IS_CONTROL else "quarantine"
         cluster.call_api("PUT", f"/v1/policies/{quarantine}", {"rules": [build_rule("block", 443, "deny")]})
         rules = [
             {**build_rule(f"r{index}", index + 1), "source": f"11.0.{index >> 8}.{index & 255}"}
@@ -53,4 +56,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,7 +2,7 @@
 """An agent's restart takes time quadratic in its policies if they have many owners.
 
 Trigger: a host has 200 VMs, each of its own tenant and with 10 policies of one rule. Its agent restarts.
-Expected (E17, J4): the gates open about as soon as with one tenant.
+Expected (docs/hypervisor.md, docs/operations.md): the gates open about as soon as with one tenant.
 Got: the agent uses many times the CPU time, and drops traffic meanwhile. --control: both runs have one tenant.
 """
 
@@ -10,15 +10,19 @@ import os
 import signal
 from pathlib import Path
 
-from api_driver import require, run_script
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 VM_COUNT, POLICIES_PER_VM = 200, 10
 
 
-def check_promise(is_control):
-    with OperatorCluster(store_count=1, relay_count=1, host_count=2, witness_count=0, lease_ms=5000) as cluster:
+def check_promise():
+    with Cluster(
+        store_count=1, relay_count=1, host_count=2, settle_seconds=1, store_flags=["--witnesses", "0"], has_metrics=True
+    ) as cluster:
 
         def measure_restart(host, tenant_count):
             """Returns the seconds until every gate is open, and the agent's CPU seconds."""
@@ -42,8 +46,8 @@ def check_promise(is_control):
             fields = Path(f"/proc/{cluster.processes[host].pid}/stat").read_text().rsplit(")", 1)[1].split()
             return round(seconds, 2), (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
-        baseline, result = measure_restart("host-0", 1), measure_restart("host-1", 1 if is_control else VM_COUNT)
+        baseline, result = measure_restart("host-0", 1), measure_restart("host-1", 1 if IS_CONTROL else VM_COUNT)
         return result[1] > 3 * baseline[1], f"(seconds, CPU seconds) for one tenant: {baseline}; second run: {result}"
 
 
-run_script(check_promise)
+run_case(check_promise)

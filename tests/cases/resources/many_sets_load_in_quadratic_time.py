@@ -11,8 +11,10 @@ Got: the gate is closed for tens of seconds both times, with the agent's event t
 import signal
 import time
 
-import fault_driver
-import rules_driver as driver
+from driver.case import IS_CONTROL
+from driver.rule_cluster import HOST, run_rule_case
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 SET_COUNT, RULES_PER_POLICY = 8000, 4000
 OPEN_PORT = 1000
@@ -20,14 +22,14 @@ MAX_OUTAGE_SECONDS, TIMEOUT_SECONDS = 10, 35
 
 
 def measure_outage(cluster):
-    outage = fault_driver.wait_until(lambda: cluster.is_forwarded(driver.HOST, "web", OPEN_PORT), TIMEOUT_SECONDS)
+    outage = wait_until(lambda: cluster.is_forwarded(HOST, "web", OPEN_PORT), TIMEOUT_SECONDS)
     return TIMEOUT_SECONDS if outage is None else outage
 
 
 def list_failures(cluster):
-    cluster.create_vm("web", driver.HOST, [fault_driver.build_rule("open", OPEN_PORT)])
+    cluster.create_vm("web", HOST, [build_rule("open", OPEN_PORT)])
     addresses = [f"11.{index >> 8}.{index & 255}.1" for index in range(SET_COUNT)]
-    members = [addresses] if driver.IS_CONTROL else [[address] for address in addresses]
+    members = [addresses] if IS_CONTROL else [[address] for address in addresses]
     rules = [
         {
             "id": f"r{index}",
@@ -53,8 +55,8 @@ def list_failures(cluster):
     )
     print(f"the attachment was acknowledged after {time.monotonic() - start:.1f} s", flush=True)
     outages = {"the attachment": measure_outage(cluster)}
-    cluster.stop_nodes(driver.HOST, signal_number=signal.SIGTERM)
-    cluster.start_nodes(driver.HOST)
+    cluster.stop_nodes(HOST, signal_number=signal.SIGTERM)
+    cluster.start_nodes(HOST)
     outages["the restart"] = measure_outage(cluster)
     print(f"seconds without forwarding, at most {TIMEOUT_SECONDS}: {outages}")
     return [
@@ -64,4 +66,4 @@ def list_failures(cluster):
     ]
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

@@ -6,9 +6,17 @@ With RESTART_AGENT=1, that host's agent is also killed and restarted once in eac
 Usage: neighbor_build_starvation.py [RULE_KIND POLICY_COUNT RULE_COUNT PATCH_SIZE PATCHES_PER_SECOND [TENANT]]
 Fails if another tenant's permitted packet is dropped, or if the migration takes over 1 s."""
 
+import asyncio
+import os
 import signal
+import subprocess
+import sys
+import time
 
-from load_driver import *
+from driver.api import encode_json
+from driver.case import run_case
+from driver.load import LoadCluster, run_in_background
+from driver.rules import BASE_RULE, build_rule, generate_rules
 
 DURATION = 15
 arguments = sys.argv[1:] or ["ranges", 3, 100_000, 300, 45]
@@ -43,7 +51,9 @@ async def restart_agent(cluster):
 
 def measure_victims(cluster, tokens, label, index):
     policies = ["switcher.main", f"switcher.extra{index}"]
-    cluster.call_api("PUT", f"/v1/policies/{policies[1]}", {"rules": [build_rule("ssh", 22)]})
+    cluster.call_api(
+        "PUT", f"/v1/policies/{policies[1]}", {"rules": [build_rule("ssh", 22, "allow-stateless", protocol="tcp")]}
+    )
     _, neighbor, remote, attachment, staging, *verdicts = cluster.run_async(
         restart_agent(cluster),
         *(cluster.measure_changes(tenant, tokens[tenant], DURATION - 1) for tenant in ("neighbor", "remote")),
@@ -65,34 +75,43 @@ def measure_victims(cluster, tokens, label, index):
     )
 
 
-with start_cluster() as cluster:
-    hosts = {
-        TENANT: "host-0",
-        "neighbor": "host-0",
-        "switcher": "host-0",
-        "remote": "host-1",
-        "mover0": "host-2",
-        "mover1": "host-2",
-    }
-    tokens = {tenant: cluster.create_tenant(tenant, [host]) for tenant, host in hosts.items()}
-    policies = [f"{TENANT}.p{index}" for index in range(POLICY_COUNT)]
-    body = encode_json({"rules": [BASE_RULE, *generate_rules(RULE_COUNT - 1, 1, KIND)]})
-    for policy in policies:
-        cluster.call_api("PUT", f"/v1/policies/{policy}", body)
-    for index, policy in enumerate(policies):
-        cluster.create_vms(TENANT, {f"{TENANT}-{index}": "host-0"}, [policy])
-    time.sleep(2)
-    patches = [build_patch(part) for part in range(RATE * DURATION // POLICY_COUNT + 1)]
-    print(f"{RATE} patches/s of {len(patches[0])} bytes")
-    control = measure_victims(cluster, tokens, "control", 0)
+def check_case():
+    with LoadCluster(host_count=4, relay_count=3) as cluster:
+        hosts = {
+            TENANT: "host-0",
+            "neighbor": "host-0",
+            "switcher": "host-0",
+            "remote": "host-1",
+            "mover0": "host-2",
+            "mover1": "host-2",
+        }
+        tokens = {tenant: cluster.create_tenant(tenant, [host]) for tenant, host in hosts.items()}
+        policies = [f"{TENANT}.p{index}" for index in range(POLICY_COUNT)]
+        body = encode_json({"rules": [BASE_RULE, *generate_rules(RULE_COUNT - 1, 1, KIND)]})
+        for policy in policies:
+            cluster.call_api("PUT", f"/v1/policies/{policy}", body)
+        for index, policy in enumerate(policies):
+            cluster.create_vms(TENANT, {f"{TENANT}-{index}": "host-0"}, [policy])
+        time.sleep(2)
+        patches = [build_patch(part) for part in range(RATE * DURATION // POLICY_COUNT + 1)]
+        print(f"{RATE} patches/s of {len(patches[0])} bytes")
+        control = measure_victims(cluster, tokens, "control", 0)
 
-    def build_request(index):
-        return "PATCH", f"/v1/policies/{policies[index % POLICY_COUNT]}", patches[index // POLICY_COUNT], tokens[TENANT]
+        def build_request(index):
+            return (
+                "PATCH",
+                f"/v1/policies/{policies[index % POLICY_COUNT]}",
+                patches[index // POLICY_COUNT],
+                tokens[TENANT],
+            )
 
-    with run_in_background(lambda: cluster.run_async(cluster.measure_requests(build_request, RATE, DURATION))[0]):
-        stressed = measure_victims(cluster, tokens, "stressed", 1)
-report_result(
-    stressed[0] == 0 and stressed[1] < 1000,
-    f"dropped packets of other tenants {stressed[0]} (control {control[0]}); staging {stressed[1]} ms ({control[1]}); "
-    f"neighbor p99 {stressed[2]:.0f} ms ({control[2]:.0f})",
-)
+        with run_in_background(lambda: cluster.run_async(cluster.measure_requests(build_request, RATE, DURATION))[0]):
+            stressed = measure_victims(cluster, tokens, "stressed", 1)
+    is_passing = stressed[0] == 0 and stressed[1] < 1000
+    return not is_passing, (
+        f"dropped packets of other tenants {stressed[0]} (control {control[0]}); staging {stressed[1]} ms ({control[1]}); "
+        f"neighbor p99 {stressed[2]:.0f} ms ({control[2]:.0f})"
+    )
+
+
+run_case(check_case)

@@ -4,7 +4,14 @@
 `remote` is a third tenant on another host. It shares the log, the relays and the CPUs, but no agent.
 Usage: neighbor_large_policy.py [CASE ...]. Fails if the neighbor's p99 exceeds 50 ms and three times the controls'."""
 
-from load_driver import *
+import os
+import sys
+import time
+
+from driver.api import encode_json
+from driver.case import run_case
+from driver.load import LoadCluster, run_in_background
+from driver.rules import generate_rules
 
 DURATION = 12
 CASES = sys.argv[1:] or ["replace-20000", "replace-100000", "patch-1", "patch-300", "attach"]
@@ -58,18 +65,24 @@ def measure_victims(cluster, tokens, label):
     return neighbor.get_percentile(99), remote.get_percentile(99)
 
 
-with start_cluster() as cluster:
-    hosts = {"heavy": "host-0", "neighbor": "host-0", "remote": "host-1", "mover": "host-2"}
-    tokens = {tenant: cluster.create_tenant(tenant, [host]) for tenant, host in hosts.items()}
-    control_p99, _ = measure_victims(cluster, tokens, "control")
-    results = {}
-    for case in CASES:
-        build_request, rate = build_stressor(cluster, tokens["heavy"], case)
-        time.sleep(1)
-        with run_in_background(lambda: cluster.run_async(cluster.measure_requests(build_request, rate, DURATION))[0]):
-            results[case] = measure_victims(cluster, tokens, case)
-report_result(
-    all(neighbor <= max(50, 3 * control_p99, 3 * remote) for neighbor, remote in results.values()),
-    f"neighbor p99, ms: control {control_p99:.0f}, "
-    + ", ".join(f"{case} {p99:.0f}" for case, (p99, _) in results.items()),
-)
+def check_case():
+    with LoadCluster(host_count=4, relay_count=3) as cluster:
+        hosts = {"heavy": "host-0", "neighbor": "host-0", "remote": "host-1", "mover": "host-2"}
+        tokens = {tenant: cluster.create_tenant(tenant, [host]) for tenant, host in hosts.items()}
+        control_p99, _ = measure_victims(cluster, tokens, "control")
+        results = {}
+        for case in CASES:
+            build_request, rate = build_stressor(cluster, tokens["heavy"], case)
+            time.sleep(1)
+            with run_in_background(
+                lambda: cluster.run_async(cluster.measure_requests(build_request, rate, DURATION))[0]
+            ):
+                results[case] = measure_victims(cluster, tokens, case)
+    is_passing = all(neighbor <= max(50, 3 * control_p99, 3 * remote) for neighbor, remote in results.values())
+    return not is_passing, (
+        f"neighbor p99, ms: control {control_p99:.0f}, "
+        + ", ".join(f"{case} {p99:.0f}" for case, (p99, _) in results.items())
+    )
+
+
+run_case(check_case)

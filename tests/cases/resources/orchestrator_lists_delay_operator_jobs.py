@@ -2,7 +2,7 @@
 """The lists of an orchestrator token queue ahead of an operator's large rule change.
 
 Trigger: as in read_only_token_delays_operator_jobs, with an orchestrator token. The operator then adds 500 deny rules.
-Expected (I3): the change overtakes most of the lists.
+Expected (docs/api.md): the change overtakes most of the lists.
 Got: it waits for all of them. --control: the token is read-only.
 """
 
@@ -11,16 +11,20 @@ import select
 import socket
 import time
 
-from fault_driver import CLIENT_PORT, build_rule, get_address
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 CONNECTION_COUNT = 900
 
 
 def list_violations():
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-    with OperatorCluster(store_count=1, relay_count=0, host_count=0, witness_count=0) as cluster:
+    with Cluster(
+        store_count=1, relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         addresses = [f"10.0.0.{index}" for index in range(1, 17)]
         vms = [{"id": f"vm-{index}", "tenant": "acme", "policies": [], "addresses": addresses} for index in range(1000)]
         cluster.call_api("POST", "/v1/bulk", {"vms": vms})
@@ -50,4 +54,4 @@ def list_violations():
         return ["the operator's change waited for the orchestrator's lists"] * (last_count < first_count / 4)
 
 
-run_check(list_violations)
+run_case(list_violations)

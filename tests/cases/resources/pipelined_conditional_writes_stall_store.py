@@ -3,7 +3,7 @@
 
 Trigger: within its default quotas, a tenant pipelines one attachment of 16 policies that name 8,192 groups each, and 180 writes of that
 VM with a stale `If-Match`. They name the attachment in `Epochwall-After`.
-Expected (D11, H17): the tenant gets 429, and another tenant's revocation takes milliseconds.
+Expected (docs/architecture.md, docs/api.md): the tenant gets 429, and another tenant's revocation takes milliseconds.
 Got: each write is charged for the VM's references at its arrival, which are none. Every replica then computes the VM's version for
 each of them under its lock, and answers nobody meanwhile.
 --control: the attachment has returned before the same writes are sent.
@@ -14,18 +14,23 @@ import http.client
 import json
 import time
 
-from api_driver import DefaultThreadsCluster, create_large_policies, create_token, require, run_script
-from fault_driver import CLIENT_PORT, build_rule, get_address, read_clock
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock
+from driver.workloads import create_large_policies
 
 WRITE_COUNT, LATENCY_LIMIT_SECONDS = 180, 2
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster(relay_count=0, host_count=1) as cluster:
         leader = cluster.get_status()["leader"]
         cluster.create_vm("victim", "host-0", [build_rule("https", 443)])
         cluster.call_api("PUT", "/v1/vms/writer", {"tenant": "globex", "policies": []})
-        token = create_token(cluster, "globex", "tenant", "globex")
+        token = cluster.create_token("globex", "tenant", "globex")
         policies = create_large_policies(cluster, token, has_references=True)
         connections = [
             http.client.HTTPSConnection(get_address(leader), CLIENT_PORT, context=cluster.tls_context, timeout=90)
@@ -48,7 +53,7 @@ def check_promise(is_control):
             for connection in connections:
                 send_patch(connection, [], {"If-Match": '"1"', "Epochwall-After": "attachment"})
 
-        if is_control:
+        if IS_CONTROL:
             send_attachment()
             send_conditional_writes(connections[1:])
         else:
@@ -66,4 +71,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -2,7 +2,7 @@
 """The lists of a read-only token without a tenant queue ahead of an operator's requests.
 
 Trigger: the token sends one list of 1,000 large VMs on each of 900 connections.
-Expected (I4): an operator's list, which is sent after them, overtakes most of them.
+Expected (docs/api.md): an operator's list, which is sent after them, overtakes most of them.
 Got: it waits for nearly all. --control: the token has a tenant.
 """
 
@@ -11,9 +11,10 @@ import select
 import socket
 import time
 
-from fault_driver import CLIENT_PORT, get_address
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
 
 CONNECTION_COUNT = 900
 
@@ -21,7 +22,9 @@ CONNECTION_COUNT = 900
 def list_violations():
     # Few job threads keep the queue long on any machine.
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-    with OperatorCluster(store_count=1, relay_count=0, host_count=0, witness_count=0) as cluster:
+    with Cluster(
+        store_count=1, relay_count=0, host_count=0, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         addresses = [f"10.0.0.{index}" for index in range(1, 17)]
         vms = [{"id": f"vm-{index}", "tenant": "acme", "policies": [], "addresses": addresses} for index in range(1000)]
         cluster.call_api("POST", "/v1/bulk", {"vms": vms})
@@ -55,4 +58,4 @@ def list_violations():
         return ["the operator's list waited for those of the read-only token"] * has_waited
 
 
-run_check(list_violations)
+run_case(list_violations)

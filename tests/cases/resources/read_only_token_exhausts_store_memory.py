@@ -3,7 +3,7 @@
 
 Trigger: each store node's data segment is limited to 1 GiB (RLIMIT_DATA). A log collector's token (docs/audit.md) opens up to 24
 connections to each node, and sends on each a `GET /v1/identity` with all but the last byte of a 64 MiB body.
-Expected (I4, I13, B14): the nodes refuse or discard the bodies, and an operator's write succeeds.
+Expected (docs/api.md, docs/security.md, Progress): the nodes refuse or discard the bodies, and an operator's write succeeds.
 Got: each node's resident memory grows by 64 MiB for each connection, all three abort, and the write fails.
 --control: the read-only token has a tenant.
 """
@@ -13,10 +13,11 @@ import resource
 import socket
 import sys
 import time
-import traceback
 from pathlib import Path
 
-from fault_driver import CLIENT_PORT, Cluster, enter_namespaces, get_address
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import run_case
+from driver.cluster import Cluster
 
 MEMORY_LIMIT_BYTES = 1 << 30
 BODY_BYTES = 64 << 20
@@ -73,12 +74,4 @@ def list_violations():
         return violations + [f"an operator's write returned status {status}"] * (status != 200)
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -3,7 +3,7 @@
 
 Trigger: `acme.quarantine` is in a VM's `operator_policies`. Within its limits, the tenant sends 350 lists of its 10,000 VMs, and
 then a rollback of that policy, which it may not write. The operator adds one deny rule to the policy.
-Expected (I2, D11): the operator's change takes milliseconds.
+Expected (docs/api.md, docs/architecture.md): the operator's change takes milliseconds.
 Got: it waits until all of the tenant's lists have run.
 --control: the tenant sends the same lists, and no rollback.
 """
@@ -12,13 +12,17 @@ import socket
 import threading
 import time
 
-from api_driver import DefaultThreadsCluster, create_token, require, run_script
-from fault_driver import CLIENT_PORT, build_rule, get_address, read_clock
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 VM_COUNT, LIST_COUNT, POLICY = 10_000, 350, "/v1/policies/acme.quarantine"
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster(store_count=1, relay_count=0, host_count=1) as cluster:
         cluster.create_vm("vm", "host-0", [build_rule("https", 443)])
         version = cluster.call_api("PUT", POLICY, {"rules": []})["revision"]
@@ -28,7 +32,7 @@ def check_promise(is_control):
             {"id": f"vm-{index}", "tenant": "acme", "policies": [], "addresses": addresses} for index in range(VM_COUNT)
         ]
         cluster.call_api("POST", "/v1/bulk", {"vms": vms})
-        token, address, statuses = create_token(cluster, "acme", "tenant", "acme"), get_address("store-0"), []
+        token, address, statuses = cluster.create_token("acme", "tenant", "acme"), get_address("store-0"), []
         connections = [
             cluster.tls_context.wrap_socket(socket.create_connection((address, CLIENT_PORT)), server_hostname=address)
             for _ in range(LIST_COUNT)
@@ -41,7 +45,7 @@ def check_promise(is_control):
         def roll_back_policy():
             statuses.append(cluster.send_request("POST", f"{POLICY}/rollback", {"version": version}, token=token)[0])
 
-        thread = threading.Thread(target=None if is_control else roll_back_policy)
+        thread = threading.Thread(target=None if IS_CONTROL else roll_back_policy)
         thread.start()
         time.sleep(0.2)
         start = read_clock()
@@ -55,4 +59,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -11,9 +11,12 @@ import re
 import urllib.request
 from pathlib import Path
 
-from fault_driver import build_rule, wait_until
-from history_driver import Cluster, get_address, run_case
-from packets_driver import require
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 GATE_CLOSED, METRICS_PORT = 1, 9100
 MAX_GROWTH_RATIO = 2
@@ -44,11 +47,11 @@ def measure_relay(cluster):
     return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024, cluster.get_cached_bytes("relay-0")
 
 
-def find_violation(is_control):
-    with MeteredCluster(witness_count=0, relay_count=1, host_count=1) as cluster:
-        rules, samples = build_filler_rules(800 if is_control else 2), []
-        for round_index in range(20 if is_control else 60):
-            names = [f"acme.p{round_index}-{index}" for index in range(64 if is_control else 512)]
+def find_violation():
+    with MeteredCluster(relay_count=1, host_count=1, has_runtime_directories=True) as cluster:
+        rules, samples = build_filler_rules(800 if IS_CONTROL else 2), []
+        for round_index in range(20 if IS_CONTROL else 60):
+            names = [f"acme.p{round_index}-{index}" for index in range(64 if IS_CONTROL else 512)]
             vms = [
                 {"id": f"vm{index}", "tenant": "acme", "policies": names[index::32], "host": "host-0"}
                 for index in range(32)
@@ -67,7 +70,7 @@ def find_violation(is_control):
         ratio = resident_growth / cached_growth
         result = f"memory grew by {resident_growth / 2**20:.1f} MiB for {cached_growth / 2**20:.1f} MiB of cached bodies: {ratio:.1f} times"
         print(result)
-        return result if ratio > MAX_GROWTH_RATIO else None
+        return [result] if ratio > MAX_GROWTH_RATIO else []
 
 
 run_case(find_violation)

@@ -2,7 +2,7 @@
 """A restarted agent forwards nothing until it has run `tc` five times for each kernel port.
 
 Trigger: a host with PORT_COUNT kernel ports; SIGTERM and a start of its agent, as in `systemctl restart`.
-Expected: traffic stops for about 100 ms (J4). The limit of this script is MAX_OUTAGE_S.
+Expected: traffic stops for about 100 ms (docs/operations.md). The limit of this script is MAX_OUTAGE_S.
 Got: every VM of the host has no traffic for about 40 ms per port.
 --control: the host has one port.
 --last-port: the measured port is attached after all others.
@@ -14,27 +14,14 @@ import sys
 import threading
 import time
 
-from packet_driver import (
-    build_rule,
-    create_guest,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-    wait_until,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    IS_CONTROL,
-    PEER_ADDRESS,
-    PEER_MAC,
-    require,
-    restart_agent,
-    run_check,
-    wait_for_gate,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.rules import build_rule
+from driver.waiting import poll_condition
 
 VM_COUNT, NIC_COUNT = 20, 16
 PORT_COUNT = VM_COUNT * NIC_COUNT
@@ -60,15 +47,15 @@ def attach_ports(cluster):
         for nic_index, nic_options in enumerate([[], *(["--nic", nic] for nic in nics)]):
             tap, uplink = f"tap{vm_index}-{nic_index}", f"up{vm_index}-{nic_index}"
             run_shell(f"ip tuntap add {tap} mode tap; ip link add {uplink} up type veth peer name {uplink}-br")
-            run_local_command(cluster, "host-0", "port", "attach", vm, *nic_options, "--tap", tap, "--uplink", uplink)
+            cluster.run_local_command("host-0", "port", "attach", vm, *nic_options, "--tap", tap, "--uplink", uplink)
 
 
 def check():
-    with start_configured_cluster(host_count=1) as cluster:
+    with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell(f"ip neighbor add {GUEST_ADDRESS} lladdr {GUEST_MAC} dev eth0", "peer")
         create_guest(
-            cluster, GUEST, "host-0", [build_rule("echo", 7, protocol="udp")], GUEST_MAC, [f"{GUEST_ADDRESS}/24"]
+            cluster, GUEST, "host-0", [build_rule("echo", 7, "allow-stateless")], GUEST_MAC, [f"{GUEST_ADDRESS}/24"]
         )
         if not IS_CONTROL:
             attach_ports(cluster)
@@ -89,15 +76,15 @@ def check():
 
         for function in (receive_datagrams, send_datagrams):
             threading.Thread(target=function, daemon=True).start()
-        require(wait_until(lambda: arrival_times), "the guest receives nothing before the restart")
-        restart_agent(cluster, "host-0")
-        wait_for_gate(cluster, "host-0", GUEST, 90)
+        require(poll_condition(lambda: arrival_times), "the guest receives nothing before the restart")
+        cluster.restart_agent("host-0")
+        cluster.wait_for_gate("host-0", GUEST, 90)
         ready_time = time.monotonic()
         require(
-            wait_until(lambda: arrival_times[-1] > ready_time + 0.5), "the guest receives nothing after the restart"
+            poll_condition(lambda: arrival_times[-1] > ready_time + 0.5), "the guest receives nothing after the restart"
         )
         outage_s = max(later - earlier for earlier, later in itertools.pairwise(arrival_times))
         return outage_s > MAX_OUTAGE_S, f"the restart stopped permitted traffic for {outage_s:.2f} s"
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -10,9 +10,12 @@ Got: several seconds, with the agent's event thread busy.
 
 import sys
 
-from fault_driver import build_rule, read_clock, wait_until
-from flow_driver import UDP, send_packet
-from history_driver import EGRESS, Cluster, run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.frames import EGRESS, UDP
+from driver.probes import send_packet
+from driver.rules import build_rule
+from driver.waiting import read_clock, wait_until
 
 MAX_OUTAGE_SECONDS = 2.5
 VM_COUNT, LARGE_VM_COUNT = 1508, 1508 if "--shared" in sys.argv else 8
@@ -27,9 +30,9 @@ def wait_for_gates():
         raise RuntimeError("the gates did not open within 60 s")
 
 
-def find_violation(is_control):
-    with Cluster(host_count=1) as cluster:
-        names, own_set = [f"acme.s{index}" for index in range(2500)], "acme.a" if is_control else "acme.z"
+def find_violation():
+    with Cluster(relay_count=2, host_count=1, witness_count=3, has_runtime_directories=True) as cluster:
+        names, own_set = [f"acme.s{index}" for index in range(2500)], "acme.a" if IS_CONTROL else "acme.z"
         sets = [{"id": name, "addresses": ["192.0.2.1"]} for name in [*names, own_set]]
         policies = [
             {"id": policy, "rules": [EGRESS_RULE] + [{**build_rule(name, 443), "source_set": name} for name in named]}
@@ -49,7 +52,7 @@ def find_violation(is_control):
         wait_for_gates()
         result = f"the gates reopened {(duration := read_clock() - start):.2f} s after the agent's start"
         print(result)
-        return result if duration > MAX_OUTAGE_SECONDS else None
+        return [result] if duration > MAX_OUTAGE_SECONDS else []
 
 
 run_case(find_violation)

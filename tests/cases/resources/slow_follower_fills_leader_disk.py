@@ -2,7 +2,7 @@
 
 Trigger: three voters with default settings, each on a file system of the documented size (four times the snapshot plus
 1 GB; here 1,100 MB for a snapshot under 20 MB). The link to one follower carries 1 MB/s, which is less than the writes.
-Expected (C7, B14, docs/store.md "Reserve four times the snapshot's size plus 1 GB", "This much log is kept for lagging
+Expected (Progress, docs/store.md "Reserve four times the snapshot's size plus 1 GB", "This much log is kept for lagging
 followers"): the leader keeps about 128 MiB of log before its snapshot, and the follower gets a snapshot.
 Got: the leader deletes no segment while the follower keeps answering, and exits with "No space left on device".
 `--control` leaves the link at full speed.
@@ -12,8 +12,10 @@ import subprocess
 import threading
 import time
 
-from fault_driver import get_address
-from store_driver import StoreCluster, build_rules, run_case
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
 
 DISK_BYTES = 1100 * 10**6
 WRITTEN_BYTES = 1500 * 10**6
@@ -54,11 +56,11 @@ def limit_bandwidth(store):
         subprocess.run(["tc", *command.split()], check=True)
 
 
-def check_case(is_control):
+def check_case():
     with SmallDiskCluster() as cluster:
         leader = cluster.find_leader()
         slow_follower, other_follower = [store for store in cluster.stores if store != leader]
-        if not is_control:
+        if not IS_CONTROL:
             limit_bandwidth(slow_follower)
         bodies = [{"rules": build_rules(RULE_COUNT, port, DESCRIPTION_BYTES)} for port in (1000, 1001)]
         statuses, is_done = [], threading.Event()

@@ -3,7 +3,7 @@
 
 Trigger: host-0 is paused. Within its default quotas, a tenant attaches a policy of 2,048 rules to each of its 80 VMs there, with
 `If-Match`. It then detaches a policy from a VM on host-1, with `If-Match` and `timeout_ms=1000`.
-Expected (D5, D11): the detachment is enforced within milliseconds.
+Expected (docs/leases.md, docs/architecture.md): the detachment is enforced within milliseconds.
 Got: 429, and the revoked port stays open. --control: the attachments have no `If-Match`.
 """
 
@@ -12,16 +12,18 @@ import concurrent.futures
 import signal
 import time
 
-from api_driver import create_token, require, run_script
-from fault_driver import build_rule, read_clock
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 VM_COUNT = 80
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=1, host_count=2, lease_ms=5000) as cluster:
-        leader, token = cluster.get_status()["leader"], create_token(cluster, "acme", "tenant", "acme")
+def check_promise():
+    with Cluster(relay_count=1, host_count=2, witness_count=3, settle_seconds=1) as cluster:
+        leader, token = cluster.get_status()["leader"], cluster.create_token("acme", "tenant", "acme")
         cluster.create_vm("victim", "host-1", [build_rule("service", 1000)])
         rules = [build_rule(f"rule-{index}", index + 1) for index in range(2048)]
         for index in range(VM_COUNT):
@@ -39,7 +41,7 @@ def check_promise(is_control):
 
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         with concurrent.futures.ThreadPoolExecutor(VM_COUNT) as executor:
-            futures = [executor.submit(patch_vm, vm["id"], [f"acme.{vm['id']}"], not is_control) for vm in vms]
+            futures = [executor.submit(patch_vm, vm["id"], [f"acme.{vm['id']}"], not IS_CONTROL) for vm in vms]
             time.sleep(0.6)
             result = patch_vm("victim", [], True, "?timeout_ms=1000")
             is_open = cluster.is_forwarded("host-1", "victim", 1000)
@@ -48,4 +50,4 @@ def check_promise(is_control):
         return result[0] != 200 or result[1] > 0.5, f"the detachment returned {result}; port open: {is_open}"
 
 
-run_script(check_promise)
+run_case(check_promise)

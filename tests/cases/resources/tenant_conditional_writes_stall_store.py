@@ -13,19 +13,22 @@ import collections
 import threading
 import time
 
-from api_driver import DefaultThreadsCluster, create_large_policies, create_token, require, run_script
-from fault_driver import read_clock
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.waiting import read_clock
+from driver.workloads import create_large_policies
 
 WRITER_COUNT, LOAD_SECONDS = 150, 8
 LATENCY_LIMIT_SECONDS, REVOCATION_TIMEOUT_SECONDS = 2, 45
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster() as cluster:
         leader = cluster.get_status()["leader"]
         cluster.call_api("PUT", "/v1/vms/writer", {"tenant": "globex", "policies": []})
-        token = create_token(cluster, "globex", "tenant", "globex")
-        policies = create_large_policies(cluster, token, has_references=not is_control)
+        token = cluster.create_token("globex", "tenant", "globex")
+        policies = create_large_policies(cluster, token, has_references=not IS_CONTROL)
         status, reply = cluster.send_request("PATCH", "/v1/vms/writer", {"policies": policies}, token=token)
         require(status == 200, f"the attachment returned {status}: {reply}")
 
@@ -62,4 +65,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -10,46 +10,47 @@ Got: each conditional write gets 412, and the command exits with 4 at its timeou
 import contextlib
 import itertools
 import subprocess
-import threading
 import time
 
-from api_driver import Proxy, build_client_command, create_token, require, run_script
-from fault_driver import Cluster, build_rule
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.proxies import ApiProxy
+from driver.rules import build_rule
 
 
-class CallbackProxy(Proxy):
+class CallbackProxy(ApiProxy):
     """Calls `callback` before it forwards each chunk from a client."""
 
     def __init__(self, store, callback):
         super().__init__(store, delay_seconds=0.02)
         self.callback = callback
 
-    def copy_stream(self, source, destination):
+    def copy_stream(self, source, destination, passes):
         with contextlib.suppress(OSError):
-            if destination.getpeername() != self.target:
-                return super().copy_stream(source, destination)
+            if passes is not self.requests_pass:
+                return super().copy_stream(source, destination, passes)
             while data := source.recv(65536):
                 time.sleep(self.delay_seconds)
                 self.callback()
                 destination.sendall(data)
 
 
-def check_promise(is_control):
+def check_promise():
     with Cluster(relay_count=0, host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [])
         flags = "--nic a --mac 52:54:00:00:01:01 --addresses 10.0.1.1 --source-check false"
         cluster.run_client("vm", "update", "web", *flags.split())
-        token, ports, statuses = create_token(cluster, "alice", "tenant", "acme"), itertools.count(1000), []
-        path = "/v1/policies/acme.unattached" if is_control else "/v1/policies/acme.web"
+        token, ports, statuses = cluster.create_token("alice", "tenant", "acme"), itertools.count(1000), []
+        path = "/v1/policies/acme.unattached" if IS_CONTROL else "/v1/policies/acme.web"
 
         def edit_policy():
             body = {"rules": [build_rule("service", next(ports))]}
             statuses.append(cluster.send_request("PUT", path, body, token=token)[0])
 
         proxy = CallbackProxy(cluster.get_status()["leader"], edit_policy)
-        threading.Thread(target=proxy.accept_connections, daemon=True).start()
         arguments = "vm update web --nic a --source-check true --timeout-ms 5000".split()
-        command = build_client_command(cluster, *arguments, urls=[proxy.url])
+        command = cluster.build_client_command(*arguments, urls=[proxy.url])
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
         require(set(statuses) == {200}, f"the tenant's edits returned {statuses}")
         require(result.returncode in (0, 4), f"exit code {result.returncode}: {result.stderr}")
@@ -60,4 +61,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

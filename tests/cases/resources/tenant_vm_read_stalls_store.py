@@ -13,20 +13,24 @@ import collections
 import threading
 import time
 
-from api_driver import DefaultThreadsCluster, create_large_policies, create_token, require, run_script
-from fault_driver import build_rule, read_clock
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock
+from driver.workloads import create_large_policies
 
 READER_COUNT = 256
 LOAD_SECONDS, LATENCY_LIMIT_SECONDS = 20, 2
 
 
-def check_promise(is_control):
+def check_promise():
     with DefaultThreadsCluster() as cluster:
         leader = cluster.get_status()["leader"]
         cluster.create_vm("victim", "host-1", [build_rule("https", 443)])
         cluster.call_api("PUT", "/v1/vms/reader", {"tenant": "globex", "policies": []})
-        reader_token, victim_token = (create_token(cluster, tenant, "tenant", tenant) for tenant in ["globex", "acme"])
-        policies = create_large_policies(cluster, reader_token, has_references=not is_control)
+        reader_token, victim_token = (cluster.create_token(tenant, "tenant", tenant) for tenant in ["globex", "acme"])
+        policies = create_large_policies(cluster, reader_token, has_references=not IS_CONTROL)
         status, reply = cluster.send_request("PATCH", "/v1/vms/reader", {"policies": policies}, token=reader_token)
         require(status == 200, f"the attachment returned {status}: {reply}")
 
@@ -66,4 +70,4 @@ def check_promise(is_control):
         )
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -13,13 +13,12 @@ Options: --sets N.
 import argparse
 import collections
 import statistics
-import sys
 import threading
 import time
-import traceback
 
-import fault_driver
-import rules_driver as driver
+from driver.case import run_case
+from driver.rule_cluster import RuleCluster
+from driver.rules import build_rule
 
 EDIT_SECONDS, CONNECTION_COUNT, EDITS_PER_SECOND = 20, 16, 160
 RULES_PER_POLICY = 4000
@@ -27,7 +26,7 @@ MAX_MEDIAN_SECONDS = 0.05
 
 
 def measure_latencies(cluster, options):
-    cluster.create_vm("neighbor", "host-0", [fault_driver.build_rule("open", 1000)])
+    cluster.create_vm("neighbor", "host-0", [build_rule("open", 1000)])
     token = cluster.run_client("token", "create", "busy", "--tenant", "busy").stdout.strip()
     set_count = 1 if options.control else options.sets
     rules = [
@@ -79,9 +78,7 @@ def measure_latencies(cluster, options):
     while time.monotonic() - start < EDIT_SECONDS:
         time.sleep(0.2)
         request_start = time.monotonic()
-        cluster.call_api(
-            "PATCH", "/v1/policies/acme.neighbor", {"add": [fault_driver.build_rule(f"r{len(latencies)}", 2000)]}
-        )
+        cluster.call_api("PATCH", "/v1/policies/acme.neighbor", {"add": [build_rule(f"r{len(latencies)}", 2000)]})
         latencies.append(time.monotonic() - request_start)
     for editor in editors:
         editor.join()
@@ -91,26 +88,19 @@ def measure_latencies(cluster, options):
     return latencies
 
 
-def main():
+def check_case():
     parser = argparse.ArgumentParser()
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--sets", type=int, default=4000)
     options = parser.parse_args()
-    fault_driver.enter_namespaces()
-    try:
-        with driver.Cluster(host_count=2) as cluster:
-            latencies = measure_latencies(cluster, options)
-    except Exception:
-        traceback.print_exc()
-        print("RESULT: harness error")
-        return 2
+    with RuleCluster(host_count=2) as cluster:
+        latencies = measure_latencies(cluster, options)
     median = statistics.median(latencies)
     is_bug = median > MAX_MEDIAN_SECONDS
-    print(
-        f"RESULT: {'BUG' if is_bug else 'ok'}: {len(latencies)} changes of another tenant on another host took "
+    return is_bug, (
+        f"{len(latencies)} changes of another tenant on another host took "
         f"{median * 1000:.0f} ms at the median, and at most {max(latencies) * 1000:.0f} ms"
     )
-    return int(is_bug)
 
 
-sys.exit(main())
+run_case(check_case)

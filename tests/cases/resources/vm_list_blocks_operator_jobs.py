@@ -3,7 +3,7 @@
 
 Trigger: within its default quotas, a tenant attaches 16 policies that name 8,192 groups to each of its 1,000 VMs, with its own token.
 The operator runs `vm list`, which times out, and runs it once more. Nobody sends anything else.
-Expected (D11, B14): the list returns, and `cluster status` and another tenant's block list are served afterwards.
+Expected (docs/architecture.md, Progress): the list returns, and `cluster status` and another tenant's block list are served afterwards.
 Got: a list computes 131,072 versions for each VM, and goes on after its caller has left. The two lists hold all permits of the writers' queue.
 --control: the rules name no group.
 """
@@ -12,28 +12,25 @@ import os
 import subprocess
 import time
 
-from api_driver import (
-    DefaultThreadsCluster,
-    build_client_command,
-    create_large_policies,
-    create_token,
-    require,
-    run_script,
-)
-from fault_driver import build_rule, read_clock
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import DefaultThreadsCluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import read_clock
+from driver.workloads import create_large_policies
 
 VM_COUNT, TIMEOUT_MS = 1000, 3000
 
 
-def check_promise(is_control):
+def check_promise():
     # A node with up to 11 CPUs has two job permits.
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
     with DefaultThreadsCluster(store_count=1, relay_count=0, host_count=1) as cluster:
         cluster.create_vm("victim", "host-0", [build_rule("https", 443)])
         vms = [{"id": f"vm-{index}", "tenant": "globex", "policies": []} for index in range(VM_COUNT)]
         cluster.call_api("POST", "/v1/bulk", {"vms": vms})
-        token = create_token(cluster, "globex", "tenant", "globex")
-        body, start = {"policies": create_large_policies(cluster, token, has_references=not is_control)}, read_clock()
+        token = cluster.create_token("globex", "tenant", "globex")
+        body, start = {"policies": create_large_policies(cluster, token, has_references=not IS_CONTROL)}, read_clock()
         for vm in vms:
             while (status := cluster.send_request("PATCH", f"/v1/vms/{vm['id']}", body, token=token)[0]) == 429:
                 time.sleep(0.02)
@@ -41,7 +38,7 @@ def check_promise(is_control):
         print(f"the attachments took {read_clock() - start:.0f} s", flush=True)
 
         def run_command(*arguments, input_text=""):
-            command, start = build_client_command(cluster, *arguments, "--timeout-ms", TIMEOUT_MS), read_clock()
+            command, start = cluster.build_client_command(*arguments, "--timeout-ms", TIMEOUT_MS), read_clock()
             result = subprocess.run(command, input=input_text, capture_output=True, text=True)
             print(
                 f"{' '.join(arguments)}: exit {result.returncode} after {read_clock() - start:.1f} s {result.stderr[-200:]}"
@@ -58,4 +55,4 @@ def check_promise(is_control):
         return bool(failures), f"failed commands: {failures}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,21 +1,22 @@
 #!/usr/bin/env python3
-"""`attest_restore` in fault_driver.py runs every `fence-witnesses` that is printed, so no case notices a needless one.
+"""`attest_restore` of the driver runs every `fence-witnesses` that is printed, so no case notices a needless one.
 
-Expected (J10, C13): after a restore with --confirm-stopped, whose hosts and witnesses all return, the store serves within
+Expected (docs/operations.md, docs/store.md): after a restore with --confirm-stopped, whose hosts and witnesses all return, the store serves within
 45 s without any `cluster fence-witnesses`.
 """
 
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import run_check
-from operator_driver import OperatorCluster
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 RESTORE_TIMEOUT_SECONDS = 45
 
 
 def list_violations():
-    with OperatorCluster() as cluster:
+    with Cluster(witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped")
         time.sleep(2 * cluster.lease)
@@ -25,4 +26,4 @@ def list_violations():
         return ["a revoked rule is in force"] * cluster.is_forwarded("host-0", "web", 1000)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -9,13 +9,12 @@ import fcntl
 import os
 import signal
 import subprocess
-import sys
-import traceback
 from pathlib import Path
 
-from fault_driver import enter_namespaces, wait_until
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 
 def has_open_file(process_id, directory):
@@ -23,7 +22,9 @@ def has_open_file(process_id, directory):
 
 
 def list_violations():
-    with OperatorCluster(store_count=1, relay_count=0, witness_count=0, host_count=1) as cluster:
+    with Cluster(
+        store_count=1, relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         output_directory = cluster.directory / "backups"
         output_directory.mkdir()
         command = cluster.build_client_command("cluster", "backup", output_directory / "backup")
@@ -44,11 +45,4 @@ def list_violations():
         return violations + ["a temporary file remains"] * (len(os.listdir(output_directory)) > 1)
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -12,8 +12,10 @@ import glob
 import signal
 import time
 
-from api_driver import require, run_script
-from fault_driver import Cluster, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 PAUSE_SECONDS = 32
 # A history that begins again waits out the old leases for 30 s.
@@ -27,19 +29,19 @@ class ClockCluster(Cluster):
         return [*(self.store_prefix if node in self.stores else ()), *super().build_command(node)]
 
 
-def check_promise(is_control):
+def check_promise():
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     with ClockCluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("web", "host-0", [])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
-        cluster.restore_backup(backup_file, "--confirm-stopped")
-        cluster.wait_until_ready()
+        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        cluster.wait_until_ready(timeout=40)
         cluster.run_client("cluster", "backup", backup_file)
 
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        offset = "+0" if is_control else "-2m"
+        offset = "+0" if IS_CONTROL else "-2m"
         cluster.store_prefix = ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
         cluster.start_nodes(*cluster.stores)
         cluster.store_prefix = ()
@@ -49,7 +51,7 @@ def check_promise(is_control):
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
         require(wait_until(cluster.get_status, 20) is not None, "the second restore has no leader")
         time.sleep(PAUSE_SECONDS)
         cluster.signal_nodes(signal.SIGCONT, "host-0")
@@ -66,4 +68,4 @@ def check_promise(is_control):
         return is_stopped(), f"live hosts: {status.get('live_host_count')}; suspension: {status['suspension']}"
 
 
-run_script(check_promise)
+run_case(check_promise)

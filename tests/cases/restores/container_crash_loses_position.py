@@ -10,17 +10,19 @@ import shutil
 import sys
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import ALLOW_RULE, Cluster, require
-from store_driver import run_case
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, build_rule
+from driver.waiting import wait_until
 
 EDIT_COUNT, RUNTIME_DIRECTORY = 100, "/dev/shm/agent"
 HAS_LOSSY_DIRECTORY = "--lossy-directory" in sys.argv
 
 
-def check_case(_):
+def check_case():
     role_flags = {"host": ["--runtime-directory", RUNTIME_DIRECTORY]} if HAS_LOSSY_DIRECTORY else {}
-    with Cluster(store_count=1, host_count=1, has_witnesses=False, lease_ms=5000, role_flags=role_flags) as cluster:
+    with Cluster(store_count=1, relay_count=2, host_count=1, spare_store_count=0, node_flags=role_flags) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         path = cluster.get_data_directory("host-0") / "position"
         require(wait_until(path.exists, 10) is not None, "the agent wrote no position")

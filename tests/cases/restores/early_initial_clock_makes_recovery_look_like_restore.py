@@ -10,22 +10,24 @@ Got: both get 410.
 import glob
 import json
 
-from api_driver import run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 
-class ClockCluster(OperatorCluster):
+class ClockCluster(Cluster):
     init_prefix = ()
 
     def initialize_store(self, *flags, **options):
         return super().initialize_store(*flags, prefix=self.init_prefix, **options)
 
 
-def check_promise(is_control):
+def check_promise():
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    cluster = ClockCluster(relay_count=0, host_count=1, witness_count=0)
-    if not is_control:
+    cluster = ClockCluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    )
+    if not IS_CONTROL:
         cluster.init_prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=@1970-01-02 00:00:00", "DONT_FAKE_MONOTONIC=1"]
     with cluster:
         rules, rule_file = [build_rule("service", 1000)], cluster.directory / "rules.json"
@@ -44,4 +46,4 @@ def check_promise(is_control):
         return any("410" in result.stderr for result in results), f"policy apply and cluster wait: {summary}"
 
 
-run_script(check_promise)
+run_case(check_promise)

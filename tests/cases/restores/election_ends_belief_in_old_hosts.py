@@ -3,7 +3,7 @@
 
 Trigger: the voters' disks return to their state after `store init`. Within seconds a client writes one policy and the leadership
 moves. The old host-0, which was paused, then connects, less than 30 s after the start.
-Expected (C10; docs/store.md: "It believes a host that it does not list for 30 s"): the store stops, and reports the loss.
+Expected (docs/store.md: "It believes a host that it does not list for 30 s"): the store stops, and reports the loss.
 Got: host-0 drops its VM and joins, and the store reports nothing. --control: the leadership does not move.
 --placed: a new host also gets a VM before the leadership moves.
 """
@@ -12,8 +12,11 @@ import shutil
 import signal
 import sys
 
-from fault_driver import read_clock, wait_until
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE
+from driver.waiting import read_clock, wait_until
 
 BELIEF_SECONDS = 30
 IS_PLACED = "--placed" in sys.argv
@@ -28,12 +31,12 @@ class ImagedCluster(Cluster):
 
 
 def list_violations():
-    with ImagedCluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with ImagedCluster(relay_count=1, host_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("old", "host-0", [ALLOW_RULE])
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         nodes = cluster.stores + cluster.witnesses + cluster.relays
         cluster.stop_nodes(*nodes)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.clear_runtime_directories(*cluster.stores)
         for store in cluster.stores:
             cluster.replace_disk(store, cluster.image if store == "store-0" else None)
@@ -63,4 +66,4 @@ def list_violations():
         return [f"host-0 dropped its VM and joined {elapsed_seconds:.0f} s after the start; the store reports no loss"]
 
 
-run_check(list_violations)
+run_case(list_violations)

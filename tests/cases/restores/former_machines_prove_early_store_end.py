@@ -12,12 +12,14 @@ import signal
 import sys
 import time
 
-from fault_driver import build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-class MovingCluster(OperatorCluster):
+class MovingCluster(Cluster):
     moved_stores = frozenset()
 
     def build_command(self, node):
@@ -28,7 +30,14 @@ class MovingCluster(OperatorCluster):
 
 
 def list_violations():
-    with MovingCluster(relay_count=1, host_count=1 if "--only-host" in sys.argv else 2) as cluster:
+    with MovingCluster(
+        relay_count=1,
+        host_count=1 if "--only-host" in sys.argv else 2,
+        witness_count=3,
+        lease_ms=2000,
+        settle_seconds=1,
+        has_metrics=True,
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         for store in cluster.stores:
@@ -56,4 +65,4 @@ def list_violations():
         return ["exit code 0, and host-0 forwards for the quarantined VM"] * is_lost
 
 
-run_check(list_violations)
+run_case(list_violations)

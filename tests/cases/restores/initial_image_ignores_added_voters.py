@@ -9,7 +9,10 @@ Got: they accept writes as an empty cluster of three.
 
 import shutil
 
-from store_driver import StoreCluster, build_rules, run_case, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.rules import build_rules
+from driver.store_cluster import StoreCluster
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 25
 STORES = [f"store-{index}" for index in range(5)]
@@ -21,9 +24,9 @@ class ImagedCluster(StoreCluster):
         self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image")
 
 
-def check_case(is_control):
+def check_case():
     with ImagedCluster(pool_size=5, store_lists=dict.fromkeys(STORES, STORES)) as cluster:
-        image = cluster.copy_disk("store-0") if is_control else cluster.image
+        image = cluster.copy_disk("store-0") if IS_CONTROL else cluster.image
         cluster.start_nodes(*STORES[3:])
         for store in STORES[3:]:
             cluster.call_api("PUT", f"/v1/cluster/voters/{store}")
@@ -33,7 +36,7 @@ def check_case(is_control):
         cluster.clear_runtime_directories(*STORES)
         for store in STORES[:3]:
             cluster.replace_disk(store, image if store == "store-0" else None)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.start_nodes(*STORES[:3])
         can_write = lambda: (
             cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0] == 200

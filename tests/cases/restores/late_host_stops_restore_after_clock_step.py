@@ -15,33 +15,31 @@ import signal
 import sys
 import time
 
-from api_driver import require, run_script
-from fault_driver import Cluster, enter_namespaces, wait_until
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 PAUSE_SECONDS = 32
 HAS_SERVED = "--served" in sys.argv
-# `enter_namespaces` starts the script again with `sys.argv`, so it precedes the removal.
-enter_namespaces()
-if HAS_SERVED:
-    sys.argv.remove("--served")
 
 
-def check_promise(is_control):
+def check_promise():
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     with Cluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("web", "host-0", [])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
         prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=+1h", "DONT_FAKE_MONOTONIC=1"]
-        cluster.restore_backup(backup_file, "--confirm-stopped", prefix=prefix)
-        cluster.wait_until_ready()
+        cluster.restore_backup(backup_file, "--confirm-stopped", prefix=prefix, restarted_nodes=cluster.relays)
+        cluster.wait_until_ready(timeout=40)
         cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": []})
 
-        if not is_control:
+        if not IS_CONTROL:
             cluster.signal_nodes(signal.SIGSTOP, "host-0")
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
         require(wait_until(cluster.get_status, 20) is not None, "the second restore has no leader")
         if HAS_SERVED:
             cluster.attest_restore()
@@ -58,15 +56,15 @@ def check_promise(is_control):
             return is_stopped() or status.get("live_host_count") == 1
 
         require(wait_until(has_outcome, 20) is not None, f"the store neither serves nor stops: {status}")
-        if HAS_SERVED and not is_control:
+        if HAS_SERVED and not IS_CONTROL:
             write_status, _ = cluster.send_request("PUT", "/v1/policies/acme.late?timeout_ms=2000", {"rules": []})
             is_safe = is_stopped() and "fence-witnesses" not in status["suspension"] and write_status in (503, 504)
             return not is_safe, f"a write got {write_status}; suspension: {status['suspension']}"
         if is_stopped() and (match := re.search(r"fence-witnesses (\d+)", status["suspension"])):
-            require(not is_control, f"the store asks for an attestation: {status}")
+            require(not IS_CONTROL, f"the store asks for an attestation: {status}")
             cluster.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")
             require(wait_until(has_outcome, 20) is not None, f"the attested store neither serves nor stops: {status}")
         return is_stopped(), f"live hosts: {status['live_host_count']}; suspension: {status['suspension']}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -12,16 +12,16 @@ import os
 import shutil
 import subprocess
 import sys
-import traceback
 
-from fault_driver import enter_namespaces, wait_until
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.waiting import wait_until
 
 SERVICE_UID = 4321
 
 
-class ServiceCluster(OperatorCluster):
+class ServiceCluster(Cluster):
     do_stores_list_pool = True
 
     def build_command(self, node):
@@ -38,7 +38,9 @@ class ServiceCluster(OperatorCluster):
 
 
 def list_violations():
-    cluster = ServiceCluster(relay_count=0, witness_count=0, host_count=1)
+    cluster = ServiceCluster(
+        relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    )
     cluster.create_store_directory()
     with cluster:
         require(not list_first_start_files(), "the first installation left its file")
@@ -68,11 +70,4 @@ def list_first_start_files():
     return [name for name in os.listdir("/dev/shm") if name.startswith("epochwall-first-start")]
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: no violation")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

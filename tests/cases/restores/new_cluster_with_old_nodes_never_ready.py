@@ -3,7 +3,7 @@
 
 Trigger: the store nodes, the relay and the witnesses stop. The voters' disks return to their state just after `store init`, as
 from a machine image, and those nodes start. The agents keep running.
-Expected (B15, C10): the hosts join and a VM is placed, or the store reports that it has stopped.
+Expected (Recovery, docs/store.md): the hosts join and a VM is placed, or the store reports that it has stopped.
 Got: the store is ready and reports nothing, while no host ever joins.
 --keep-relay: the relay keeps running too. --init: `store init` runs again, in place of the image. --control: the agents restart.
 """
@@ -11,8 +11,10 @@ Got: the store is ready and reports nothing, while no host ever joins.
 import shutil
 import sys
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
+from driver.waiting import wait_until
 
 
 class ImagedCluster(Cluster):
@@ -24,7 +26,7 @@ class ImagedCluster(Cluster):
 
 
 def list_violations():
-    with ImagedCluster(relay_count=1, lease_ms=2000) as cluster:
+    with ImagedCluster(relay_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         nodes = (
             cluster.stores
@@ -33,7 +35,7 @@ def list_violations():
             + cluster.hosts * IS_CONTROL
         )
         cluster.stop_nodes(*nodes)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.clear_runtime_directories(*cluster.stores)
         for store in cluster.stores:
             cluster.replace_disk(store)
@@ -57,4 +59,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -2,17 +2,19 @@
 """Trigger: the store's disks lose the entries that added three witnesses and a host. That site is cut off, and keeps running.
 The store stops with `history-stopped`, and the operator starts a new history with --from-data-directory, and a
 mistaken --confirm-stopped. A reachable host holds a current record of the lost witness set.
-Expected: "A record shows a witness set that was in use after the source: the store is suspended" (docs/store.md, C13).
+Expected: "A record shows a witness set that was in use after the source: the store is suspended" (docs/store.md).
 Got: the store serves writes. It acknowledges a revocation while the cut-off host forwards under the revoked rule, and two hosts
-forward for one VM (A1, A2, A3).
+forward for one VM (P1, P2, P3).
 Control: the new history starts from a backup of the same state, and stays suspended.
 """
 
 import shutil
 import time
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
 def find_dedicated_set(cluster):
@@ -20,8 +22,10 @@ def find_dedicated_set(cluster):
     return next((item["id"] for item in sets if item["kind"] == "dedicated"), None)
 
 
-def check_new_history(is_control):
-    with OperatorCluster(witness_count=0, relay_count=1, host_count=1) as cluster:
+def check_new_history():
+    with Cluster(
+        relay_count=1, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000), build_rule("revoked", 1001)])
         remote_witnesses = [f"witness-{index}" for index in range(3)]
         cluster.issue_certificates("witness", *remote_witnesses)
@@ -58,7 +62,7 @@ def check_new_history(is_control):
         cluster.start_new_history(
             *(
                 ("--from-backup", backup)
-                if is_control
+                if IS_CONTROL
                 else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
             ),
             "--confirm-stopped",
@@ -76,4 +80,4 @@ def check_new_history(is_control):
         return violations
 
 
-run_script(check_new_history)
+run_case(check_new_history)

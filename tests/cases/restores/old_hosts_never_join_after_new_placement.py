@@ -12,8 +12,10 @@ import signal
 import sys
 import time
 
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
+from driver.waiting import wait_until
 
 JOIN_TIMEOUT_SECONDS = 20
 
@@ -27,7 +29,7 @@ class ImagedCluster(Cluster):
 
 
 def list_violations():
-    with ImagedCluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with ImagedCluster(relay_count=1, host_count=1, witness_count=3, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("old", "host-0", [ALLOW_RULE])
         # The new log stays shorter than the one that host-0 knows.
         for index in range(50):
@@ -35,7 +37,7 @@ def list_violations():
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         nodes = cluster.stores + cluster.witnesses + cluster.relays
         cluster.stop_nodes(*nodes)
-        vars(cluster.connections).clear()
+        cluster.forget_connections()
         cluster.clear_runtime_directories(*cluster.stores)
         for store in cluster.stores:
             cluster.replace_disk(store, cluster.image if store == "store-0" else None)
@@ -57,4 +59,4 @@ def list_violations():
         return [f"after {JOIN_TIMEOUT_SECONDS} s the store lists only {hosts}, and reports no suspension"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,17 +3,16 @@
 
 Trigger: host-0 is cut off during a first restore, returns, and is reconciled. It then runs without a fault. After a new backup its
 VM is quarantined, and that backup is restored.
-Expected (J11; docs/operations.md, Reconcile): host-0 kept its lease until the second outage, so `cluster reconcile` applies the
+Expected (docs/operations.md, Reconcile): host-0 kept its lease until the second outage, so `cluster reconcile` applies the
 quarantine and exits with 0. --control: host-0 is not cut off during the first restore.
 """
 
-import sys
 import time
-import traceback
 
-from fault_driver import build_rule, enter_namespaces
-from known_driver import IS_CONTROL, require
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
 def run_reconcile(cluster, *flags):
@@ -23,7 +22,7 @@ def run_reconcile(cluster, *flags):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=1) as cluster:
+    with Cluster(relay_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("first-backup")
@@ -44,11 +43,4 @@ def list_violations():
         return violations + ["host-0 forwards for the quarantined VM"] * cluster.is_forwarded("host-0", "web", 1000)
 
 
-try:
-    enter_namespaces()
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    sys.exit(2)
-print("BUG: " + "; ".join(violations) if violations else "OK: the quarantine is applied")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -2,18 +2,21 @@
 
 Trigger: a placement on a stopped host is superseded by one on another host. The store is restored from a later backup. The
 caller repeats the first request with its key and `wait=false`, and waits on `/v1/changes`.
-Expected (E2; docs/api.md: the outcome is unknown "for a write from before a restore"): 409 or 410.
+Expected (docs/api.md: the outcome is unknown "for a write from before a restore"): 409 or 410.
 Got: 202 with the restore's revision, for which `/v1/changes` answers 200 `enforced`. That gate never opened.
 `--control` does not restore.
 """
 
-from api_driver import require, run_script
-from fault_driver import build_rule
-from operator_driver import OperatorCluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
 
 
-def check_promise(is_control):
-    with OperatorCluster(relay_count=0, host_count=2, witness_count=0) as cluster:
+def check_promise():
+    with Cluster(
+        relay_count=0, host_count=2, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
+    ) as cluster:
         cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": [build_rule("service", 1000)]})
         cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": ["acme.web"]})
 
@@ -27,7 +30,7 @@ def check_promise(is_control):
         cluster.call_api("POST", "/v1/vms/web/place", {"host": "host-0", "expected_epoch": change["epoch"]})
         cluster.start_nodes("host-1")
         cluster.wait_until_ready()
-        if not is_control:
+        if not IS_CONTROL:
             cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped")
             cluster.wait_until_ready()
         status, reply = place_vm()
@@ -37,4 +40,4 @@ def check_promise(is_control):
         return status == 200, f"the placement on host-1, whose gate never opened, ends with {status}: {reply}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -4,15 +4,19 @@
 Trigger: a backup is restored on a second site, where host-1 joins and gets the VM. The backup is then restored on the first
 site, which cannot reach the second. The operator follows the suspension's text: restarts the second site's store nodes, and
 runs the `cluster fence-witnesses` command. The VM's only rule is revoked.
-Expected (A1, A2, A3): after the procedure that the store prints, host-1 does not forward.
+Expected (P1, P2, P3): after the procedure that the store prints, host-1 does not forward.
 Got: both hosts forward the VM, the revocation returns 200, and host-1 keeps forwarding under the revoked rule.
 --control: the operator stops those nodes. So does the script if the text offers no restart.
 """
 
 import signal
 
-from fault_driver import get_address, wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, require, run_check
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 FIRST_SITE, SECOND_SITE = [[f"store-{index}" for index in indexes] for indexes in (range(3), range(3, 6))]
 OBSERVATION_SECONDS = 10
@@ -27,10 +31,9 @@ def restore_on_site(cluster, stores, backup_file, *flags):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=0, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=0, host_count=1, spare_store_count=0, lease_ms=2000) as cluster:
         for store in SECOND_SITE:
-            flags = ["--authority-directory", cluster.certificates, "--role", "store", "--name", get_address(store)]
-            cluster.run_command("certificate", "issue", *flags, store)
+            cluster.issue_certificates("store", "--name", get_address(store), store)
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
@@ -63,4 +66,4 @@ def list_violations():
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

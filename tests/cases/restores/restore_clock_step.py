@@ -8,34 +8,46 @@ or with the correct clock given `--control`.
 import glob
 import sys
 
-from fault_driver import Cluster, build_rule, enter_namespaces, wait_until
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 40
 
-enter_namespaces()
 [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 offset = "+0" if "--control" in sys.argv else "+1h"
-with Cluster() as cluster:
-    cluster.create_vm("web", "host-0", [build_rule("ssh", 22)])
-    backup_file = cluster.directory / "backup"
-    cluster.run_client("cluster", "backup", backup_file)
-    cluster.restore_backup(
-        backup_file, prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
-    )
-    cluster.wait_until_ready()
-    first_epoch = cluster.send_probe("host-0", "web", 22)[1]
 
-    cluster.restore_backup(backup_file, "--confirm-stopped")
-    # The old history's lease lasts a few more seconds.
-    has_new_epoch = lambda: cluster.send_probe("host-0", "web", 22)[1] > first_epoch
-    outage_seconds = wait_until(lambda: has_new_epoch() and cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
-    print("live hosts:", cluster.get_status().get("live_host_count"), "of", len(cluster.hosts))
-    cluster.stop_nodes("host-0")
-    cluster.start_nodes("host-0")
-    wait_until(lambda: cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
-    second_epoch = cluster.send_probe("host-0", "web", 22)[1]
-    print(f"epoch after the first restore {first_epoch}; after the second and an agent restart {second_epoch}")
-print(
-    f"seconds without forwarding after the restore (observed for {TIMEOUT_SECONDS}): {outage_seconds or TIMEOUT_SECONDS:.1f}"
-)
-sys.exit(outage_seconds is None or second_epoch <= first_epoch)
+
+def check_case():
+    with Cluster() as cluster:
+        cluster.create_vm("web", "host-0", [build_rule("ssh", 22)])
+        backup_file = cluster.directory / "backup"
+        cluster.run_client("cluster", "backup", backup_file)
+        cluster.restore_backup(
+            backup_file,
+            prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"],
+            restarted_nodes=cluster.relays,
+        )
+        cluster.wait_until_ready(timeout=40)
+        first_epoch = cluster.send_probe("host-0", "web", 22)[1]
+
+        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        # The old history's lease lasts a few more seconds.
+        has_new_epoch = lambda: cluster.send_probe("host-0", "web", 22)[1] > first_epoch
+        outage_seconds = wait_until(
+            lambda: has_new_epoch() and cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS
+        )
+        print("live hosts:", cluster.get_status().get("live_host_count"), "of", len(cluster.hosts))
+        cluster.stop_nodes("host-0")
+        cluster.start_nodes("host-0")
+        wait_until(lambda: cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
+        second_epoch = cluster.send_probe("host-0", "web", 22)[1]
+        print(f"epoch after the first restore {first_epoch}; after the second and an agent restart {second_epoch}")
+    return (
+        outage_seconds is None or second_epoch <= first_epoch,
+        f"seconds without forwarding after the restore (observed for {TIMEOUT_SECONDS}): {outage_seconds or TIMEOUT_SECONDS:.1f}",
+    )
+
+
+run_case(check_case)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: one bit is flipped in the middle of a stopped store node's log. The operator starts a new history from that
 directory with `store init --from-data-directory`, and empties the other voters' directories, as docs/store.md says.
-Expected: init refuses, or reports the damage (C5), or keeps every write: "Changes that only the missing disks held are lost".
+Expected: init refuses, or reports the damage (docs/store.md), or keeps every write: "Changes that only the missing disks held are lost".
 Got: init exits 0 with only its usual "Created history" line, and every acknowledged write after the damaged record is gone,
 among them the revocations of a rule and a token. The two intact copies are then deleted by step 4.
 Control: no bit is flipped.
@@ -9,8 +9,10 @@ Control: no bit is flipped.
 
 import shutil
 
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 MARKER = "acme.damaged-record"
 
@@ -26,8 +28,10 @@ def flip_bit(directory):
     raise RuntimeError(f"no log segment in {directory} holds {MARKER}")
 
 
-def check_damaged_source(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def check_damaged_source():
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000), build_rule("revoked", 1001)])
         token = cluster.call_api("POST", "/v1/tokens", {"id": "leaver", "role": "operator"})["secret"]
         cluster.call_api("PUT", f"/v1/policies/{MARKER}", {"rules": []})
@@ -41,13 +45,13 @@ def check_damaged_source(is_control):
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         old_directory = cluster.directory / "old"
         shutil.move(cluster.get_data_directory("store-0"), old_directory)
-        if not is_control:
+        if not IS_CONTROL:
             flip_bit(old_directory)
         result = cluster.initialize_store(
             "--from-data-directory", old_directory, "--confirm-other-disks-lost", check=False
         )
         print(f"store init: exit code {result.returncode}, stdout {result.stdout!r}, stderr {result.stderr!r}")
-        if not is_control and (result.returncode != 0 or result.stderr.strip() or "damage" in result.stdout):
+        if not IS_CONTROL and (result.returncode != 0 or result.stderr.strip() or "damage" in result.stdout):
             return []
         for store in cluster.stores[1:]:
             cluster.replace_disk(store)
@@ -64,4 +68,4 @@ def check_damaged_source(is_control):
         return violations
 
 
-run_script(check_damaged_source)
+run_case(check_damaged_source)

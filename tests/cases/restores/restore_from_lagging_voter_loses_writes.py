@@ -10,13 +10,17 @@ Got: it exits with 0 and a general warning. The revoked rule and the revoked tok
 
 import shutil
 
-from api_driver import create_token, require
-from fault_driver import build_rule, wait_until
-from operator_driver import OperatorCluster, run_script
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 
-def list_violations(is_control):
-    with OperatorCluster(relay_count=1, host_count=1) as cluster:
+def list_violations():
+    with Cluster(
+        relay_count=1, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1, has_metrics=True
+    ) as cluster:
 
         def wait_for_replication():
             revision = cluster.call_api("PUT", "/v1/policies/acme.marker", {"rules": []})["revision"]
@@ -25,13 +29,13 @@ def list_violations(is_control):
             cluster.call_api("DELETE", "/v1/policies/acme.marker")
 
         cluster.create_vm("web", "host-0", [build_rule("revoked", 1001)])
-        token = create_token(cluster, "leaver", "operator")
+        token = cluster.create_token("leaver", "operator")
         wait_for_replication()
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("store-0")
         cluster.call_api("PATCH", "/v1/policies/acme.web", {"remove": ["revoked"]}, "store-1")
         cluster.call_api("DELETE", "/v1/tokens/leaver", store="store-1")
-        if is_control:
+        if IS_CONTROL:
             wait_for_replication()
 
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
@@ -52,4 +56,4 @@ def list_violations(is_control):
         return violations
 
 
-run_script(list_violations)
+run_case(list_violations)

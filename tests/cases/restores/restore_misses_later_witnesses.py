@@ -4,7 +4,7 @@
 Trigger: after a backup, host-0 is retired; host-1 and three witnesses join, and host-1 gets the VM. They are cut off together, so
 the operator cannot stop those witnesses. The store machines reboot, the backup is restored without --confirm-stopped, and
 host-0 returns with its stale witness record. The VM's only rule is then revoked.
-Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
+Expected (P1, P2, P3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
 The old nodes are then stopped and attested: the store must serve, and only host-0 may forward, until its rule is revoked.
 Got: 200 `enforced`, and host-1 keeps forwarding under the revoked rule. Before the revocation, both hosts forward.
 --control: the store machines do not reboot, so they keep their witness records.
@@ -12,15 +12,17 @@ Got: 200 `enforced`, and host-1 keeps forwarding under the revoked rule. Before 
 
 import signal
 
-from attestation_driver import list_violations_after_attestation
-from fault_driver import wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.restores import list_violations_after_attestation
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 20
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=1, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=1, host_count=1, spare_store_count=0, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
@@ -38,7 +40,7 @@ def list_violations():
         cluster.stop_nodes(*cluster.stores)
         if not IS_CONTROL:
             cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file)
+        cluster.restore_backup(backup_file, restarted_nodes=cluster.relays)
         cluster.start_nodes("host-0")
         wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 45)
         forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]
@@ -53,4 +55,4 @@ def list_violations():
         return violations or list_violations_after_attestation(cluster, cluster.witnesses)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -4,15 +4,18 @@
 Trigger: host-0 and the first site's store nodes are cut off from the second site. Those store nodes stop, and the backup is
 restored on the second site with a true --confirm-stopped. host-1 joins there and gets the VM. The backup is then restored on the
 first site, without an attestation, while the second site keeps running out of reach. The VM's only rule is revoked.
-Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
+Expected (P1, P2, P3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
 The old nodes are then stopped and attested: the store must serve, and only host-0 may forward, until its rule is revoked.
 Got: 200 `enforced`, and host-1 keeps forwarding. No node of the first site has any trace of the second restore.
 --control: the second site's store nodes stop before the last restore.
 """
 
-from attestation_driver import list_violations_after_attestation
-from fault_driver import get_address, wait_until
-from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+from driver.addresses import get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.restores import list_violations_after_attestation
+from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.waiting import wait_until
 
 FIRST_SITE, SECOND_SITE = [[f"store-{index}" for index in indexes] for indexes in (range(3), range(3, 6))]
 OBSERVATION_SECONDS = 15
@@ -27,19 +30,9 @@ def restore_on_site(cluster, stores, backup_file, *flags):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=0, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(relay_count=0, host_count=1, spare_store_count=0, lease_ms=2000) as cluster:
         for store in SECOND_SITE:
-            cluster.run_command(
-                "certificate",
-                "issue",
-                "--authority-directory",
-                cluster.certificates,
-                "--role",
-                "store",
-                "--name",
-                get_address(store),
-                store,
-            )
+            cluster.issue_certificates("store", "--name", get_address(store), store)
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
@@ -68,4 +61,4 @@ def list_violations():
         return violations or list_violations_after_attestation(cluster, SECOND_SITE)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,18 +3,23 @@
 
 Trigger: the three dedicated witnesses have certificates with the role `witness` and the ids of the three store nodes, as
 when each id is the name of a machine that runs both. They start after the store nodes. Then one host dies.
-Expected: the ids are refused, or a change to the dead host's VM returns 200 within a few leases (Progress, D5).
+Expected: the ids are refused, or a change to the dead host's VM returns 200 within a few leases (Progress, docs/leases.md).
 Got: the registrations share one key, so each store node's witness is superseded for the life of its process. Every node
 is ready, and the change waits without limit.
 --control gives the witnesses ids of their own.
 """
 
-from leases_driver import *
+import shutil
+import time
+
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import ALLOW_RULE
 
 CHANGE_TIMEOUT_MS = 30000
 
 
-class SharedIdCluster(WitnessCluster):
+class SharedIdCluster(Cluster):
     """`witness_ids` maps each dedicated witness to the id in its certificate."""
 
     def start_witnesses(self, witness_ids):
@@ -23,7 +28,7 @@ class SharedIdCluster(WitnessCluster):
             "certificate",
             "issue",
             "--authority-directory",
-            self.certificates,
+            self.authority,
             "--output-directory",
             directory,
             "--role",
@@ -38,12 +43,12 @@ class SharedIdCluster(WitnessCluster):
             self.start_nodes(*witness_ids)
 
 
-def share_ids(is_control):
-    with SharedIdCluster(witness_count=0) as cluster:
+def share_ids():
+    with SharedIdCluster(relay_count=2, settle_seconds=6) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.start_witnesses(
             {
-                f"witness-{index}": f"witness-{index}" if is_control else store
+                f"witness-{index}": f"witness-{index}" if IS_CONTROL else store
                 for index, store in enumerate(cluster.stores)
             }
         )
@@ -51,7 +56,7 @@ def share_ids(is_control):
         statuses = [cluster.send_request("GET", "/readyz", store=store)[0] for store in cluster.stores]
         cluster.stop_nodes("host-0")
         status, reply, seconds = cluster.send_timed_request(
-            "PATCH", f"/v1/policies/acme.vm?timeout_ms={CHANGE_TIMEOUT_MS}", {"remove": ["allow"]}
+            "PATCH", f"/v1/policies/acme.vm?timeout_ms={CHANGE_TIMEOUT_MS}", {"remove": ["service"]}
         )
         return (
             status != 200,
@@ -59,4 +64,4 @@ def share_ids(is_control):
         )
 
 
-run_scenario(share_ids)
+run_case(share_ids)

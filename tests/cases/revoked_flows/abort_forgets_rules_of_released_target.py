@@ -2,28 +2,30 @@
 
 Trigger: the VM gets an ingress rule at any time after its placement. It is staged on host-1 and released, and the link between
 the hosts fails. A peer opens a flow on host-1, the rule is removed with 200, and the migration is aborted. The guest replies.
-Expected (B10; docs/packets.md, A late table): host-0 drops the reply and the peer's packets.
+Expected (Connections; docs/packets.md, A late table): host-0 drops the reply and the peer's packets.
 Got: it forwards both.
 `--control` creates the VM with the rule. `--remove-after-abort` removes the rule after the abort.
 """
 
 import sys
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
 
 VM_PORT = 5000
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=2) as cluster:
         send_reply = lambda host: cluster.send_probe(host, "vm", VM_PORT, EGRESS)[0]
         remove_rule = lambda: cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         rule = build_rule("service", VM_PORT)
-        cluster.create_vm("vm", "host-0", [EGRESS_RULE] + [rule] * is_control)
-        if not is_control:
+        cluster.create_vm("vm", "host-0", [EGRESS_RULE] + [rule] * IS_CONTROL)
+        if not IS_CONTROL:
             cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [rule]})
         epoch = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
         require(cluster.call_agent("host-0", "POST", "/v1/vms/vm/release", epoch) == 200, "the release failed")

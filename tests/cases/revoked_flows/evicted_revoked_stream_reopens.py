@@ -2,32 +2,24 @@
 
 Trigger: a UDP server that may send anywhere has 1,000 streams and 3,000 TCP connections in a table of 4,096. The UDP ingress rule is removed with 200, and the
 streams are cut. 200 SYNs reach a permitted port, and the server sends on each stream.
-Expected (B10, F13): the streams stay cut.
+Expected (Connections, docs/packets.md): the streams stay cut.
 Got: the SYNs replace revoked entries, whose ports are not remembered, and the server's datagrams reopen them as outbound flows.
 `--control` sends fewer SYNs than the table has free entries.
 """
 
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_handshake, build_tcp_frame, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, STREAM_COUNT = 4096, 4000
 CLIENTS = [f"198.18.{index // 250}.{index % 250 + 1}" for index in range(STREAM_COUNT)]
-SSH_RULE = build_rule("ssh", 22, "allow")
+SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
 class SmallTableCluster(Cluster):
@@ -36,15 +28,8 @@ class SmallTableCluster(Cluster):
         return super().build_command(node) + flags
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_forwarded(packets):
-    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
+    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
     require("no_reply" not in verdicts, "host-0 did not answer a probe")
     return verdicts.count("forwarded")
 
@@ -59,9 +44,9 @@ def send_syns(count):
     count_forwarded((build_tcp_frame("203.0.113.9", VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0, host_count=1) as cluster:
-        cluster.create_vm("vm", "host-0", [build_rule("quic", 443, "allow", protocol="udp"), SSH_RULE, EGRESS_RULE])
+        cluster.create_vm("vm", "host-0", [build_rule("quic", 443), SSH_RULE, EGRESS_RULE])
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, 443), INGRESS) for client in CLIENTS[:1000]]
         replies = [(build_udp_frame(VM_ADDRESS, client, 443, 10000), EGRESS) for client in CLIENTS[:1000]]
         open_streams(requests, replies)
@@ -72,7 +57,7 @@ def check_case(is_control):
             )
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["quic"]})
         require(count_forwarded(replies + requests) == 0, "the revocation did not cut the streams")
-        send_syns(50 if is_control else 200)
+        send_syns(50 if IS_CONTROL else 200)
         reply_count, request_count = count_forwarded(replies), count_forwarded(requests)
         return request_count > 0, f"{reply_count} replies and {request_count} requests of revoked streams are forwarded"
 

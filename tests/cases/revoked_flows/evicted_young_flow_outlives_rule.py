@@ -4,7 +4,7 @@
 Trigger: a UDP server may send anywhere, and its table of 4,096 is otherwise empty. 100 peers each send a request, a SYN flood
 to a permitted port fills the table, and the server then answers. The flood ends, and the flows become streams.
 The UDP ingress rule is removed with 200. There is no migration and no restart.
-Expected (B10): the peers' packets are dropped from the acknowledgement on.
+Expected (Connections): the peers' packets are dropped from the acknowledgement on.
 Got: the server's answers have reopened the flows as outbound ones, which the removal does not cut.
 `--answered`: each flow has had one exchange before a flood of answered requests from other peers.
 `--control` sends a flood that is smaller than the table.
@@ -13,26 +13,17 @@ Got: the server's answers have reopened the flows as outbound ones, which the re
 import sys
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VM_ADDRESS,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS = 4096
 CLIENTS = [f"198.18.0.{index + 1}" for index in range(100)]
 IS_ANSWERED = "--answered" in sys.argv
-if IS_ANSWERED:
-    sys.argv.remove("--answered")
 
 
 class SmallTableCluster(Cluster):
@@ -41,15 +32,8 @@ class SmallTableCluster(Cluster):
         return super().build_command(node) + flags
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_forwarded(packets):
-    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
+    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
     require("no_reply" not in verdicts, "host-0 did not answer a probe")
     return verdicts.count("forwarded")
 
@@ -63,15 +47,15 @@ def build_flood(flow_count):
             yield build_tcp_frame("203.0.113.9", VM_ADDRESS, port, 22), INGRESS
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0, host_count=1) as cluster:
-        rules = [build_rule("quic", 443, "allow", protocol="udp"), build_rule("ssh", 22, "allow"), EGRESS_RULE]
+        rules = [build_rule("quic", 443), build_rule("ssh", 22, protocol="tcp"), EGRESS_RULE]
         cluster.create_vm("vm", "host-0", rules)
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, 443), INGRESS) for client in CLIENTS]
         replies = [(build_udp_frame(VM_ADDRESS, client, 443, 10000), EGRESS) for client in CLIENTS]
         opening = requests + replies * IS_ANSWERED
         require(count_forwarded(opening) == len(opening), "a permitted packet was dropped")
-        count_forwarded(build_flood(1000 if is_control else 4200))
+        count_forwarded(build_flood(1000 if IS_CONTROL else 4200))
         for delay in (2.5, 0):
             require(count_forwarded(replies + requests) == 2 * len(CLIENTS), "a permitted exchange was dropped")
             time.sleep(delay)

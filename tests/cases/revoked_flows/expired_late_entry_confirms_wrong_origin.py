@@ -3,16 +3,20 @@
 
 Trigger: the link between a migration's hosts fails, and a peer opens a UDP flow on host-0. After the cutover the guest
 continues the flow on host-1, and host-0 crashes. It and the link return after the UDP timeout, here of 3 s, and the flow's ingress rule is removed with 200.
-Expected (B10): host-1 drops the flow.
+Expected (Connections): host-1 drops the flow.
 Got: the table has no record that corrects the origin, so host-1 takes the flow for an outbound one.
 --control: the timeout is the default, so the entry has not expired.
 """
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
@@ -50,4 +54,4 @@ def list_violations():
         return ["host-1 forwards the revoked flow"] if send_reply() else []
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,10 +3,10 @@
 
 Trigger: the data disk is full during one edit, which replaces a rule for all inbound UDP by one for port 5000. The disk has space
 again. After more than the UDP timeouts, the agent crashes and loses its runtime directory.
-Expected (B7; docs/packets.md, A lost table): the guest's DNS queries pass, because the old version's flows have expired.
+Expected (P6; docs/packets.md, A lost table): the guest's DNS queries pass, because the old version's flows have expired.
 Got: `connection_revoked`, for one UDP timeout after the agent's start.
 --control: the disk is not full.
---revoke: checks instead that a flow to port 5000 of a rule that this edit added, and a later one removed, stays revoked (B10).
+--revoke: checks instead that a flow to port 5000 of a rule that this edit added, and a later one removed, stays revoked (Connections).
 """
 
 import contextlib
@@ -16,10 +16,13 @@ import subprocess
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED, VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
 DISK_DIRECTORY = "/dev/shm/disk"
@@ -36,7 +39,7 @@ class SmallDiskCluster(Cluster):
         return super().build_command(node) + (flags if node == "host-0" else [])
 
 
-def check_case(is_control):
+def check_case():
     has_revocation = "--revoke" in sys.argv
     os.mkdir(DISK_DIRECTORY)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", DISK_DIRECTORY], check=True)
@@ -44,7 +47,7 @@ def check_case(is_control):
         cluster.create_vm("vm", "host-0", [EGRESS_RULE] + [build_rule("all-udp", "1-65535")] * (not has_revocation))
         time.sleep(1.5)
         with open(f"{DISK_DIRECTORY}/filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
-            while not is_control:
+            while not IS_CONTROL:
                 filler.write(bytes(4096))
         cluster.call_api("PUT", "/v1/policies/acme.vm", {"rules": [build_rule("service", 5000), EGRESS_RULE]})
         time.sleep(1.5)

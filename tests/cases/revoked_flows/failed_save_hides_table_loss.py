@@ -3,7 +3,7 @@
 
 Trigger: an inbound UDP flow's rule is removed with 200. The data disk is full at SIGTERM, and the runtime directory does not
 outlive the stop, as in a container. The guest sends on the flow after the next start.
-Expected (B10): the peer's datagrams are still dropped.
+Expected (Connections): the peer's datagrams are still dropped.
 Got: they are forwarded, as replies in an outbound flow.
 --control: the disk is not full. --crash: SIGKILL replaces SIGTERM, which passes.
 """
@@ -16,10 +16,13 @@ import subprocess
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
@@ -34,7 +37,7 @@ class SmallDiskCluster(Cluster):
         return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
 
 
-def check_case(is_control):
+def check_case():
     os.mkdir(DISK_DIRECTORY)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", DISK_DIRECTORY], check=True)
     with SmallDiskCluster(relay_count=0, host_count=1) as cluster:
@@ -47,7 +50,7 @@ def check_case(is_control):
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         time.sleep(1.5)
         with open(f"{DISK_DIRECTORY}/filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
-            while not is_control:
+            while not IS_CONTROL:
                 filler.write(bytes(4096))
         cluster.stop_nodes("host-0", signal_number=signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
         shutil.rmtree(RUNTIME_DIRECTORY)

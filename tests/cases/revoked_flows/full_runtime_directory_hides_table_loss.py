@@ -3,7 +3,7 @@
 
 Trigger: the runtime directory's tmpfs is full when a VM gets its first flow, an inbound one. Its rule is removed with 200. The
 agent crashes and starts again, and the guest sends on the flow.
-Expected (B10): the peer's datagrams are still dropped.
+Expected (Connections): the peer's datagrams are still dropped.
 Got: they are forwarded, as replies in an outbound flow.
 --control: the tmpfs has space. --later-revocation: the rule is removed only after the guest has sent.
 --no-inodes: the tmpfs has free blocks but no free inode. --other-vm: another VM has a table that is kept.
@@ -17,10 +17,13 @@ import subprocess
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 MOUNT_POINT = "/dev/shm/run"
@@ -41,7 +44,7 @@ def fill_file_system():
                     filler.write(bytes(4096))
 
 
-def check_case(is_control):
+def check_case():
     os.mkdir(MOUNT_POINT)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,nr_inodes=100", "tmpfs", MOUNT_POINT], check=True)
     with RuntimeDirectoryCluster(relay_count=0, host_count=1) as cluster:
@@ -55,12 +58,12 @@ def check_case(is_control):
         if "--other-vm" in sys.argv:
             cluster.create_vm("other", "host-0", [build_rule("service", VM_PORT)])
             require(cluster.is_forwarded("host-0", "other", VM_PORT), "the other VM has no flow")
-        if not is_control and not IS_PARTIAL:
+        if not IS_CONTROL and not IS_PARTIAL:
             fill_file_system()
         cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE])
         if IS_PARTIAL:
             require(send_reply(VM_PORT + 1), "the table has no flow")
-            if not is_control:
+            if not IS_CONTROL:
                 fill_file_system()
             require(all(send_reply(port) for port in range(6000, 6200)), "the table did not grow")
         require(cluster.is_forwarded("host-0", "vm", VM_PORT), "no flow opened")

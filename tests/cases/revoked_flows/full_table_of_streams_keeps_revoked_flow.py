@@ -2,7 +2,7 @@
 
 Trigger: a UDP server has streams in 98% of its table, here of 4,096 entries, and may send anywhere. Unanswered SYNs then reach a
 permitted port. The server sends on each stream, and the streams' ingress rule is removed with 200.
-Expected (B10): the clients' datagrams are dropped from the acknowledgement on.
+Expected (Connections): the clients' datagrams are dropped from the acknowledgement on.
 Got: the SYNs evict streams until they have 1/16 of the table, and the server's datagrams reopen those as outbound flows.
 `--control` sends fewer SYNs than the table has free entries. After the SYNs, `--take-over` replaces the agent,
 `--restart` stops and starts it, `--crash` kills and starts it, and `--migrate` moves the VM.
@@ -13,41 +13,29 @@ import subprocess
 import sys
 import time
 
-from fault_driver import CLIENT_PORT, get_address, wait_until
-from known_driver import IS_CONTROL, Cluster, require, run_check
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VM_ADDRESS,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 MAX_CONNECTIONS, CLIENT_ADDRESS, CLIENT_PORTS = 4096, "198.18.0.1", range(10000, 14000)
 LAST_HOST = "host-1" if "--migrate" in sys.argv else "host-0"
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_drops(packets, host="host-0"):
-    verdicts = get_verdicts(Prober(), host, "vm", packets, window_size=32)
+    verdicts = PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=32)
     require("no_reply" not in verdicts, f"{host} did not answer a probe")
     return len(verdicts) - verdicts.count("forwarded")
 
 
 def list_violations():
     role_flags = {"host": ["--max-connections", str(MAX_CONNECTIONS)]}
-    with Cluster(has_witnesses=False, role_flags=role_flags, relay_count=0, host_count=2) as cluster:
-        rules = [build_rule("quic", 443, "allow", protocol="udp"), build_rule("ssh", 22, "allow")]
+    with Cluster(relay_count=0, host_count=2, spare_store_count=0, node_flags=role_flags) as cluster:
+        rules = [build_rule("quic", 443), build_rule("ssh", 22, protocol="tcp")]
         cluster.create_vm("vm", "host-0", rules + [EGRESS_RULE])
         requests = [(build_udp_frame(CLIENT_ADDRESS, VM_ADDRESS, port, 443), INGRESS) for port in CLIENT_PORTS]
         replies = [(build_udp_frame(VM_ADDRESS, CLIENT_ADDRESS, 443, port), EGRESS) for port in CLIENT_PORTS]
@@ -72,4 +60,4 @@ def list_violations():
         return [f"{forwarded_count} revoked streams are forwarded"] if forwarded_count else []
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -5,7 +5,7 @@ guest replies, and only then the ingress rule is removed with 200 `enforced`.
 Default: host-0 is cut off from every node, and another change of the policy fences it before the cutover.
 --second-move: only the link between the two hosts is cut, and the VM moves on to host-2 before the guest's reply.
 --target-crash: only that link is cut, and the agent of host-1 crashes before the VM's first packet there.
-Expected (B10; docs/packets.md, "A late table"): the VM's host drops the peer's packets from the acknowledgement on.
+Expected (Connections; docs/packets.md, "A late table"): the VM's host drops the peer's packets from the acknowledgement on.
 Got: it forwards them, for the life of the flow.
 `--control` leaves out the other change, the second move or the crash.
 """
@@ -13,15 +13,19 @@ Got: it forwards them, for the life of the flow.
 import sys
 import time
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.waiting import wait_until
 
 HAS_SECOND_MOVE, HAS_TARGET_CRASH = "--second-move" in sys.argv, "--target-crash" in sys.argv
 VM_PORT = 5000
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3, lease_ms=2000) as cluster:
         stage_vm = lambda target: cluster.call_api("POST", "/v1/vms/vm/migration", {"target": target})["epoch"]
         cut_over = lambda epoch: cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
@@ -35,17 +39,17 @@ def check_case(is_control):
         else:
             cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
         require(cluster.is_forwarded("host-0", "vm", VM_PORT) and send_reply("host-0"), "host-0 dropped the exchange")
-        if is_source_isolated and not is_control:
+        if is_source_isolated and not IS_CONTROL:
             # A change that comes sooner may wait only for a floor, which leaves the session and its grant.
             time.sleep(4)
             cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("unrelated", 6000)]})
             get_state = lambda: cluster.call_api("GET", "/v1/vms/vm")["migration"]["state"]
             require(wait_until(lambda: get_state() != "staged", 10) is not None, "host-0 kept its grant")
         cut_over(epoch)
-        if HAS_SECOND_MOVE and not is_control:
+        if HAS_SECOND_MOVE and not IS_CONTROL:
             host = "host-2"
             cut_over(stage_vm(host))
-        if HAS_TARGET_CRASH and not is_control:
+        if HAS_TARGET_CRASH and not IS_CONTROL:
             # The grant of host-0 is removed once the cutover has returned.
             cluster.stop_nodes(host)
             cluster.start_nodes(host)

@@ -4,16 +4,20 @@
 Trigger: a VM with an ingress rule for UDP port 5000 and the tutorial's `outbound` rule is staged on host-1. The link between
 the two hosts drops packets for 13 s. A remote peer opens a flow, the cutover returns 200, the guest replies on host-1, and
 the ingress rule is removed with 200 `enforced`.
-Expected (B10, A5): host-1 drops the peer's packets from the acknowledgement on.
+Expected (Connections, P5): host-1 drops the peer's packets from the acknowledgement on.
 Got: host-1 forwards them during the fault, and for as long as they continue after it.
 --short-fault: the link drops packets for 3 s. --control: the link has no fault.
 """
 
 import sys
 import time
-import traceback
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, enter_namespaces, read_clock
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
+from driver.waiting import read_clock
 
 FAULT_SECONDS = 3 if "--short-fault" in sys.argv else 13
 RECOVERY_SECONDS = 15
@@ -52,12 +56,4 @@ def list_violations():
         ]
 
 
-enter_namespaces()
-try:
-    violations = list_violations()
-except Exception:
-    traceback.print_exc()
-    print("RESULT: harness error")
-    sys.exit(2)
-print("RESULT: BUG: " + "; ".join(violations) if violations else "RESULT: ok")
-sys.exit(int(bool(violations)))
+run_case(list_violations)

@@ -12,8 +12,12 @@ Got: the reply creates an egress entry, and host-1 forwards the peer's packets.
 
 import sys
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule
-from known_driver import IS_CONTROL, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
 
 VM_PORT, PROBE_COUNT = 5000, 10
 OUTBOUND_RULE = {"id": "outbound", "priority": 100, "direction": "egress", "action": "allow"}
@@ -50,4 +54,4 @@ def list_violations():
         return [message] if forwarded_count else []
 
 
-run_check(list_violations)
+run_case(list_violations)

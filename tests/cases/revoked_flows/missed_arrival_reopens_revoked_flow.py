@@ -9,11 +9,13 @@ Expected: the flow is dropped in both directions. --control: the next migration 
 import signal
 import sys
 
-from fault_driver import build_rule, wait_until
-from flow_driver import UDP, send_packet
-from history_driver import EGRESS, INGRESS, Cluster, run_case
-from known_driver import require
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, UDP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 SERVICE_PORT = 5000
 
@@ -23,8 +25,8 @@ def wait_for_gate(host):
     require(wait_until(is_open, 30) is not None, f"the gate of {host} did not open")
 
 
-def find_violation(is_control):
-    with Cluster(host_count=3) as cluster:
+def find_violation():
+    with Cluster(relay_count=2, host_count=3, witness_count=3, has_runtime_directories=True) as cluster:
 
         def get_migration():
             return cluster.call_api("GET", "/v1/vms/vm")["current_migration"]
@@ -42,16 +44,16 @@ def find_violation(is_control):
         wait_for_gate("host-0")
         require(send_packet("host-0", "vm", INGRESS, UDP, SERVICE_PORT, 9) == "forwarded", "no flow opened")
         commit_step("/cutover", {"epoch": epoch})
-        if not is_control:
+        if not IS_CONTROL:
             commit_step("", {"target": "host-2"})
             require(get_migration()["target"] == "host-2", "the next migration is not staged")
-        if "--abort" in sys.argv and not is_control:
+        if "--abort" in sys.argv and not IS_CONTROL:
             commit_step("/abort", {"epoch": get_migration()["epoch"]})
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         cluster.start_nodes("host-1")
         wait_for_gate("host-1")
         verdicts = [send_packet("host-1", "vm", direction, UDP, SERVICE_PORT, 9) for direction in (EGRESS, INGRESS)]
-        return f"the revoked flow got {verdicts}" if "forwarded" in verdicts else None
+        return [f"the revoked flow got {verdicts}"] if "forwarded" in verdicts else []
 
 
 run_case(find_violation)

@@ -3,7 +3,7 @@
 Trigger: a peer opens a flow on host-0 while the link to the staged host-1 is down, and the VM is cut over. It is then staged on
 host-2, and the agent of host-1 restarts gracefully, which returns the VM to host-1 at a new epoch. The link returns, the guest
 replies, and the ingress rule is removed with 200.
-Expected (B10; docs/packets.md, A late table): host-1 drops the peer's packets from the acknowledgement on.
+Expected (Connections; docs/packets.md, A late table): host-1 drops the peer's packets from the acknowledgement on.
 Got: it refuses the late table and takes its own for complete, so it forwards them for the life of the flow.
 `--control` restarts the agent without the second staging.
 """
@@ -11,15 +11,18 @@ Got: it refuses the late table and takes its own for complete, so it forwards th
 import signal
 import time
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3) as cluster:
         stage_vm = lambda target: cluster.call_api("POST", "/v1/vms/vm/migration", {"target": target})["epoch"]
         send_reply = lambda host: cluster.send_probe(host, "vm", VM_PORT, EGRESS)[0] == FORWARDED
@@ -28,7 +31,7 @@ def check_case(is_control):
         cluster.block_links([("host-0", "host-1"), ("host-1", "host-0")])
         require(cluster.is_forwarded("host-0", "vm", VM_PORT) and send_reply("host-0"), "host-0 dropped the exchange")
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
-        if not is_control:
+        if not IS_CONTROL:
             stage_vm("host-2")
         cluster.stop_nodes("host-1", signal_number=signal.SIGTERM)
         cluster.start_nodes("host-1")

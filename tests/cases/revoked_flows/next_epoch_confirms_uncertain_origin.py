@@ -3,14 +3,17 @@
 
 Trigger: that of late_table_keeps_revoked_udp_flow. While the link between host-0 and host-1 still fails, the VM migrates on to
 host-2 (--abort: that migration is aborted). The link returns, and the ingress rule is removed with 200 `enforced`.
-Expected (B10): the peer's packets are dropped. --control: no second migration.
+Expected (Connections): the peer's packets are dropped. --control: no second migration.
 """
 
 import sys
 import time
-import traceback
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, enter_namespaces
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
 
 VM_PORT, RECOVERY_SECONDS = 5000, 5
 
@@ -39,12 +42,8 @@ def is_revoked_flow_forwarded():
         return cluster.is_forwarded(host, "vm", VM_PORT)
 
 
-enter_namespaces()
-try:
-    has_bug = is_revoked_flow_forwarded()
-except Exception:
-    traceback.print_exc()
-    print("HARNESS ERROR")
-    sys.exit(2)
-print("BUG: the peer's flow passes after its rule's revocation" if has_bug else "OK: the revocation cut the flow")
-sys.exit(int(has_bug))
+def list_violations():
+    return ["the peer's flow passes after its rule's revocation"] if is_revoked_flow_forwarded() else []
+
+
+run_case(list_violations)

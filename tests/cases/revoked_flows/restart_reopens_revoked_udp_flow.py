@@ -11,9 +11,13 @@ Got: the new process does not know the removed rule, so the reply creates an egr
 import subprocess
 import sys
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
@@ -45,4 +49,4 @@ def list_violations():
         return [f"{host} forwards the revoked flow"] if is_reopened else []
 
 
-run_check(list_violations)
+run_case(list_violations)

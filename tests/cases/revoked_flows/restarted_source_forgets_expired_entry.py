@@ -4,7 +4,7 @@
 Trigger: the link between a migration's hosts fails, and a peer opens a UDP flow on host-0. The cutover follows 22 s later, and the
 guest continues the flow on host-1. host-0 crashes after the entry has expired, and then delivers its table, under 30 s late.
 The flow's ingress rule is removed with 200.
-Expected (B10): host-1 drops the flow, and forwards one that the guest has opened meanwhile.
+Expected (Connections): host-1 drops the flow, and forwards one that the guest has opened meanwhile.
 Got: host-1 takes both for outbound flows.
 --control: host-0 keeps running. --take-over: it is reloaded.
 """
@@ -12,16 +12,19 @@ Got: host-1 takes both for outbound flows.
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 INBOUND_PORT = 5000
 OUTBOUND_PORT = 5001
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0) as cluster:
 
         def send_datagram(vm_port):
@@ -47,7 +50,7 @@ def check_case(is_control):
         continue_flows(expiry_time + 1 - time.monotonic())
         if "--take-over" in sys.argv:
             cluster.run_command("local", "restart", "--data-directory", cluster.get_data_directory("host-0"))
-        elif not is_control:
+        elif not IS_CONTROL:
             cluster.stop_nodes("host-0")
             cluster.start_nodes("host-0")
         cluster.block_links([])

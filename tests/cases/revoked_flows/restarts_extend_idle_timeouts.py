@@ -10,44 +10,41 @@ Got: it is forwarded in both cases.
 --control: the agent keeps running.
 """
 
+import signal
 import time
 
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_udp_frame,
-    get_verdict,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, require, run_check, start_node, stop_node, take_over_agent, wait_for_gate
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import EGRESS, build_udp_frame
+from driver.rules import EGRESS_RULE
 
 UDP_TIMEOUT_S, IDLE_S = 8, 12
 
 
 def check():
-    with start_configured_cluster(f"--agent-argument=--udp-timeout-seconds={UDP_TIMEOUT_S}") as cluster:
+    with DevCluster(f"--agent-argument=--udp-timeout-seconds={UDP_TIMEOUT_S}") as cluster:
         host, verdicts = "host-0", {}
         cluster.create_vm("web", host, [EGRESS_RULE])
         for port, case in enumerate(("stopped", "taken_over"), 40000):
-            verdict = get_verdict(cluster, host, "web", build_udp_frame(VM_ADDRESS, PEER_ADDRESS, port, 53), EGRESS)
+            verdict = cluster.get_verdict(host, "web", build_udp_frame(VM_ADDRESS, EXTERNAL_ADDRESS, port, 53), EGRESS)
             require(verdict == "forwarded", f"the permitted packet got {verdict}")
             deadline, is_stopped = time.monotonic() + IDLE_S, case == "stopped" and not IS_CONTROL
             if is_stopped:
-                stop_node(cluster, host)
+                cluster.stop_nodes(host, signal_number=signal.SIGTERM)
             while time.monotonic() < deadline:
                 if case == "taken_over" and not IS_CONTROL:
-                    take_over_agent(cluster, host)
+                    cluster.take_over_agent(host)
                 time.sleep(0.3)
             if is_stopped:
-                start_node(cluster, host)
-            wait_for_gate(cluster, host, "web")
-            verdicts[case] = get_verdict(cluster, host, "web", build_udp_frame(PEER_ADDRESS, VM_ADDRESS, 53, port))
+                cluster.start_nodes(host)
+            cluster.wait_for_gate(host, "web")
+            verdicts[case] = cluster.get_verdict(host, "web", build_udp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 53, port))
         return (
             "forwarded" in verdicts.values(),
             f"verdicts after {IDLE_S} s idle with a timeout of {UDP_TIMEOUT_S} s: {verdicts}",
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

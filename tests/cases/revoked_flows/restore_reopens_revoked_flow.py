@@ -7,16 +7,19 @@ Expected: the flow stays revoked for 180 s. --control: the case waits 40 s inste
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(relay_count=0, host_count=1, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
 
         def send_reply(vm_port):
             return cluster.send_probe("host-0", "vm", vm_port, EGRESS)[0] == FORWARDED
@@ -42,4 +45,4 @@ def list_violations():
         return ["host-0 forwards the revoked flow in both directions"] * is_reopened
 
 
-run_check(list_violations)
+run_case(list_violations)

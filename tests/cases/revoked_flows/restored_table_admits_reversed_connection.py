@@ -6,16 +6,18 @@ its peer opens a TCP connection with the same ports, and a UDP flow. The backup 
 and replies in the flow, and the ingress rule is removed with 200.
 --place: the backup names host-1 instead, the guest's connection is on host-0 at the restore, the peer's is opened on host-1 after it, and the VM
 is then placed on host-0.
-Expected (B10): host-0 drops the peer's packets. Got: they pass.
+Expected (Connections): host-0 drops the peer's packets. Got: they pass.
 """
 
 import sys
 
-from fault_driver import EGRESS, INGRESS, build_rule, wait_until
-from flow_driver import ACK, TCP, send_packet
-from known_driver import require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, TCP
+from driver.probes import send_packet
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 SYN = 2
 PORTS = (873, 2049)
@@ -58,7 +60,7 @@ def place_on_kept_table(cluster):
 
 
 def list_violations():
-    with OperatorCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         rules = [{**build_rule("tcp", PORTS[0]), "protocol": "tcp"}, build_rule("udp", UDP_PORT), EGRESS_RULE]
         cluster.create_vm("vm", "host-0", rules)
         (place_on_kept_table if "--place" in sys.argv else return_to_released_table)(cluster)
@@ -68,4 +70,4 @@ def list_violations():
         return violations + ["the peer's datagram was forwarded"] * cluster.is_forwarded("host-0", "vm", UDP_PORT)
 
 
-run_check(list_violations)
+run_case(list_violations)

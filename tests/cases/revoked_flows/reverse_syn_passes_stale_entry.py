@@ -3,10 +3,10 @@
 
 Trigger: the rules allow only egress. The guest connects from port 873 to port 2049 of a peer. Both sockets end without a FIN or
 RST, as in a hard reset of the guest. The guest then listens on port 873, and the peer connects to it from port 2049.
-Expected (A5): the peer's SYN is dropped, because no rule allows ingress.
+Expected (P5): the peer's SYN is dropped, because no rule allows ingress.
 Got: the connection opens and carries data in both directions.
 --revoke: an ingress rule allows port 873 until the connection is open, and is then removed with 200.
-Expected (B10): the connection is cut. Got: it still carries data.
+Expected (Connections): the connection is cut. Got: it still carries data.
 --control: the guest opens no outbound connection.
 """
 
@@ -14,24 +14,14 @@ import socket
 import sys
 import time
 
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    EGRESS_RULE,
-    build_rule,
-    create_guest,
-    create_peer,
-    enter_private_network,
-    start_configured_cluster,
-)
-from packets_driver import (
-    GUEST_ADDRESS,
-    GUEST_MAC,
-    PEER_ADDRESS,
-    PEER_MAC,
-    create_listener,
-    is_data_delivered,
-    open_connection,
-)
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_bridge, create_peer
+from driver.rules import EGRESS_RULE, build_rule
+from driver.sockets import create_listener, is_data_delivered, open_connection
 
 GUEST_PORT, PEER_PORT = 873, 2049
 TCP_REPAIR = 19
@@ -50,9 +40,9 @@ def create_stale_entry():
 
 
 def list_violations():
-    enter_private_network()
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
-        rules = [EGRESS_RULE] + [build_rule("inbound", GUEST_PORT, "allow")] * IS_REVOCATION
+    create_bridge()
+    with DevCluster(host_count=1, relay_count=1) as cluster:
+        rules = [EGRESS_RULE] + [build_rule("inbound", GUEST_PORT, protocol="tcp")] * IS_REVOCATION
         create_guest(cluster, "vm", "host-0", rules, GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         if not IS_CONTROL:
@@ -66,4 +56,4 @@ def list_violations():
         return []
 
 
-run_check(list_violations)
+run_case(list_violations)

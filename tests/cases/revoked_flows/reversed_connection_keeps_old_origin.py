@@ -3,7 +3,7 @@
 
 Trigger: the guest has an outbound connection that the staging copies. The link between the hosts fails, and the VM is cut over.
 The peer opens a permitted connection with the same ports. The link returns after 12 s, and the ingress rule is removed with 200.
-Expected (B10): the peer's segments are dropped.
+Expected (Connections): the peer's segments are dropped.
 Got: the old connection's record has restored the egress origin.
 --control: the link does not fail. --closed: the old connection ends on the source after the link's failure.
 --restart, --crash, --take-over: the target's agent is replaced in that way before the link returns.
@@ -14,46 +14,32 @@ import signal
 import sys
 import time
 
-from fault_driver import CLIENT_PORT, get_address, wait_until
-from known_driver import Cluster, require
-from packet_driver import (
-    ACK,
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    PEER_ADDRESS,
-    RST,
-    VM_ADDRESS,
-    build_handshake,
-    build_rule,
-    build_tcp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
-
-
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import ACK, EGRESS, INGRESS, RST, build_handshake, build_tcp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 
 def is_forwarded(host, packets):
-    return set(get_verdicts(Prober(), host, "vm", packets, window_size=1)) == {"forwarded"}
+    return set(PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=1)) == {"forwarded"}
 
 
-def check_case(is_control):
-    with Cluster(has_witnesses=False, relay_count=0) as cluster:
-        cluster.create_vm("vm", "host-0", [build_rule("service", 5000, "allow"), EGRESS_RULE])
-        require(is_forwarded("host-0", build_handshake(VM_ADDRESS, PEER_ADDRESS, 5000, 6000, EGRESS)), "no handshake")
+def check_case():
+    with Cluster(relay_count=0, spare_store_count=0) as cluster:
+        cluster.create_vm("vm", "host-0", [build_rule("service", 5000, protocol="tcp"), EGRESS_RULE])
+        require(
+            is_forwarded("host-0", build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 5000, 6000, EGRESS)), "no handshake"
+        )
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
-        cluster.block_both_directions([] if is_control else ["host-0"], ["host-1"])
+        cluster.block_both_directions([] if IS_CONTROL else ["host-0"], ["host-1"])
         if "--closed" in sys.argv:
-            is_forwarded("host-0", [(build_tcp_frame(VM_ADDRESS, PEER_ADDRESS, 5000, 6000, RST, 1001), EGRESS)])
+            is_forwarded("host-0", [(build_tcp_frame(VM_ADDRESS, EXTERNAL_ADDRESS, 5000, 6000, RST, 1001), EGRESS)])
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
-        handshake = build_handshake(PEER_ADDRESS, VM_ADDRESS, 6000, 5000)
+        handshake = build_handshake(EXTERNAL_ADDRESS, VM_ADDRESS, 6000, 5000)
         require(wait_until(lambda: is_forwarded("host-1", handshake), 10) is not None, "no reverse handshake")
         if "--abort" in sys.argv:
             status, reply = cluster.send_request("POST", "/v1/vms/vm/migration?wait=false", {"target": "host-0"})
@@ -64,10 +50,10 @@ def check_case(is_control):
         elif {"--restart", "--crash"} & set(sys.argv):
             cluster.stop_nodes("host-1", signal_number=signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
             cluster.start_nodes("host-1")
-        time.sleep(0 if is_control else 12)
+        time.sleep(0 if IS_CONTROL else 12)
         cluster.block_links([])
         time.sleep(8)
-        segment = build_tcp_frame(PEER_ADDRESS, VM_ADDRESS, 6000, 5000, ACK, 1001, 5001)
+        segment = build_tcp_frame(EXTERNAL_ADDRESS, VM_ADDRESS, 6000, 5000, ACK, 1001, 5001)
         require(is_forwarded("host-1", [(segment, INGRESS)]), "a permitted segment was dropped")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})
         is_violated = is_forwarded("host-1", [(segment, INGRESS)])

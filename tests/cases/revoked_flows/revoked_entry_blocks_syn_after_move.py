@@ -12,44 +12,38 @@ Got: connection_revoked until the rounding of the exported expiry has passed, wh
 import sys
 import time
 
-from packet_driver import (
-    EGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_rule,
-    build_tcp_frame,
-    get_verdict,
-    get_verdicts,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, require, run_check, take_over_agent
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import EGRESS, build_handshake, build_tcp_frame
+from driver.rules import build_rule
 
 HANDSHAKE_TIMEOUT_S = 2
 OBSERVATION_S = 20
 
 
 def check():
-    with start_configured_cluster(f"--agent-argument=--tcp-handshake-timeout-seconds={HANDSHAKE_TIMEOUT_S}") as cluster:
+    with DevCluster(f"--agent-argument=--tcp-handshake-timeout-seconds={HANDSHAKE_TIMEOUT_S}") as cluster:
         host = "host-0"
-        cluster.create_vm("web", host, [build_rule("inbound", 179, "allow")])
-        verdicts = get_verdicts(
-            cluster, host, "web", build_handshake(PEER_ADDRESS, VM_ADDRESS, 179, 179), window_size=1
+        cluster.create_vm("web", host, [build_rule("inbound", 179, protocol="tcp")])
+        verdicts = cluster.get_verdicts(
+            host, "web", build_handshake(EXTERNAL_ADDRESS, VM_ADDRESS, 179, 179), window_size=1
         )
         require(set(verdicts) == {"forwarded"}, f"the handshake got {verdicts}")
         if not IS_CONTROL and "--take-over" in sys.argv:
-            take_over_agent(cluster, host)
+            cluster.take_over_agent(host)
         elif not IS_CONTROL:
             cluster.migrate_vm("web", host := "host-1")
         cluster.call_api(
             "PATCH",
             "/v1/policies/acme.web",
-            {"remove": ["inbound"], "add": [build_rule("outbound", 179, "allow", "egress")]},
+            {"remove": ["inbound"], "add": [build_rule("outbound", 179, protocol="tcp", direction="egress")]},
         )
         started_at, verdict = time.monotonic(), None
         while verdict != "forwarded" and time.monotonic() - started_at < OBSERVATION_S:
             time.sleep(0.5)
-            verdict = get_verdict(cluster, host, "web", build_tcp_frame(VM_ADDRESS, PEER_ADDRESS, 179, 179), EGRESS)
+            verdict = cluster.get_verdict(host, "web", build_tcp_frame(VM_ADDRESS, EXTERNAL_ADDRESS, 179, 179), EGRESS)
         require(verdict in ("forwarded", "connection_revoked"), f"the SYN got {verdict}")
         return verdict != "forwarded", (
             f"the permitted SYN got {verdict} {time.monotonic() - started_at:.1f} s after the revocation; "
@@ -57,4 +51,4 @@ def check():
         )
 
 
-run_check(check)
+run_case(check, has_bridge=True)

@@ -3,7 +3,7 @@
 
 Trigger: a peer opens a flow, and its ingress rule is removed with 200. The agent crashes and loses its runtime directory. The
 guest sends on the flow.
-Expected (B10): the peer's datagrams are still dropped.
+Expected (Connections): the peer's datagrams are still dropped.
 Got: they are forwarded, as replies in an outbound flow.
 --control: the runtime directory is kept. --large-policy: the policy has 300 more rules. --migrate: the VM migrates before the
 guest sends. --staged: the VM is staged on a stopped host, so it returns only after another VM has got its table.
@@ -12,10 +12,13 @@ guest sends. --staged: the VM is staged on a stopped host, so it returns only af
 import shutil
 import sys
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
@@ -26,7 +29,7 @@ class RuntimeDirectoryCluster(Cluster):
         return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
 
 
-def check_case(is_control):
+def check_case():
     with RuntimeDirectoryCluster(relay_count=0) as cluster:
 
         def send_reply(vm_port):
@@ -42,7 +45,7 @@ def check_case(is_control):
             cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})
             cluster.stop_nodes("host-1")
         cluster.stop_nodes("host-0")
-        if not is_control:
+        if not IS_CONTROL:
             shutil.rmtree(RUNTIME_DIRECTORY)
         cluster.start_nodes("host-0")
         require(wait_until(lambda: send_reply(VM_PORT + 1), 20) is not None, "the gate did not open")

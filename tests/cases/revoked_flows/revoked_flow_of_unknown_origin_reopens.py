@@ -3,33 +3,26 @@
 
 Trigger: a SYN flood evicts some of 4,000 inbound streams, each on its own port, in a table of 4,096. The server reopens them. They stay
 active for longer than a stream's timeout. The ingress rule is removed with 200, and all streams are cut. A second flood follows.
-Expected (B10, F13): the streams stay cut.
+Expected (Connections, docs/packets.md): the streams stay cut.
 Got: the eviction of a revoked entry with an unknown origin is not recorded, and the server's datagrams reopen it as outbound.
 `--control` leaves out the first flood.
 """
 
 import time
 
-from api_driver import require
-from fault_driver import CLIENT_PORT, Cluster, get_address
-from packet_driver import (
-    EGRESS,
-    EGRESS_RULE,
-    INGRESS,
-    VM_ADDRESS,
-    build_rule,
-    build_tcp_frame,
-    build_udp_frame,
-    get_verdicts,
-)
-from packet_driver import Cluster as ProbeCluster
-from store_driver import run_case
+from driver.addresses import VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.probes import PROBE_CLIENT
+from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, STREAM_COUNT = 4096, 4000
 CLIENTS = [f"198.18.{index // 250}.{index % 250 + 1}" for index in range(STREAM_COUNT)]
 STREAM_TIMEOUT_SECONDS = 5
 AGENT_FLAGS = ["--max-connections", str(MAX_CONNECTIONS), "--udp-answered-timeout-seconds", str(STREAM_TIMEOUT_SECONDS)]
-SSH_RULE = build_rule("ssh", 22, "allow")
+SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
 class SmallTableCluster(Cluster):
@@ -38,15 +31,8 @@ class SmallTableCluster(Cluster):
         return super().build_command(node) + flags
 
 
-class Prober:
-    send_probe = ProbeCluster.send_probe
-
-    def get_probe_address(self, host):
-        return get_address(host), CLIENT_PORT
-
-
 def count_forwarded(packets):
-    verdicts = get_verdicts(Prober(), "host-0", "vm", packets, window_size=32)
+    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
     require("no_reply" not in verdicts, "host-0 did not answer a probe")
     return verdicts.count("forwarded")
 
@@ -61,15 +47,15 @@ def send_syns(count, source):
     count_forwarded((build_tcp_frame(source, VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
 
 
-def check_case(is_control):
+def check_case():
     with SmallTableCluster(relay_count=0, host_count=1) as cluster:
-        rule = build_rule("media", "20000-29999", "allow", protocol="udp")
+        rule = build_rule("media", "20000-29999")
         cluster.create_vm("vm", "host-0", [rule, SSH_RULE, EGRESS_RULE])
         flows = [(client, 20000 + index) for index, client in enumerate(CLIENTS)]
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, port), INGRESS) for client, port in flows]
         replies = [(build_udp_frame(VM_ADDRESS, client, port, 10000), EGRESS) for client, port in flows]
         open_streams(requests, replies)
-        if not is_control:
+        if not IS_CONTROL:
             send_syns(4000, "203.0.113.8")
         for _ in range(STREAM_TIMEOUT_SECONDS + 2):
             count_forwarded(replies + requests)

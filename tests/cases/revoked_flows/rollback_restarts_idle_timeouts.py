@@ -2,17 +2,20 @@
 
 Trigger: the guest sends one UDP packet; the timeout is 4 s. Every 2.5 s, a migration is staged, released and aborted, as in
 a rollback of `vm migrate` after its handoff.
-Expected (F10: "Only a forwarded packet restarts a timeout"; bug 48): after 10 s, the peer's packet needs an ingress rule.
+Expected (docs/packets.md: "Only a forwarded packet restarts a timeout"): after 10 s, the peer's packet needs an ingress rule.
 Got: it is forwarded.
 `--control` aborts without the release.
 """
 
 import time
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, Cluster, read_clock
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE
+from driver.waiting import read_clock
 
 VM_PORT, UDP_TIMEOUT_SECONDS, ROUND_COUNT, ROUND_SECONDS = 5000, 4, 3, 2.5
 
@@ -23,7 +26,7 @@ class ShortTimeoutCluster(Cluster):
         return super().build_command(node) + flags
 
 
-def check_case(is_control):
+def check_case():
     with ShortTimeoutCluster(relay_count=0) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
         require(cluster.send_probe("host-0", "vm", VM_PORT, EGRESS)[0] == FORWARDED, "host-0 dropped the first packet")
@@ -31,7 +34,7 @@ def check_case(is_control):
         for _ in range(ROUND_COUNT):
             time.sleep(ROUND_SECONDS)
             body = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
-            if not is_control:
+            if not IS_CONTROL:
                 require(cluster.call_agent("host-0", "POST", "/v1/vms/vm/release", body) == 200, "the release failed")
                 require(cluster.call_agent("host-1", "GET", "/v1/vms/vm/open") == 200, "host-1 did not open its gate")
             cluster.call_api("POST", "/v1/vms/vm/migration/abort", body)

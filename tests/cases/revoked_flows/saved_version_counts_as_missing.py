@@ -3,20 +3,23 @@
 
 Trigger: a VM with 70 sets admits all UDP from the members of one of them. Its source's agent crashes, and the migration is cut
 over. No rule changes before that. One member is then removed from the set, and the target's agent is reloaded.
-Expected (B7): DNS queries to a peer that no version has admitted are forwarded, as the table has every version.
+Expected (P6): DNS queries to a peer that no version has admitted are forwarded, as the table has every version.
 Got: `connection_revoked`, for up to 180 s after the cutover.
 --control: 60 sets. --migrate: the VM migrates to a third host in place of the reload.
 """
 
 import sys
 
-from fault_driver import EGRESS, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import VERDICT_NAMES
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, host_count=3) as cluster:
 
         def send_query(host, vm_port):
@@ -26,7 +29,7 @@ def check_case(is_control):
             return {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": host})["epoch"]}
 
         rules = [EGRESS_RULE, {**build_rule("peers", "0-65535"), "source_set": "acme.s0"}]
-        for index in range(60 if is_control else 70):
+        for index in range(60 if IS_CONTROL else 70):
             cluster.call_api("PUT", f"/v1/address-sets/acme.s{index}", {"addresses": [f"198.18.0.{index}"]})
             rules.append({**build_rule(f"s{index}", 22), "protocol": "tcp", "source_set": f"acme.s{index}"})
         cluster.create_vm("vm", "host-0", rules)

@@ -3,21 +3,25 @@
 
 Trigger: a peer opens a flow on host-0. The link between host-0 and host-1 fails, and the VM is cut over to host-1 and then
 to host-2. Only then does the guest reply. The link returns, and the ingress rule is removed with 200 `enforced`.
-Expected (B10, A5): the peer's packets are dropped. Got: they pass for as long as the flow is active.
+Expected (Connections, P5): the peer's packets are dropped. Got: they pass for as long as the flow is active.
 --control: the second migration is aborted. That variant also detects the mutation "A source that succeeds itself awaits no
 table from the aborted target".
 """
 
 import time
 
-from fault_driver import EGRESS, FORWARDED, build_rule
-from known_driver import IS_CONTROL, Cluster, require, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
 
 VM_PORT, RECOVERY_SECONDS, OBSERVATION_SECONDS = 5000, 5, 5
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, relay_count=0, host_count=3) as cluster:
+    with Cluster(relay_count=0, host_count=3, spare_store_count=0) as cluster:
         outbound_rule = {"id": "outbound", "priority": 100, "direction": "egress", "action": "allow"}
         cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), outbound_rule])
         epoch = cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]
@@ -39,4 +43,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,25 +3,28 @@
 
 Trigger: the VM's policy once had 1,032 rules, and edits have shrunk it to 1,002. Then as `restart_reopens_revoked_udp_flow
 --take-over`.
-Expected (B10): host-1 drops the guest's reply.
+Expected (Connections): host-1 drops the guest's reply.
 Got: the reply creates an egress entry.
---average: the policy has always had 800 rules, the brief's average, each with an id of 17 characters and a description of 16.
+--average: the policy has always had 800 rules, a typical size, each with an id of 17 characters and a description of 16.
 --control: the policy never had over 1,024 rules, or with --average it has 400.
 """
 
 import sys
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 # No rule has allowed any port of its block of 2,048.
 UNRELATED_PORT = 40000
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0) as cluster:
 
         def send_reply(vm_port):
@@ -31,10 +34,10 @@ def check_case(is_control):
             fields = {"source": "198.18.0.0/24", "description": "branch office 17"}
             rules = [
                 {**build_rule(f"allow-branch-{index:04}", 10000 + index), **fields}
-                for index in range(400 if is_control else 798)
+                for index in range(400 if IS_CONTROL else 798)
             ]
         else:
-            rules = [build_rule(f"r{index}", 10000 + index) for index in range(1000 if is_control else 1030)]
+            rules = [build_rule(f"r{index}", 10000 + index) for index in range(1000 if IS_CONTROL else 1030)]
         cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE, *rules])
         cluster.call_api("PUT", "/v1/vms/neighbor", {"tenant": "acme", "policies": ["acme.vm"]})
         cluster.call_api("POST", "/v1/vms/neighbor/place", {"host": "host-1"})

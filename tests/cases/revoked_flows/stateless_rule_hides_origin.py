@@ -7,9 +7,13 @@ flow, and the rule is then removed with 200. Expected: the peer's datagrams are 
 
 import shutil
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
@@ -42,4 +46,4 @@ def list_violations():
         )
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,7 +3,7 @@
 
 Trigger: a VM migrates after the backup, the store is restored, and `cluster reconcile` runs over 60 s after the hosts' return.
 The guest sends on its stream, within the stream's timeout, and the ingress rule is removed with 200.
-Expected (B10; docs/packets.md, A lost table): the peer's datagrams are dropped.
+Expected (Connections; docs/packets.md, A lost table): the peer's datagrams are dropped.
 Got: they are forwarded. --control: `cluster reconcile` runs at once.
 In place of the restore, the agent crashes and loses its runtime directory, and then (--control leaves that out):
   --crash: the next process crashes before it has a session. --take-over: that process is reloaded.
@@ -16,16 +16,18 @@ import signal
 import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, build_rule, wait_until
-from known_driver import require
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
-class RuntimeDirectoryCluster(OperatorCluster):
+class RuntimeDirectoryCluster(Cluster):
     def build_command(self, node):
         flags = ["--runtime-directory", f"/dev/shm/{node}"] if node.startswith("host") else []
         return super().build_command(node) + flags
@@ -85,11 +87,11 @@ def crash_agent(cluster, is_control):
     return "host-0"
 
 
-def check_case(is_control):
-    with RuntimeDirectoryCluster(relay_count=0) as cluster:
+def check_case():
+    with RuntimeDirectoryCluster(relay_count=0, witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), EGRESS_RULE])
         has_crash = {"--crash", "--take-over", "--late-table"} & set(sys.argv)
-        host = (crash_agent if has_crash else restore_store)(cluster, is_control)
+        host = (crash_agent if has_crash else restore_store)(cluster, IS_CONTROL)
         cluster.wait_for_gate(host)
         require(cluster.send_reply(host), "a permitted datagram was dropped")
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"remove": ["service"]})

@@ -1,18 +1,16 @@
 """After 17 edits, the write budget delays the record of a rule, so a table loss reopens its revoked flow. --control: no earlier edits."""
 
-import contextlib
-import glob
 import os
 import shutil
-import signal
-import subprocess
-import sys
 import time
 
-from fault_driver import EGRESS, FORWARDED, Cluster, build_rule, wait_until
-from known_driver import require
-from packet_driver import EGRESS_RULE, VERDICT_NAMES
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 MOUNT_POINT = "/dev/shm/run"
 
@@ -23,11 +21,11 @@ class RuntimeDirectoryCluster(Cluster):
         return super().build_command(node) + flags
 
 
-def check_case(is_control):
+def check_case():
     os.mkdir(MOUNT_POINT)
     with RuntimeDirectoryCluster(relay_count=0, host_count=1) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
-        for index in range(0 if is_control else 17):
+        for index in range(0 if IS_CONTROL else 17):
             cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule(f"r{index}", 100 + index)]})
             time.sleep(0.02)
         cluster.call_api("PATCH", "/v1/policies/acme.vm", {"add": [build_rule("service", 5000)]})

@@ -10,7 +10,8 @@ Got: the second address is absent from the set, and the host forwards its packet
 --control: the same addresses, one on each line.
 """
 
-import rules_driver as driver
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
 
 FIRST_ADDRESS, SECOND_ADDRESS = "198.51.100.7", "2001:db8:bad::7"
 FILES = {
@@ -44,7 +45,7 @@ def list_failures(cluster):
     failures = []
     for name, text in FILES.items():
         cluster.call_api("PUT", "/v1/address-sets/acme.blocked", {"addresses": []})
-        path = cluster.write_file("blocked.txt", f"{FIRST_ADDRESS}\n{SECOND_ADDRESS}\n" if driver.IS_CONTROL else text)
+        path = cluster.write_file("blocked.txt", f"{FIRST_ADDRESS}\n{SECOND_ADDRESS}\n" if IS_CONTROL else text)
         result = cluster.run_client("address-set", "apply", "acme.blocked", path, check=False)
         print(f"{name}: exit code {result.returncode}, standard error: {result.stderr!r}")
         if result.returncode == 0 and "warning" not in result.stderr:
@@ -53,4 +54,4 @@ def list_failures(cluster):
     return failures
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

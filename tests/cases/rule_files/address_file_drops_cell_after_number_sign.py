@@ -6,13 +6,13 @@ Got: exit code 0, and the set lacks 10.0.0.2.
 --control: the same rows without `#`, and with an ASCII space.
 """
 
-from api_driver import run_script
-from fault_driver import Cluster
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
 
 
-def check_files(is_control):
+def check_files():
     rows = ["10.0.0.1;Rack #4;10.0.0.2", "10.0.0.1;\u00a010.0.0.2"]
-    if is_control:
+    if IS_CONTROL:
         rows = [row.replace("#", "").replace("\u00a0", " ") for row in rows]
     misread_rows = []
     with Cluster(store_count=1, relay_count=0, host_count=1) as cluster:
@@ -25,4 +25,4 @@ def check_files(is_control):
     return bool(misread_rows), f"the rows that were applied without 10.0.0.2 are {misread_rows!a}"
 
 
-run_script(check_files)
+run_case(check_files)

@@ -11,8 +11,9 @@ Got: some exit with 4 and "expected version 0", without naming the set, and thei
 import json
 import subprocess
 
-from known_driver import IS_CONTROL, run_check
-from packet_driver import build_rule, start_configured_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.rules import build_rule
 
 ROUND_COUNT, CLIENT_COUNT = 10, 4
 
@@ -25,7 +26,7 @@ def run_imports(cluster, round_index):
     for client_index in range(CLIENT_COUNT):
         policy = {
             "id": f"acme.p{round_index}-{client_index}",
-            "rules": [build_rule("ssh", 22, "allow", source_set=set_id)],
+            "rules": [build_rule("ssh", 22, protocol="tcp", source_set=set_id)],
         }
         path = cluster.directory / f"import-{client_index}.json"
         path.write_text(json.dumps({"policies": [policy]}))
@@ -38,9 +39,9 @@ def run_imports(cluster, round_index):
 
 
 def list_violations():
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         errors = [error for round_index in range(ROUND_COUNT) for error in run_imports(cluster, round_index)]
     return [f"{len(errors)} of {ROUND_COUNT * CLIENT_COUNT} imports failed, expected 0: {errors[0]}"] if errors else []
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -9,7 +9,9 @@ addresses, and it drops SSH from the tenant's office.
 --control: the same rule and set come from a Neutron export, whose references are renamed.
 """
 
-import rules_driver as driver
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
+from driver.rules import build_neutron_rule
 
 TENANT_OFFICE, OPERATOR_OFFICE = "203.0.113.9", "198.51.100.9"
 SHEET = "id,priority,direction,action,protocol,source_set,destination_ports\nssh,100,ingress,allow,tcp,office,22\n"
@@ -20,8 +22,8 @@ def list_failures(cluster):
     is_imported, messages = cluster.convert_and_import("addresses", "203.0.113.0/24\n", "--id", "office")
     if not is_imported:
         raise RuntimeError(f"the import of the address file failed: {messages}")
-    if driver.IS_CONTROL:
-        rule = driver.build_neutron_rule(
+    if IS_CONTROL:
+        rule = build_neutron_rule(
             "ssh", "web", protocol="tcp", port_range_min=22, port_range_max=22, remote_address_group_id="office"
         )
         export = {"security_groups": [{"id": "web", "stateful": True, "security_group_rules": [rule]}]}
@@ -41,4 +43,4 @@ def list_failures(cluster):
     return failures
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

@@ -2,7 +2,7 @@
 
 Trigger: the file changes acme.first, whose host is paused past `--timeout-ms`, and empties acme.second. The operator runs
 the `cluster wait` that the error prints.
-Expected (H22, H1): after exit code 6, "the change is committed or may yet be", and a successful `cluster wait`, the file is
+Expected (docs/cli.md, docs/api.md): after exit code 6, "the change is committed or may yet be", and a successful `cluster wait`, the file is
 enforced. Or the command says that it has stopped early.
 Got: nothing says so, `cluster wait` exits with 0, and the rule that the file removes from acme.second still forwards.
 `--control` does not pause the host.
@@ -12,20 +12,21 @@ import json
 import re
 import signal
 
-from fault_driver import Cluster, build_rule
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.rules import build_rule
 
 REVOKED_PORT = 22
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, lease_ms=10000) as cluster:
         cluster.create_vm("first", "host-0", [])
         cluster.create_vm("second", "host-1", [build_rule("ssh", REVOKED_PORT)])
         path = cluster.directory / "policies.json"
         policies = [{"id": "acme.first", "rules": [build_rule("web", 443)]}, {"id": "acme.second", "rules": []}]
         path.write_text(json.dumps({"policies": policies}))
-        if not is_control:
+        if not IS_CONTROL:
             cluster.signal_nodes(signal.SIGSTOP, "host-0")
         result = cluster.run_client("policy", "import", path, "--timeout-ms", 1000, check=False)
         cluster.signal_nodes(signal.SIGCONT, "host-0")

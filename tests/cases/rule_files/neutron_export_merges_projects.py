@@ -7,23 +7,23 @@ Expected (docs/importing.md: "A conversion never widens access silently"): a ref
 import json
 import subprocess
 
-from packet_driver import build_binary
-from packets_driver import IS_CONTROL, run_check
+from driver.case import IS_CONTROL, run_case
+from driver.environment import get_binary
 
 GROUP_IDS = ["11111111-2222-4333-8444-555555555555", "66666666-2222-4333-8444-555555555555"]
 
 
-def run_case():
+def check_case():
     projects = ["a" * 32, ("a" if IS_CONTROL else "b") * 32]
     groups = [
         {"id": group_id, "project_id": project, "stateful": True, "security_group_rules": []}
         for group_id, project in zip(GROUP_IDS, projects, strict=True)
     ]
-    command = [build_binary(), *"policy convert --from neutron --tenant acme -".split()]
+    command = [get_binary(), *"policy convert --from neutron --tenant acme -".split()]
     result = subprocess.run(command, input=json.dumps({"security_groups": groups}), capture_output=True, text=True)
     policies = json.loads(result.stdout)["policies"] if result.returncode == 0 else []
     is_silent = sum(policy["id"].startswith("acme.") for policy in policies) == 2 and "warning" not in result.stderr
     return is_silent != IS_CONTROL, f"tenant acme got {len(policies)} policies; standard error: {result.stderr!r}"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

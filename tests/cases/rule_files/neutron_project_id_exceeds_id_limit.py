@@ -9,21 +9,12 @@ import json
 import signal
 import subprocess
 
-from packet_driver import (
-    ACK,
-    EGRESS,
-    PEER_ADDRESS,
-    VM_ADDRESS,
-    build_handshake,
-    build_rule,
-    build_tcp_frame,
-    get_verdict,
-    get_verdicts,
-    run_local_command,
-    run_shell,
-    start_configured_cluster,
-)
-from packets_driver import IS_CONTROL, restart_agent, run_check, take_over_agent, wait_for_gate
+from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.frames import ACK, EGRESS, build_handshake, build_tcp_frame
+from driver.namespaces import run_shell
+from driver.rules import build_rule
 
 ID_LENGTH = 63 if IS_CONTROL else 128
 TENANT = "acme" if IS_CONTROL else "0123456789abcdef0123456789abcdef"
@@ -47,8 +38,10 @@ def import_export(cluster):
 
 
 def create_vm(cluster):
-    cluster.call_api("PUT", f"/v1/address-sets/{SET}", {"addresses": [PEER_ADDRESS]})
-    cluster.call_api("PUT", f"/v1/policies/{POLICY}", {"rules": [build_rule(RULE, 443, "allow", source_set=SET)]})
+    cluster.call_api("PUT", f"/v1/address-sets/{SET}", {"addresses": [EXTERNAL_ADDRESS]})
+    cluster.call_api(
+        "PUT", f"/v1/policies/{POLICY}", {"rules": [build_rule(RULE, 443, protocol="tcp", source_set=SET)]}
+    )
     nics = [{"id": nic, "source_check": False} for nic in NICS]
     cluster.call_api(
         "PUT",
@@ -59,29 +52,29 @@ def create_vm(cluster):
     run_shell(
         "ip link add tap0 up type veth peer name tap0-peer; ip link add up0 up type veth peer name up0-peer; ip link set up0-peer up"
     )
-    run_local_command(cluster, "host-1", "port", "attach", VM, "--nic", NICS[0], "--tap", "tap0", "--uplink", "up0")
+    cluster.run_local_command("host-1", "port", "attach", VM, "--nic", NICS[0], "--tap", "tap0", "--uplink", "up0")
 
 
-def run_case():
-    with start_configured_cluster(host_count=2, relay_count=1) as cluster:
+def check_case():
+    with DevCluster(host_count=2, relay_count=1) as cluster:
         if error := import_export(cluster):
             return True, error
         create_vm(cluster)
-        verdicts = get_verdicts(cluster, "host-0", VM, build_handshake(PEER_ADDRESS, VM_ADDRESS, 40000, 443), 1)
-        reply = build_tcp_frame(VM_ADDRESS, PEER_ADDRESS, 443, 40000, ACK, 5001, 1001)
+        verdicts = cluster.get_verdicts("host-0", VM, build_handshake(EXTERNAL_ADDRESS, VM_ADDRESS, 40000, 443), 1)
+        reply = build_tcp_frame(VM_ADDRESS, EXTERNAL_ADDRESS, 443, 40000, ACK, 5001, 1001)
         for run_step in (
             lambda: cluster.migrate_vm(VM, "host-1"),
-            lambda: take_over_agent(cluster, "host-1"),
-            lambda: restart_agent(cluster, "host-1"),
-            lambda: restart_agent(cluster, "host-1", signal.SIGKILL),
+            lambda: cluster.take_over_agent("host-1"),
+            lambda: cluster.restart_agent("host-1"),
+            lambda: cluster.restart_agent("host-1", signal.SIGKILL),
         ):
             run_step()
-            wait_for_gate(cluster, "host-1", VM)
-            verdicts.append(get_verdict(cluster, "host-1", VM, reply, EGRESS))
+            cluster.wait_for_gate("host-1", VM)
+            verdicts.append(cluster.get_verdict("host-1", VM, reply, EGRESS))
         attached_nics = [
             nic["nic"] for nic in cluster.call_api("GET", f"/v1/vms/{VM}/ports")["nics"] if nic["is_attached"]
         ]
         return set(verdicts) != {"forwarded"} or attached_nics != NICS[:1], f"{verdicts}; {len(attached_nics)} ports"
 
 
-run_check(run_case)
+run_case(check_case, has_bridge=True)

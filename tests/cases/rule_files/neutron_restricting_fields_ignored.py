@@ -8,20 +8,22 @@ Got: exit code 0 and no warning. The blocking rule becomes `allow`, and the limi
 --control: the export has no provider group and no rule with `local_ip_prefix`.
 """
 
-import rules_driver as driver
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
+from driver.rules import build_neutron_rule
 
 BLOCKED_SOURCE = "198.51.100.9"
 
 
 def build_export(group_id, rule, is_provider=False):
-    rules = [] if driver.IS_CONTROL else [rule]
+    rules = [] if IS_CONTROL else [rule]
     return {
         "security_groups": [
             {
                 "id": group_id,
                 "name": group_id,
                 "stateful": True,
-                "provider": is_provider and not driver.IS_CONTROL,
+                "provider": is_provider and not IS_CONTROL,
                 "security_group_rules": rules,
             }
         ]
@@ -29,8 +31,8 @@ def build_export(group_id, rule, is_provider=False):
 
 
 def list_failures(cluster):
-    blocking_rule = driver.build_neutron_rule("r1", "blocked", remote_ip_prefix="198.51.100.0/24", local_ip_prefix=None)
-    limited_rule = driver.build_neutron_rule(
+    blocking_rule = build_neutron_rule("r1", "blocked", remote_ip_prefix="198.51.100.0/24", local_ip_prefix=None)
+    limited_rule = build_neutron_rule(
         "r2", "limited", protocol="tcp", port_range_min=22, port_range_max=22, local_ip_prefix="10.0.0.6/32"
     )
     failures = []
@@ -56,4 +58,4 @@ def list_failures(cluster):
     return failures
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

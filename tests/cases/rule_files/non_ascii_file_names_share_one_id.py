@@ -3,14 +3,15 @@
 
 Trigger: an office address file and a block list, both named in Chinese, are converted and imported as docs/importing.md
 says. A rule admits SSH from the first set.
-Expected (G15): two sets, a refusal or a warning. The block list's addresses stay dropped.
+Expected (docs/importing.md): two sets, a refusal or a warning. The block list's addresses stay dropped.
 Got: both become `acme.imported` without a warning. SSH is open to the block list, and closed to the office.
 --control: the files have ASCII names.
 """
 
 import json
 
-from rules_driver import IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
 
 OFFICE_FILE, BLOCK_LIST_FILE = (
     ("office.txt", "blocked.txt") if IS_CONTROL else ("\u529e\u516c\u5ba4.txt", "\u9ed1\u540d\u5355.txt")
@@ -61,4 +62,4 @@ def list_failures(cluster):
     return []
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

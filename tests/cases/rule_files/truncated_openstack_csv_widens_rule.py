@@ -3,12 +3,13 @@
 
 Trigger: the last row admits SSH from a remote address group. The file ends after that cell's opening quote, or after the
 separator before it.
-Expected (G15, G16): the file is refused, or SSH from another address is dropped.
+Expected (docs/importing.md): the file is refused, or SSH from another address is dropped.
 Got: the conversion succeeds without a warning about the row, and SSH is forwarded from any address.
 --control: the file is complete.
 """
 
-from rules_driver import IS_CONTROL, run_case
+from driver.case import IS_CONTROL
+from driver.rule_cluster import run_rule_case
 
 ADDRESS_GROUP = "7c1f0a52-9d3e-4b8a-a6f1-2e5d8c4b9a70"
 EXPORT = (
@@ -36,4 +37,4 @@ def list_failures(cluster):
     return failures
 
 
-run_case(list_failures)
+run_rule_case(list_failures)

@@ -4,8 +4,9 @@ Expected: the port and `vm explain` drop the reply once the address is in the bl
 --control: the block list has another address.
 """
 
-from known_driver import IS_CONTROL, run_check
-from packet_driver import build_udp_frame, get_verdict, start_configured_cluster
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.frames import build_udp_frame
 
 GUEST_MAC = bytes.fromhex("525400000005")
 DENIED_SERVER, OTHER_SERVER = "10.0.0.66", "10.0.0.1"
@@ -13,7 +14,7 @@ OFFER = bytes([2, 1, 6, 0, 7, 7, 7, 7]) + bytes(20) + GUEST_MAC + bytes(202) + b
 
 
 def list_violations():
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         cluster.create_vm("vm", "host-0", [])
         cluster.call_api("PATCH", "/v1/vms/vm", {"mac": GUEST_MAC.hex(":"), "addresses": ["10.0.0.5"]})
         cluster.call_api(
@@ -28,10 +29,10 @@ def list_violations():
             frame = b"\xff" * 6 + build_udp_frame(server, "255.255.255.255", 67, 68, OFFER)[6:]
             packet = f"protocol=udp&source={server}&destination=255.255.255.255&source_port=67&destination_port=68"
             explanation = cluster.call_api("GET", f"/v1/vms/vm/explain?direction=ingress&{packet}")
-            verdicts = [get_verdict(cluster, "host-0", "vm", frame), explanation["drop_reason"] or "forwarded"]
+            verdicts = [cluster.get_verdict("host-0", "vm", frame), explanation["drop_reason"] or "forwarded"]
             if verdicts != [expected] * 2:
                 violations.append(f"the port and `vm explain` give {verdicts} for {server}; expected {expected}")
         return violations
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -2,7 +2,7 @@
 """NA11: a `deny` for protocol 51 (AH) without an address is accepted without a warning, and lets IPv6 AH packets pass.
 
 Trigger: `policy apply` of a deny for protocol 51, before an allow for everything. An IPv4 and an IPv6 packet with AH arrive.
-Expected (A5, G1: "an omitted field matches anything"): both are dropped, or the rule is refused.
+Expected (P5, docs/rules.md: "an omitted field matches anything"): both are dropped, or the rule is refused.
 Got: the IPv4 packet is denied, and the IPv6 packet is forwarded.
 --control: the rule and the packets have protocol 50 (ESP).
 """
@@ -11,9 +11,12 @@ import json
 import socket
 import struct
 
-from fault_driver import CLIENT_PORT, get_address
-from known_driver import IS_CONTROL, Cluster, require, run_check
-from packet_driver import VERDICT_NAMES, build_frame
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import build_frame
+from driver.probes import VERDICT_NAMES
 
 PROTOCOL = 50 if IS_CONTROL else 51
 AUTHENTICATED_DATAGRAM = struct.pack("!BBHII12xHHHH", 17, 4, 0, 256, 1, 40000, 1000, 8, 0)
@@ -28,7 +31,7 @@ def get_verdict(source, destination):
 
 
 def list_violations():
-    with Cluster(has_witnesses=False, store_count=1, relay_count=0, host_count=1) as cluster:
+    with Cluster(store_count=1, relay_count=0, host_count=1, spare_store_count=0) as cluster:
         cluster.create_vm("vm", "host-0", [])
         rule_file = cluster.directory / "rules.json"
         rule_file.write_text(
@@ -39,7 +42,7 @@ def list_violations():
                 ]
             )
         )
-        result = cluster.run_cli("policy", "apply", "acme.vm", rule_file)
+        result = cluster.run_cli("policy", "apply", "acme.vm", rule_file, timeout=60)
         print(f"{result.stdout}{result.stderr}exit code {result.returncode}")
         if result.returncode:
             require("protocol" in result.stderr, "policy apply failed for another reason")
@@ -49,4 +52,4 @@ def list_violations():
         return [f"the {family} packet was forwarded" for family, verdict in verdicts.items() if verdict == "forwarded"]
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -2,14 +2,18 @@
 
 Trigger: host-0 dies, and the VM is placed on host-1. The guest opens a UDP flow that the rules would also let the peer open.
 The ingress rule is removed, which cuts the flow, because its origin is uncertain (docs/packets.md, "A late table").
-Expected (F19): `vm explain` gives the port's verdict in both directions.
+Expected (docs/packets.md): `vm explain` gives the port's verdict in both directions.
 Got: "forward", with "the rules allow", while the port drops both directions as `connection_revoked`.
 `--control` moves the VM while host-0 runs.
 """
 
-from api_driver import require
-from fault_driver import EGRESS, FORWARDED, INGRESS, REMOTE_ADDRESS, VM_ADDRESS, Cluster, build_rule
-from store_driver import run_case
+from driver.addresses import REMOTE_ADDRESS, VM_ADDRESS
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS, INGRESS
+from driver.probes import FORWARDED
+from driver.rules import build_rule
 
 VM_PORT, REMOTE_PORT = 5000, 40000
 
@@ -24,13 +28,13 @@ def explain_packet(cluster, direction):
     return cluster.call_api("GET", f"/v1/vms/vm/explain?{query}")
 
 
-def check_case(is_control):
+def check_case():
     with Cluster(relay_count=0, lease_ms=2000) as cluster:
         outbound_rule = {"id": "outbound", "priority": 100, "direction": "egress", "action": "allow"}
         cluster.create_vm("vm", "host-0", [build_rule("service", VM_PORT), outbound_rule])
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("PATCH", "/v1/vms/vm", {"source_check": False})
-        if not is_control:
+        if not IS_CONTROL:
             cluster.stop_nodes("host-0")
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
         require(cluster.send_probe("host-1", "vm", VM_PORT, EGRESS)[0] == FORWARDED, "host-1 dropped the first packet")

@@ -10,7 +10,10 @@ Got: `forward` by the allow rule with no exception, while the port drops the IPv
 import json
 import struct
 
-import rules_driver as driver
+from driver.case import IS_CONTROL
+from driver.frames import INGRESS, TCP, build_frame, build_transport_header
+from driver.probes import FORWARDED
+from driver.rule_cluster import run_rule_case
 
 AUTHENTICATION_HEADER = 51
 
@@ -33,7 +36,7 @@ def list_failures(cluster):
         },
     )
     cluster.place_vm("web-1", ["acme.web"])
-    source, destination = ("203.0.113.9", "10.0.0.5") if driver.IS_CONTROL else ("2001:db8:1::9", "2001:db8::5")
+    source, destination = ("203.0.113.9", "10.0.0.5") if IS_CONTROL else ("2001:db8:1::9", "2001:db8::5")
     result = cluster.run_client(
         "vm",
         "explain",
@@ -49,20 +52,16 @@ def list_failures(cluster):
     )
     print(result.stdout, result.stderr)
     if result.returncode:
-        if driver.IS_CONTROL or "extension header" not in result.stderr:
+        if IS_CONTROL or "extension header" not in result.stderr:
             raise RuntimeError("explain failed for another reason")
         return []
     explanation = json.loads(result.stdout)
-    payload = (
-        struct.pack("!BBHII", driver.TCP, 4, 0, 256, 1)
-        + bytes(12)
-        + driver.build_transport_header(driver.TCP, 40000, 22)
-    )
-    frame = driver.build_frame(driver.INGRESS, source, destination, AUTHENTICATION_HEADER, payload)
-    is_forwarded = cluster.probe_frame("web-1", driver.INGRESS, frame) == driver.FORWARDED
+    payload = struct.pack("!BBHII", TCP, 4, 0, 256, 1) + bytes(12) + build_transport_header(TCP, 40000, 22)
+    frame = build_frame(source, destination, AUTHENTICATION_HEADER, payload, direction=INGRESS)
+    is_forwarded = cluster.probe_frame("web-1", INGRESS, frame) == FORWARDED
     if is_forwarded == (explanation["verdict"] == "drop") and "extension" not in str(explanation["exceptions"]):
         return [f"explain says {explanation['verdict']} with no exception, and the port does the opposite"]
     return []
 
 
-driver.run_case(list_failures)
+run_rule_case(list_failures)

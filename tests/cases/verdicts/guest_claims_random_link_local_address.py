@@ -3,7 +3,7 @@
 
 Trigger: a VM without any rule declares no link-local address. After a router advertisement, its guest sends the router a
 neighbor advertisement for the RFC 7217 address of another machine on the link.
-Expected (F4): the port drops it, and the router keeps reaching that machine.
+Expected (docs/packets.md): the port drops it, and the router keeps reaching that machine.
 Got: the router's neighbor entry changes to the guest's MAC, and its datagrams no longer reach the machine.
 --control: the VM declares a link-local address. Needs root.
 """
@@ -13,16 +13,12 @@ import socket
 import struct
 import time
 
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    compute_checksum,
-    create_guest,
-    create_peer,
-    create_socket,
-    enter_private_network,
-    run_shell,
-    start_configured_cluster,
-)
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.frames import compute_checksum
+from driver.guests import create_guest
+from driver.namespaces import create_bridge, create_peer, create_socket, run_shell
 
 ROUTER, VICTIM = "fe80::1", "fe80::1234:5678:9abc:def0"
 ROUTER_MAC, VICTIM_MAC, GUEST_MAC = "52:54:00:00:00:01", "52:54:00:00:00:09", "52:54:00:00:00:05"
@@ -61,8 +57,8 @@ def is_victim_reached():
 
 
 def list_violations():
-    enter_private_network()
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    create_bridge()
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         create_peer("router", ROUTER_MAC, [f"{ROUTER}/64"])
         create_peer("victim", VICTIM_MAC, [f"{VICTIM}/64"])
         create_guest(
@@ -94,4 +90,4 @@ def list_violations():
         return [f"the router's entry is `{entry}`; it reaches the victim: {is_victim_reached()}"] * (GUEST_MAC in entry)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -3,24 +3,19 @@
 
 Trigger: a VM has two NICs with the address 10.0.0.5, on separate networks and real ports. Its rules allow only egress. The guest
 sends a datagram to 10.0.0.9:53 on the first network. A different machine, 10.0.0.9 of the second network, then sends to it.
-Expected (A5): the second machine's datagram is dropped, or the API refuses the specification.
+Expected (P5): the second machine's datagram is dropped, or the API refuses the specification.
 Got: the guest receives it on the second NIC, although no rule allows ingress and it never sent to that machine.
 --control: the guest sends nothing on the first network. Needs root.
 """
 
 import socket
 
-from known_driver import IS_CONTROL, require, run_check
-from packet_driver import (
-    EGRESS_RULE,
-    create_guest,
-    create_namespace,
-    create_peer,
-    create_socket,
-    enter_private_network,
-    run_local_command,
-    start_configured_cluster,
-)
+from driver.case import IS_CONTROL, run_case
+from driver.dev_cluster import DevCluster
+from driver.errors import require
+from driver.guests import create_guest
+from driver.namespaces import create_bridge, create_namespace, create_peer, create_socket
+from driver.rules import EGRESS_RULE
 
 GUEST, PEER = ("10.0.0.5", 40000), ("10.0.0.9", 53)
 SECOND_MAC = "52:54:00:00:01:05"
@@ -41,8 +36,8 @@ def is_delivered(sender, receiver):
 
 
 def list_violations():
-    enter_private_network()
-    with start_configured_cluster(host_count=1, relay_count=1) as cluster:
+    create_bridge()
+    with DevCluster(host_count=1, relay_count=1) as cluster:
         create_guest(cluster, "vm", "host-0", [EGRESS_RULE], "52:54:00:00:00:05", ["10.0.0.5/24"])
         create_peer("peer", "52:54:00:00:00:09", ["10.0.0.9/24"])
         status, reply = cluster.send_request(
@@ -53,8 +48,8 @@ def list_violations():
             return []
         create_namespace("second", "second-tap", SECOND_MAC, ["10.0.0.5/24"])
         create_namespace("other", "second-up", "52:54:00:00:01:09", ["10.0.0.9/24"])
-        run_local_command(
-            cluster, "host-0", "port", "attach", "vm", "--nic", "second", "--tap", "second-tap", "--uplink", "second-up"
+        cluster.run_local_command(
+            "host-0", "port", "attach", "vm", "--nic", "second", "--tap", "second-tap", "--uplink", "second-up"
         )
         first_nic, second_nic, peer, other = [
             bind_socket(*arguments) for arguments in [("vm", GUEST), ("second", GUEST), ("peer", PEER), ("other", PEER)]
@@ -64,4 +59,4 @@ def list_violations():
         return ["the second network's datagram reached the guest without a rule"] * is_delivered(other, second_nic)
 
 
-run_check(list_violations)
+run_case(list_violations)

@@ -2,7 +2,7 @@
 """`bench pipeline` fails, because a full table drops first packets that the rules allow. No rule changes.
 
 Trigger: the scenario `new-connections` with its defaults. 20% of its rules are for UDP, in both directions.
-Expected (B7; docs/performance.md): the figures, and exit code 0.
+Expected (P6; docs/performance.md): the figures, and exit code 0.
 Got: "N packets got a wrong verdict", and exit code 1.
 --control: the scenario `steady`, which evicts nothing.
 """
@@ -10,12 +10,12 @@ Got: "N packets got a wrong verdict", and exit code 1.
 import os
 import subprocess
 
-from known_driver import require
-from store_driver import run_case
+from driver.case import IS_CONTROL, run_case
+from driver.errors import require
 
 
-def check_case(is_control):
-    scenario = "steady" if is_control else "new-connections"
+def check_case():
+    scenario = "steady" if IS_CONTROL else "new-connections"
     command = [os.environ["EPOCHWALL_BINARY"], "bench", "pipeline", "--scenario", scenario, "--repeats", "1"]
     result = subprocess.run(command, capture_output=True, text=True)
     require(result.returncode == 0 or "wrong verdict" in result.stderr, result.stderr)

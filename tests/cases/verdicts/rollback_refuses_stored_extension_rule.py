@@ -10,11 +10,10 @@ Needs $EPOCHWALL_RELEASED_BINARY.
 
 import os
 import signal
-import sys
-import traceback
 
-import fault_driver
-import rules_driver as driver
+from driver.case import IS_CONTROL, run_case
+from driver.rule_cluster import RuleCluster
+from driver.rules import build_rule
 
 
 def check_rollback(cluster, current_binary):
@@ -25,32 +24,25 @@ def check_rollback(cluster, current_binary):
         "direction": "ingress",
         "action": "allow",
         "source": "2001:db8::/32",
-        "protocol": 50 if driver.IS_CONTROL else 51,
+        "protocol": 50 if IS_CONTROL else 51,
     }
-    cluster.call_api("PUT", "/v1/policies/acme.vpn", {"rules": [ipsec_rule, fault_driver.build_rule("ike", 500)]})
+    cluster.call_api("PUT", "/v1/policies/acme.vpn", {"rules": [ipsec_rule, build_rule("ike", 500)]})
     cluster.stop_nodes(*cluster.stores, signal_number=signal.SIGTERM)
     cluster.binary = current_binary
     cluster.start_nodes(*cluster.stores)
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(timeout=40)
     cluster.run_client("policy", "apply", "acme.vpn", cluster.write_file("empty.json", []))
     result = cluster.run_client("policy", "rollback", "acme.vpn", check=False)
     print(f"exit code {result.returncode}\n{result.stdout}{result.stderr}")
     return {rule["id"] for rule in cluster.call_api("GET", "/v1/policies/acme.vpn")["rules"]} == {"ipsec", "ike"}
 
 
-def main():
-    fault_driver.enter_namespaces()
-    try:
-        cluster = driver.Cluster(host_count=0)
-        current_binary, cluster.binary = cluster.binary, os.path.abspath(os.environ["EPOCHWALL_RELEASED_BINARY"])
-        with cluster:
-            is_restored = check_rollback(cluster, current_binary)
-    except Exception:
-        traceback.print_exc()
-        print("RESULT: harness error")
-        return 2
-    print("RESULT: ok" if is_restored else "RESULT: BUG: policy rollback did not restore the stored version")
-    return int(not is_restored)
+def check_case():
+    cluster = RuleCluster(host_count=0)
+    current_binary, cluster.binary = cluster.binary, os.path.abspath(os.environ["EPOCHWALL_RELEASED_BINARY"])
+    with cluster:
+        is_restored = check_rollback(cluster, current_binary)
+    return [] if is_restored else ["policy rollback did not restore the stored version"]
 
 
-sys.exit(main())
+run_case(check_case)

@@ -1,7 +1,7 @@
 """A `deny` for protocol 51 (AH) that release 0.2 stored lets IPv6 AH packets pass after the upgrade.
 
 Trigger: under release 0.2, a policy gets a deny for protocol 51, before an allow for everything. All nodes are upgraded.
-Expected (A5, G1: "an omitted field matches anything"): an IPv4 and an IPv6 packet with AH are dropped, and UDP passes.
+Expected (P5, docs/rules.md: "an omitted field matches anything"): an IPv4 and an IPv6 packet with AH are dropped, and UDP passes.
 Got: the IPv6 packet with AH is forwarded.
 `--control`: the rule and the packets have protocol 50 (ESP).
 Needs $EPOCHWALL_PREVIOUS_BINARY.
@@ -12,9 +12,13 @@ import signal
 import socket
 import struct
 
-from api_driver import require, run_script
-from fault_driver import CLIENT_PORT, Cluster, get_address, wait_until
-from packet_driver import VERDICT_NAMES, build_frame
+from driver.addresses import CLIENT_PORT, get_address
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import build_frame
+from driver.probes import VERDICT_NAMES
+from driver.waiting import wait_until
 
 DATAGRAM = struct.pack("!HHHH", 40000, 1000, 8, 0)
 AUTHENTICATED_DATAGRAM = struct.pack("!BBHII12x", 17, 4, 0, 256, 1) + DATAGRAM
@@ -29,8 +33,8 @@ def get_verdict(family, protocol, payload):
         return VERDICT_NAMES[probe_socket.recv(64)[8]]
 
 
-def check_promise(is_control):
-    protocol = 50 if is_control else 51
+def check_promise():
+    protocol = 50 if IS_CONTROL else 51
     cluster = Cluster(relay_count=0, host_count=1)
     current_binary, cluster.binary = cluster.binary, os.path.abspath(os.environ["EPOCHWALL_PREVIOUS_BINARY"])
     with cluster:
@@ -43,11 +47,11 @@ def check_promise(is_control):
         cluster.stop_nodes(*nodes, signal_number=signal.SIGTERM)
         cluster.binary = current_binary
         cluster.start_nodes(*nodes)
-        cluster.wait_until_ready()
+        cluster.wait_until_ready(timeout=40)
         require(wait_until(lambda: cluster.is_forwarded("host-0", "vm", 1000), 30) is not None, "the gate is closed")
         require(get_verdict("IPv6", 17, DATAGRAM) == "forwarded", "IPv6 without the header is dropped")
         verdicts = {family: get_verdict(family, protocol, AUTHENTICATED_DATAGRAM) for family in ADDRESSES}
         return "forwarded" in verdicts.values(), f"the verdicts are {verdicts}"
 
 
-run_script(check_promise)
+run_case(check_promise)

@@ -1,7 +1,7 @@
-"""Continues a restore case past its suspension, with an attestation that is true."""
+"""Steps that several cases of restores share."""
 
-from fault_driver import wait_until
-from known_driver import ALLOWED_PORT
+from driver.rules import ALLOWED_PORT
+from driver.waiting import wait_until
 
 OBSERVATION_SECONDS = 5
 

@@ -6,19 +6,14 @@ import os
 import signal
 import socket
 import struct
-from pathlib import Path
 
-from packet_driver import (
-    EGRESS_RULE,
-    UDP,
-    compute_checksum,
-    create_peer,
-    create_socket,
-    run_local_command,
-    run_shell,
-    wait_until,
-)
-from packets_driver import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC, require
+from driver.addresses import GUEST_ADDRESS, GUEST_MAC, PEER_ADDRESS, PEER_MAC
+from driver.errors import require
+from driver.frames import UDP, compute_checksum
+from driver.namespaces import create_peer, create_socket, run_shell
+from driver.processes import is_stopped
+from driver.rules import EGRESS_RULE
+from driver.waiting import poll_condition
 
 TUNSETIFF, IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x400454CA, 0x2, 0x1000, 0x4000
 NEEDS_CHECKSUM, GSO_NONE, GSO_UDP, GSO_UDP_SEGMENTS = 1, 0, 3, 5
@@ -34,13 +29,15 @@ class TapGuest:
                      ip tuntap add tap0 mode tap vnet_hdr; ip link set tap0 up""")
         cluster.create_vm("guest", "host-0", [EGRESS_RULE])
         cluster.call_api("PATCH", "/v1/vms/guest", {"mac": GUEST_MAC, "addresses": [GUEST_ADDRESS, GUEST_IPV6_ADDRESS]})
-        run_local_command(cluster, "host-0", "port", "attach", "guest", "--tap", "tap0", "--uplink", "uplink")
+        cluster.run_local_command("host-0", "port", "attach", "guest", "--tap", "tap0", "--uplink", "uplink")
         self.tap = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self.tap, TUNSETIFF, struct.pack("16sH22x", b"tap0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR))
         self.receiver = create_socket("peer", socket.SOCK_DGRAM, family=socket.AF_INET6, timeout_s=1)
         self.receiver.bind(("::", PORT))
         for family in (socket.AF_INET, socket.AF_INET6):
-            require(wait_until(lambda family=family: self.is_path_open(family)), "a small datagram is not delivered")
+            require(
+                poll_condition(lambda family=family: self.is_path_open(family)), "a small datagram is not delivered"
+            )
 
     def is_path_open(self, family):
         self.send_datagram(b"small", family=family)
@@ -78,17 +75,10 @@ class TapGuest:
     @contextlib.contextmanager
     def pause_agent(self):
         """Frames stay queued within the block."""
-        process_id = run_local_command(self.cluster, "host-0", "local", "status")["process_id"]
+        process_id = self.cluster.run_local_command("host-0", "local", "status")["process_id"]
         os.kill(process_id, signal.SIGSTOP)
         try:
-            require(wait_until(lambda: is_stopped(process_id)), "the agent does not stop")
+            require(poll_condition(lambda: is_stopped(process_id)), "the agent does not stop")
             yield
         finally:
             os.kill(process_id, signal.SIGCONT)
-
-
-def is_stopped(process_id):
-    states = [
-        path.read_text().rpartition(")")[2].split()[0] for path in Path(f"/proc/{process_id}/task").glob("*/stat")
-    ]
-    return set(states) == {"T"}

@@ -1,13 +1,24 @@
-"""Extends leases_driver with network delay between nodes. A child process forwards their packets through a TUN device."""
+"""Network delay between the nodes of a `Cluster`. A child process forwards their packets through a TUN device."""
 
+import contextlib
 import fcntl
 import heapq
+import itertools
 import multiprocessing
+import os
+import random
 import select
+import socket
+import struct
+import subprocess
+import threading
+from pathlib import Path
 
-from leases_driver import *
+from driver.addresses import get_address
+from driver.tap_guest import TUNSETIFF
+from driver.waiting import read_clock
 
-TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+IFF_TUN_NO_PI = 0x1001
 QUEUE_DELAY_LIMIT = 0.03
 DEVICE, NODE_NETWORK = "delay0", "127.0.0.0/13"
 

@@ -1,0 +1,10 @@
+"""The binary under test, and the checkout."""
+
+import os
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def get_binary():
+    return os.path.abspath(os.environ["EPOCHWALL_BINARY"])
