@@ -11,21 +11,21 @@ Expected (Connections): the revocation cuts the flow. Got: it is forwarded in bo
 import signal
 import sys
 
-from fault_driver import EGRESS, FORWARDED, build_rule, wait_until
-from known_driver import IS_CONTROL, require, run_check
-from operator_driver import OperatorCluster
-from packet_driver import EGRESS_RULE
+from driver.case import IS_CONTROL, run_case
+from driver.cluster import Cluster
+from driver.errors import require
+from driver.frames import EGRESS
+from driver.probes import FORWARDED
+from driver.rules import EGRESS_RULE, build_rule
+from driver.waiting import wait_until
 
 VM_PORT = 5000
 
 
-class Cluster(OperatorCluster):
-    def build_command(self, node):
-        return super().build_command(node) + ["--runtime-directory", f"/dev/shm/{node}"] * node.startswith("host")
-
-
 def list_violations():
-    with Cluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, witness_count=3, lease_ms=2000, has_runtime_directories=True, settle_seconds=1
+    ) as cluster:
 
         def send_from_guest():
             return cluster.send_probe("host-0", "vm", VM_PORT, EGRESS)[0] == FORWARDED
@@ -61,4 +61,4 @@ def list_violations():
         return ["host-0 forwards the revoked flow"] * is_open
 
 
-run_check(list_violations)
+run_case(list_violations)
