@@ -7,8 +7,8 @@ use epochwall_protocol::messages::{Directory, DirectoryEntry};
 
 use super::AgentConfig;
 
-/// Returns the addresses of the directory's relays, best first, followed by the seeds that it does not list.
-pub(super) fn rank_relays(config: &AgentConfig, directory: &Directory) -> Vec<String> {
+/// Returns the directory's relays, best first.
+pub(super) fn rank_relays<'a>(config: &AgentConfig, directory: &'a Directory) -> Vec<&'a DirectoryEntry> {
     let mut relays: Vec<_> = directory.relays.iter().collect();
     let get_tier = |relay: &DirectoryEntry| (!relay.is_preferred, config.zone.is_some() && relay.zone != config.zone);
     relays.sort_by_cached_key(|relay| (get_tier(relay), compute_score(&config.host, &relay.address)));
@@ -19,11 +19,13 @@ pub(super) fn rank_relays(config: &AgentConfig, directory: &Directory) -> Vec<St
     {
         others[..=index].rotate_right(1);
     }
-    let mut ranking: Vec<_> = relays.into_iter().map(|relay| relay.address.clone()).collect();
-    let mut seeds: Vec<_> = config.seed_addresses.iter().filter(|seed| !ranking.contains(seed)).cloned().collect();
-    seeds.sort_by_cached_key(|seed| compute_score(&config.host, seed));
-    seeds.dedup();
-    ranking.extend(seeds);
+    relays
+}
+
+/// Returns `addresses`, best first.
+pub(super) fn rank_addresses<'a>(host: &Id, addresses: &'a [String]) -> Vec<&'a String> {
+    let mut ranking = Vec::from_iter(addresses);
+    ranking.sort_by_cached_key(|address| compute_score(host, address));
     ranking
 }
 

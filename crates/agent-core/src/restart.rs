@@ -125,7 +125,7 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Takes the last witness view of an earlier process.
     pub fn inherit_witness_record(&mut self, witnesses: WitnessView) {
-        self.uplinks.record_store_addresses(&witnesses);
+        self.uplinks.record_store_addresses(&self.config, &witnesses);
         self.abandoned_session.get_or_insert_default().witnesses = witnesses;
     }
 
@@ -167,7 +167,7 @@ impl<I: RuleIndex> Agent<I> {
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
         if let Some(view) = agent.get_renewer().map(|renewer| renewer.get_view().clone()) {
-            agent.uplinks.record_store_addresses(&view);
+            agent.uplinks.record_store_addresses(&agent.config, &view);
             agent.actions.push_back(AgentAction::SetWitnesses(view));
         }
         if let Some(key) = agent.get_session_key() {

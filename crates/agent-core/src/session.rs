@@ -217,7 +217,7 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn set_witness_view(&mut self, view: &WitnessView) {
         if let Some(Session { renewer, .. }) = &mut self.session {
             renewer.set_view(view.clone());
-            self.uplinks.record_store_addresses(renewer.get_view());
+            self.uplinks.record_store_addresses(&self.config, renewer.get_view());
             self.actions.push_back(AgentAction::SetWitnesses(view.clone()));
         }
     }

@@ -2,9 +2,10 @@
 //! the agent to notice a failure. This only restores the redundancy afterwards.
 
 mod dialing;
+mod known_relays;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +19,8 @@ use epochwall_protocol::timing::{
 };
 use epochwall_protocol::{LinkId, Time};
 
-use self::dialing::Failure;
-use super::relay_ranking::{compute_score, rank_relays};
+use self::known_relays::{Failure, KnownRelays, Rank};
+use super::relay_ranking::compute_score;
 use super::{AgentAction, AgentConfig};
 
 const LINK_COUNT: usize = 2;
@@ -30,6 +31,8 @@ const SUSPICION_LEASE_DIVISOR: u32 = 4;
 struct Uplink {
     id: LinkId,
     address: String,
+    /// `None` if the relay is no longer known.
+    rank: Option<Rank>,
     dialed_at: Time,
     /// When the relay last sent anything. `None` until the link is established.
     heard_at: Option<Time>,
@@ -75,18 +78,14 @@ impl Uplink {
 pub(super) struct Uplinks {
     host: Id,
     directory: Arc<Directory>,
-    /// The relays' addresses, best first.
-    ranking: Vec<String>,
-    /// The store nodes of a large fleet are not in the directory, and only a host below its floor, or without a
-    /// directory, turns to them.
+    known: KnownRelays,
+    /// Those of the session's witness view.
     store_addresses: Vec<String>,
     /// The relays that worked for the predecessor of a takeover. Each is tried first, once.
     inherited_addresses: Vec<String>,
     /// The working links come first, best first.
     links: Vec<Uplink>,
     next_link: LinkId,
-    /// By address.
-    failures: BTreeMap<String, Failure>,
     /// Without a working link, the next attempt waits until this time.
     next_attempt_at: Time,
     /// With one, the search among the other relays waits until this time.
@@ -109,16 +108,16 @@ pub(super) struct Uplinks {
 
 impl Uplinks {
     pub fn new(config: &AgentConfig) -> Self {
-        let directory = Arc::default();
+        let (directory, mut known) = (Arc::<Directory>::default(), KnownRelays::default());
+        known.rebuild(config, &directory, &[]);
         Self {
             host: config.host.clone(),
-            ranking: rank_relays(config, &directory),
+            known,
             directory,
             store_addresses: Vec::new(),
             inherited_addresses: Vec::new(),
             links: Vec::new(),
             next_link: 0,
-            failures: BTreeMap::new(),
             next_attempt_at: Time::ZERO,
             next_search_at: Time::ZERO,
             active_link: None,
@@ -244,10 +243,18 @@ impl Uplinks {
     }
 
     /// A store node's witness and its relay have one address.
-    pub fn record_store_addresses(&mut self, view: &WitnessView) {
+    pub fn record_store_addresses(&mut self, config: &AgentConfig, view: &WitnessView) {
         let members = view.sets.iter().filter(|set| set.kind == SetKind::Store).flat_map(|set| &set.members);
-        self.store_addresses = members.map(|member| member.address.clone()).collect();
-        self.store_addresses.sort_by_cached_key(|address| compute_score(&self.host, address));
+        let addresses = Vec::from_iter(members.map(|member| member.address.clone()));
+        if addresses != self.store_addresses {
+            self.store_addresses = addresses;
+            self.rank_relays(config);
+        }
+    }
+
+    fn rank_relays(&mut self, config: &AgentConfig) {
+        self.known.rebuild(config, &self.directory, &self.store_addresses);
+        self.links.iter_mut().for_each(|link| link.rank = self.known.find_rank(&link.address));
     }
 
     /// Returns the revoked serial numbers if they have changed.
@@ -262,11 +269,9 @@ impl Uplinks {
             return None;
         }
         let old = std::mem::replace(&mut self.directory, directory);
-        self.ranking = rank_relays(config, &self.directory);
-        // A relay that joins the directory is running, whatever an earlier attempt found.
-        let is_listed = |directory: &Directory, address: &str| directory.relays.iter().any(|it| it.address == address);
-        let has_joined = |address: &str| is_listed(&self.directory, address) && !is_listed(&old, address);
-        self.failures.retain(|address, _| self.ranking.contains(address) && !has_joined(address));
+        if old.relays != self.directory.relays {
+            self.rank_relays(config);
+        }
         // Every host gets this directory within a second, and one with both links is in no hurry to reach a new relay.
         if self.count_working_links(now) >= LINK_COUNT {
             self.postpone_search(now);
@@ -373,7 +378,9 @@ impl Uplinks {
 
         let list_times =
             |link: &Uplink| [link.suspect_until, link.pinged_at.map_or(now, |time| time + RELAY_REMOVAL_TIMEOUT)];
-        let retry_times = self.failures.values().map(|failure| failure.retry_at);
+        // Without a working link, no backoff that ends before `connect_at` allows an attempt.
+        let are_backoffs_awaited = connect_at.is_none() || self.count_working_links(now) > 0;
+        let retry_times = are_backoffs_awaited.then(|| self.known.list_retry_times()).into_iter().flatten();
         let urgent_at = self
             .links
             .iter()
@@ -398,8 +405,8 @@ impl Uplinks {
 
     /// Sorts the links. With enough working ones that are admitted, closes all others but attempts to reach a better relay.
     fn close_surplus_links<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
-        let get_rank =
-            |link: &Uplink| self.ranking.iter().position(|other| *other == link.address).unwrap_or(usize::MAX);
+        let seeded_count = self.known.seeded_count;
+        let get_rank = |link: &Uplink| link.rank.filter(|&rank| rank < seeded_count).unwrap_or(Rank::MAX);
         // Without a working link, the one that was suspected last stays the primary, which the leader tries first.
         let get_failure = |link: &Uplink| (link.is_ping_overdue(AGENT_PING_TIMEOUT, now), Reverse(link.suspect_until));
         self.links.sort_by_key(|link| ((!link.is_working(now)).then(|| get_failure(link)), get_rank(link)));
@@ -410,9 +417,9 @@ impl Uplinks {
         let worst_rank = get_rank(&best_links[LINK_COUNT - 1]);
         let is_surplus = |link: &mut Uplink| link.heard_at.is_some() || get_rank(link) > worst_rank;
         for link in self.links.extract_if(LINK_COUNT.., is_surplus) {
-            if !link.is_working(now) && link.heard_at.is_some() {
+            if let Some(rank) = link.rank.filter(|_| !link.is_working(now) && link.heard_at.is_some()) {
                 let retry_at = now + RELAY_REMOVAL_TIMEOUT;
-                self.failures.insert(link.address, Failure { count: 1, retry_at, ..Failure::default() });
+                self.known.relays[rank].failure = Some(Failure { count: 1, retry_at, ..Failure::default() });
             }
             actions.push_back(AgentAction::Disconnect(link.id));
         }

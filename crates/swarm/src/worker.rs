@@ -26,7 +26,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(2);
 /// After this long at one kind of work, the thread reads its sockets and turns to the others.
 pub(crate) const TURN_DURATION: Duration = Duration::from_micros(250);
 const LAG_RESOLUTION_US: u64 = 100;
-const EVENT_BATCH_SIZE: usize = 1024;
 
 pub(crate) enum Event {
     Command(Command, oneshot::Sender<(ThreadStatistics, Timelines)>),
@@ -83,11 +82,10 @@ impl Worker {
     }
 
     pub async fn run(mut self, mut receiver: UnboundedReceiver<Event>) -> Result<Infallible> {
-        let (timer, mut timer_deadline, mut events) = (Timer::new()?, None, Vec::new());
+        let (timer, mut timer_deadline, mut woken_event) = (Timer::new()?, None, None);
         let (mut tick_at, mut accounted_until) = (read_authority_clock(), read_authority_clock());
         loop {
-            events.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(EVENT_BATCH_SIZE));
-            events.drain(..).try_for_each(|event| self.handle_event(event, read_authority_clock()))?;
+            let has_events = self.run_events(woken_event.take(), &mut receiver)?;
             let now = read_authority_clock();
             if now >= tick_at && self.run_tick(now) {
                 let lag_us: u64 = (read_authority_clock() - tick_at).as_micros().saturating_as();
@@ -99,19 +97,34 @@ impl Worker {
             self.statistics.busy_time += now - std::mem::replace(&mut accounted_until, now);
             let relay_deadlines = self.relays.iter().filter_map(SimulatedRelay::get_next_deadline);
             let deadline = relay_deadlines.fold(tick_at, Time::min);
-            if has_relay_work || deadline <= now {
+            if has_events || has_relay_work || deadline <= now {
                 // The runtime reads the ready links before it resumes this task.
                 tokio::task::yield_now().await;
                 continue;
             }
             timer.advance_deadline(&mut timer_deadline, deadline, now);
             tokio::select! {
-                _ = receiver.recv_many(&mut events, EVENT_BATCH_SIZE) => {}
+                event = receiver.recv() => woken_event = event,
                 _ = timer.wait_for_expiry() => timer_deadline = None,
             }
             // A thread that wakes after its deadline has been waiting for a core, and not for work.
             accounted_until = read_authority_clock().min(deadline);
         }
+    }
+
+    /// Returns whether events may be left. Their turn is as long as that of the timers, so that hosts which keep reconnecting
+    /// cannot starve the renewals of the others.
+    fn run_events(&mut self, first: Option<Event>, receiver: &mut UnboundedReceiver<Event>) -> Result<bool> {
+        let mut now = read_authority_clock();
+        let end_time = now + 4 * TURN_DURATION;
+        for event in first.into_iter().chain(std::iter::from_fn(|| receiver.try_recv().ok())) {
+            self.handle_event(event, now)?;
+            now = read_authority_clock();
+            if now >= end_time {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns false if due work is left for the next turn.

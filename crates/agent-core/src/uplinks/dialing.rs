@@ -17,6 +17,7 @@ use epochwall_protocol::timing::{
     CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, REFUSAL_BACKOFF_LIMIT, RELAY_SEARCH_INTERVAL,
 };
 
+use super::known_relays::{Failure, Rank};
 use super::{LINK_COUNT, Uplink, Uplinks};
 use crate::AgentAction;
 
@@ -25,22 +26,10 @@ const ATTEMPT_LIMIT: usize = 6;
 /// A seed that the directory does not list is tried only after each listed relay has failed this often.
 const UNLISTED_FAILURE_COUNT: u32 = 2;
 
-/// How the last link to a relay ended.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Failure {
-    /// The number of consecutive links that carried no update.
-    pub count: u32,
-    pub retry_at: Time,
-    /// The relay has admitted this host before, so it is probably restarting, and not unreachable.
-    pub has_admitted: bool,
-    /// The relay closed the link when the host asked for the primary role.
-    pub is_primary_role_refused: bool,
-}
-
 impl Uplinks {
     /// `link` has been removed.
     pub(super) fn record_failure(&mut self, link: Uplink, now: Time) {
-        let previous = self.failures.get(&link.address);
+        let previous = link.rank.and_then(|rank| self.known.get_failure(rank)).copied();
         // A relay that is full accepts the link and closes it, so only a link that has carried something ends the series.
         let count = if link.update_count > 0 { 0 } else { previous.map_or(0, |it| it.count).saturating_add(1) };
         let has_admitted = link.is_admitted || previous.is_some_and(|failure| failure.has_admitted);
@@ -56,7 +45,9 @@ impl Uplinks {
         let backoff = compute_backoff(CONNECT_INTERVAL, 2, count.saturating_sub(1), limit);
         let retry_at = now + add_jitter(backoff, self.derive_random(now));
         let is_primary_role_refused = is_refused && link.is_primary == Some(true);
-        self.failures.insert(link.address, Failure { count, retry_at, has_admitted, is_primary_role_refused });
+        if let Some(rank) = link.rank {
+            self.known.relays[rank].failure = Some(Failure { count, retry_at, has_admitted, is_primary_role_refused });
+        }
     }
 
     pub(super) fn postpone_search(&mut self, now: Time) {
@@ -76,51 +67,74 @@ impl Uplinks {
         }
         self.inherited_addresses.clear();
         let is_link_missing = self.count_working_links(now) < LINK_COUNT;
+        let usable_ranks = 0..self.known.count_usable();
         if is_link_missing {
-            let best_addresses = self.list_usable_relays().iter().take(LINK_COUNT);
-            for address in Vec::from_iter(best_addresses.filter(|address| self.is_due(address, now)).cloned()) {
-                if !self.failures.contains_key(&address) {
-                    self.postpone_search(now);
+            for rank in usable_ranks.clone().take(LINK_COUNT) {
+                if self.is_due(rank, now) {
+                    if self.known.get_failure(rank).is_none() {
+                        self.postpone_search(now);
+                    }
+                    self.dial_known_relay(rank, now, actions);
                 }
-                self.dial_relay(address, now, actions);
             }
         }
-        let worse_address = self.links.get(LINK_COUNT - 1).filter(|_| !is_link_missing).map(|link| &link.address);
-        let better_relays = self.list_usable_relays().iter().take_while(|&address| Some(address) != worse_address);
-        let candidates = better_relays.skip(if is_link_missing { LINK_COUNT } else { 0 });
-        let get_retry_time = |address: &&String| self.failures.get(*address).map(|failure| failure.retry_at);
-        let address = candidates.filter(|address| self.is_due(address, now)).min_by_key(get_retry_time)?.clone();
+        let worse_rank = self.links.get(LINK_COUNT - 1).filter(|_| !is_link_missing).and_then(|link| link.rank);
+        let better_ranks = usable_ranks.take_while(|&rank| Some(rank) != worse_rank);
+        let candidates = better_ranks.skip(if is_link_missing { LINK_COUNT } else { 0 });
+        let get_retry_time = |&rank: &Rank| self.known.get_failure(rank).map(|failure| failure.retry_at);
+        let rank = candidates.filter(|&rank| self.is_due(rank, now)).min_by_key(get_retry_time)?;
         if now >= self.next_search_at && self.count_attempts() < ATTEMPT_LIMIT {
             self.postpone_search(now);
-            self.dial_relay(address, now, actions);
+            self.dial_known_relay(rank, now, actions);
         }
         Some(self.next_search_at).filter(|&time| time > now)
     }
 
     fn open_first_link<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) -> Option<Time> {
-        let attempt_count = self.count_attempts();
-        let address = self.choose_first_address(now).filter(|_| attempt_count < ATTEMPT_LIMIT)?.clone();
+        let attempt_count = Some(self.count_attempts()).filter(|&count| count < ATTEMPT_LIMIT)?;
         // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
         let due_at = self.next_attempt_at + CONNECT_INTERVAL * attempt_count.az::<u32>();
         if now < due_at {
             return Some(due_at);
         }
-        let failure_count = self.count_failures(&address);
+        let is_unlinked = |address: &&String| self.links.iter().all(|link| link.address != **address);
+        let (address, rank) = match self.inherited_addresses.iter().find(is_unlinked) {
+            Some(address) => (address.clone(), self.known.find_rank(address)),
+            None => self.choose_first_relay(now).map(|rank| (self.known.relays[rank].address.clone(), Some(rank)))?,
+        };
+        let failure_count = rank.map_or(0, |rank| self.count_failures(rank));
         self.next_attempt_at =
             now + add_jitter(CONNECT_INTERVAL, self.derive_random(now)) * (1 + 4 * failure_count.min(3)) / 4;
         self.inherited_addresses.retain(|other| *other != address);
-        self.dial_relay(address, now, actions);
+        self.dial_relay(address, rank, now, actions);
         Some(self.next_attempt_at)
     }
 
-    fn dial_relay<I>(&mut self, address: String, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+    fn dial_known_relay<I>(&mut self, rank: Rank, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+        self.dial_relay(self.known.relays[rank].address.clone(), Some(rank), now, actions);
+    }
+
+    fn dial_relay<I>(
+        &mut self,
+        address: String,
+        rank: Option<Rank>,
+        now: Time,
+        actions: &mut VecDeque<AgentAction<I>>,
+    ) {
         let prefers_secondary_role = self.count_working_links(now) == 1
-            && self.failures.get(&address).is_some_and(|failure| failure.is_primary_role_refused);
+            && rank.and_then(|rank| self.known.get_failure(rank)).is_some_and(|it| it.is_primary_role_refused);
         let id = self.next_link;
         self.next_link += 1;
         actions.push_back(AgentAction::Connect { link: id, address: address.clone() });
-        let link =
-            Uplink { id, address, dialed_at: now, prefers_secondary_role, needs_report: true, ..Uplink::default() };
+        let link = Uplink {
+            id,
+            address,
+            rank,
+            dialed_at: now,
+            prefers_secondary_role,
+            needs_report: true,
+            ..Uplink::default()
+        };
         self.links.push(link);
     }
 
@@ -129,60 +143,35 @@ impl Uplinks {
     }
 
     /// Only its backoff delays one of the two best relays that has worked, so that hosts return to their own after a restart of all.
-    fn count_failures(&self, address: &str) -> u32 {
-        let is_own = self.list_usable_relays().iter().take(LINK_COUNT).any(|other| other == address);
-        self.failures
-            .get(address)
-            .filter(|failure| !(is_own && failure.has_admitted))
-            .map_or(0, |failure| failure.count)
+    fn count_failures(&self, rank: Rank) -> u32 {
+        let is_own = rank < LINK_COUNT.min(self.known.count_usable());
+        let failure = self.known.get_failure(rank).filter(|failure| !(is_own && failure.has_admitted));
+        failure.map_or(0, |failure| failure.count)
     }
 
     fn count_attempts(&self) -> usize {
         self.links.iter().filter(|link| link.heard_at.is_none()).count()
     }
 
-    /// Returns the directory's relays, or the seeds without one, best first.
-    fn list_usable_relays(&self) -> &[String] {
-        if self.directory.relays.is_empty() { &self.ranking } else { &self.ranking[..self.directory.relays.len()] }
+    fn is_due(&self, rank: Rank, now: Time) -> bool {
+        self.known.get_failure(rank).is_none_or(|failure| now >= failure.retry_at)
+            && self.links.iter().all(|link| link.rank != Some(rank))
     }
 
-    fn has_link(&self, address: &str) -> bool {
-        self.links.iter().any(|link| link.address == address)
-    }
-
-    fn is_due(&self, address: &str, now: Time) -> bool {
-        !self.has_link(address) && self.failures.get(address).is_none_or(|failure| now >= failure.retry_at)
-    }
-
-    fn choose_first_address(&self, now: Time) -> Option<&String> {
-        if let Some(address) = self.inherited_addresses.iter().find(|address| !self.has_link(address)) {
-            return Some(address);
-        }
-        let listed_count = self.directory.relays.len();
+    fn choose_first_relay(&self, now: Time) -> Option<Rank> {
+        let (known, listed_count) = (&self.known, self.known.listed_count);
+        let get_handicap = |rank| if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
+        // Only a host below its floor, or without a directory, turns to the store nodes that the directory does not list.
+        let stores = known.store_ranks.iter().filter(|_| self.is_below_floor || listed_count == 0);
+        let candidates =
+            (0..known.seeded_count).map(|rank| (rank, get_handicap(rank))).chain(stores.map(|&rank| (rank, 0)));
+        // A host below its floor has no time to try each relay.
+        let is_fallback = |rank: Rank| known.relays[rank].is_fallback;
+        let needs_fallback = self.is_below_floor && !self.links.iter().filter_map(|link| link.rank).any(is_fallback);
         // A few unreachable relays must not take turns, so those that have failed least come first.
-        let count_failures = |&(rank, address): &(usize, &String)| {
-            let handicap = if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
-            self.count_failures(address).saturating_add(handicap)
+        let get_order = |&(rank, handicap): &(Rank, u32)| {
+            (self.count_failures(rank).saturating_add(handicap), needs_fallback && !is_fallback(rank))
         };
-        let stores = self
-            .store_addresses
-            .iter()
-            .filter(|_| self.is_below_floor || listed_count == 0)
-            .map(|address| (0, address));
-        let candidates = self
-            .ranking
-            .iter()
-            .enumerate()
-            .chain(stores.filter(|(_, address)| !self.ranking[..listed_count].contains(address)))
-            .filter(|(_, address)| self.is_due(address, now));
-        // A host below its floor has no time to try each relay. A store node's own relay depends on no other link.
-        let is_fallback = |address: &String| {
-            let entry = self.directory.relays.iter().find(|relay| relay.address == *address);
-            entry.map_or(self.store_addresses.contains(address), |relay| !relay.is_preferred)
-        };
-        let needs_fallback = self.is_below_floor && !self.links.iter().any(|link| is_fallback(&link.address));
-        let get_rank =
-            |candidate: &(usize, &String)| (count_failures(candidate), needs_fallback && !is_fallback(candidate.1));
-        candidates.min_by_key(get_rank).map(|(_, address)| address)
+        candidates.filter(|&(rank, _)| self.is_due(rank, now)).min_by_key(get_order).map(|(rank, _)| rank)
     }
 }

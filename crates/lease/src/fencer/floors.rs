@@ -7,6 +7,7 @@ use std::time::Duration;
 use az::Az;
 use epochwall_protocol::{HostIndex, Revision, SessionId, Time, add_drift_margin};
 
+use super::backlog::{Backlog, is_long_wait};
 use super::congestion::Congestion;
 use super::set_tags::{SetTags, can_renew_in_zone};
 use super::{
@@ -56,6 +57,14 @@ struct UnmetFloor {
     is_fenced: bool,
 }
 
+/// A host's wait to receive one change, or to enforce it.
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    /// The change, and whether the host has received it.
+    step: (Revision, bool),
+    since: Time,
+}
+
 #[derive(Clone, Debug, Default)]
 struct HostTracker {
     session: SessionId,
@@ -78,6 +87,8 @@ struct HostTracker {
     cut_off_at: Time,
     answers: Vec<Answer>,
     is_late: bool,
+    /// As of the last tick. A host below its floor has none, because its fence may be what ends its lateness.
+    wait: Option<Wait>,
     /// When it was last late, it lacked a change although its relays were prompt.
     is_at_fault: bool,
     /// When it was last late, its reports had not reached its floor.
@@ -126,6 +137,16 @@ impl HostTracker {
 
     fn is_fenced(&self) -> bool {
         self.unmet.is_some_and(|unmet| unmet.is_fenced)
+    }
+
+    /// Returns the start of the previous wait if `wait` shows that it has ended.
+    fn replace_wait(&mut self, wait: Option<Wait>) -> Option<Time> {
+        if self.unmet.is_some() {
+            self.wait = None;
+            return None;
+        }
+        let previous = std::mem::replace(&mut self.wait, wait)?;
+        wait.is_none_or(|wait| wait.step > previous.step).then_some(previous.since)
     }
 
     /// Returns whether only its claims show that the host has met its floor, so that its leases are provisional.
@@ -279,14 +300,18 @@ pub(super) struct Floors {
     /// When each host's session last changed in this term.
     session_change_times: BTreeMap<HostIndex, Time>,
     recent_leases: RecentLeases,
+    backlog: Backlog,
 }
 
 impl Floors {
     pub fn update_hosts(&mut self, context: &mut Context, input: &FencerInput) {
         self.recent_leases.record_lease(context.table.get_lease(), context.now);
         self.hosts.values_mut().for_each(|tracker| tracker.is_late = false);
+        let mut served_since = input.ended_disconnection.unwrap_or(Time::MAX);
         for late in input.late_hosts {
             let tracker = self.track_session(late.host, late.session);
+            let wait = late.awaited.map(|it| Wait { step: (it.oldest, it.has_received()), since: it.since });
+            served_since = tracker.replace_wait(wait).into_iter().fold(served_since, Time::min);
             tracker.is_late = true;
             tracker.zone.clone_from(&late.zone);
             tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
@@ -299,8 +324,13 @@ impl Floors {
                 tracker.received = (awaited.received, context.now);
             }
         }
-        let mut bars = Vec::new();
+        let (lease, now) = (context.table.get_lease(), context.now);
+        let (mut bars, mut long_wait_count) = (Vec::new(), 0);
         self.hosts.retain(|&host, tracker| {
+            if !tracker.is_late {
+                served_since = tracker.replace_wait(None).into_iter().fold(served_since, Time::min);
+            }
+            long_wait_count += usize::from(tracker.wait.is_some_and(|wait| is_long_wait(wait.since, lease, now)));
             let is_fenced = tracker.is_fenced();
             if is_fenced
                 && !tracker.is_late
@@ -318,6 +348,11 @@ impl Floors {
             }
             tracker.is_late || tracker.is_forced || is_barred || tracker.is_fenced() || tracker.is_provisional()
         });
+        self.backlog.remove_expired(lease, now);
+        if long_wait_count.max(input.disconnected_count) >= count_mass_lateness_hosts(input.session_count) {
+            self.backlog.record_mass_wait(now);
+        }
+        self.backlog.record_served_wait(served_since.min(now), lease, now);
         if !bars.is_empty() {
             context.propose(LeaseCommand::RaiseFloors(bars));
         }
@@ -339,10 +374,12 @@ impl Floors {
         let allows_early_floors =
             input.late_hosts.iter().filter(is_at_risk).count() <= get_early_floor_limit(input.session_count);
         let silence_limit = self.get_silence_limit(context.table, context.now);
-        let mut floors = Vec::new();
+        let (lease, mut floors) = (context.table.get_lease(), Vec::new());
         for late in input.late_hosts {
             let changed_at = self.session_change_times.get(&late.host);
             let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
+            let served_at = late.awaited.and_then(|awaited| self.backlog.find_last_service(awaited.since, lease));
+            let blame = blame.map(|blame| Blame { since: blame.since.max(served_at.unwrap_or_default()), ..blame });
             if let Some(tracker) = self.hosts.get_mut(&late.host)
                 && let Some((floor, is_early)) = tracker.choose_floor(
                     context,
@@ -352,7 +389,7 @@ impl Floors {
                     silence_limit,
                     congestion.is_congested(late),
                 )
-                && (allows_early_floors || !is_early)
+                && (allows_early_floors && served_at.is_none() || !is_early)
                 && floor > context.table.get_floor(late.host)
             {
                 if tracker.keep_tentative(context.table, late, floor, context.now) {

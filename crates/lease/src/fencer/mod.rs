@@ -3,6 +3,7 @@
 //! Its state is soft, and lasts one term. What it concludes follows from committed entries and stays true, so its
 //! commands and actions are safe in any term.
 
+mod backlog;
 mod congestion;
 mod floors;
 mod membership;
@@ -106,6 +107,10 @@ pub struct FencerInput<'a> {
     /// False while the control plane may be what keeps changes from the hosts. Only silent and revoked hosts are fenced then.
     pub can_blame_hosts: bool,
     pub session_count: usize,
+    /// The number of sessions whose hosts have no route.
+    pub disconnected_count: usize,
+    /// Since when the longest of them had had none, among those that have reconnected since the last tick.
+    pub ended_disconnection: Option<Time>,
     pub voters: &'a [Id],
     /// Every change to the witness view at or below this revision is acknowledged.
     pub acknowledged_view_revision: Revision,

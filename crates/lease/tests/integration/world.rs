@@ -471,6 +471,8 @@ impl World {
                 late_hosts: &self.list_late_hosts(),
                 can_blame_hosts: self.can_blame_hosts,
                 session_count: self.hosts.len(),
+                disconnected_count: 0,
+                ended_disconnection: None,
                 voters: &self.voters,
                 acknowledged_view_revision: oldest_awaited.map_or(self.revision, |&revision| revision - 1),
                 stored_revision: self.revision,

@@ -43,6 +43,10 @@ pub enum Fault {
     StalledLargeBuilds(NodeId),
     /// Each message from this relay to an agent takes 2 to 3 s longer.
     SlowRelay(NodeId),
+    /// This relay completes one handshake with an agent in this many milliseconds. The others queue, and may time out.
+    SlowHandshakes(NodeId, u16),
+    /// This relay sends one update in this many milliseconds, and answers pings at once.
+    SlowUpdates(NodeId, u16),
     /// Each message on a link of this node takes this many milliseconds longer, in each direction. Datagrams do not.
     Delayed(NodeId, u16),
     /// The same for the datagrams from and to this node.
@@ -104,6 +108,19 @@ impl Cluster {
 
     pub fn has_fault(&self, fault: Fault) -> bool {
         self.faults.contains(&fault)
+    }
+
+    /// Returns false while a fault that `create_fault` builds limits the node's rate of work. Otherwise the caller does that work.
+    pub(super) fn claim_turn(&mut self, node: NodeId, create_fault: fn(NodeId, u16) -> Fault) -> bool {
+        let mut faults = self.faults.range(create_fault(node, 0)..=create_fault(node, u16::MAX));
+        let Some(&(Fault::SlowHandshakes(_, interval_ms) | Fault::SlowUpdates(_, interval_ms))) = faults.next() else {
+            return true;
+        };
+        let is_idle = self.now >= self.nodes[node].busy_until;
+        if is_idle {
+            self.nodes[node].busy_until = self.now + Duration::from_millis(interval_ms.into());
+        }
+        is_idle
     }
 
     pub(super) fn is_responsive(&self, node: NodeId) -> bool {

@@ -57,6 +57,8 @@ struct Node {
     is_paused: bool,
     /// The nodes that this one cannot send to.
     blocked_mask: u64,
+    /// A relay whose rate is limited does its next such work at this time.
+    busy_until: Time,
     timers: [Timer; 3],
     store_links: Vec<store_links::StoreLink>,
     relay: Option<Relay>,
@@ -110,6 +112,7 @@ impl Cluster {
             is_running: false,
             is_paused: false,
             blocked_mask: 0,
+            busy_until: Time::ZERO,
             timers: Default::default(),
             store_links: Vec::new(),
             relay: None,

@@ -260,6 +260,13 @@ impl Cluster {
             }
         }
         match message {
+            Message::Connect
+                if self.network.links[id.az::<usize>()].service == Service::Relay
+                    && !self.claim_turn(node, Fault::SlowHandshakes) =>
+            {
+                let delay = self.nodes[node].busy_until - self.now + self.generate_latency();
+                self.schedule(node, delay, Input::Receive(Packet { sender, link, message }));
+            }
             Message::Connect => self.accept_link(id),
             Message::Accept => self.open_store_link(node, id),
             Message::Close => self.handle_close(id, end),

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::events::Machine;
 use super::network::{CLIENT, Message, SERVER, Service};
-use super::{Cluster, Config, Input, NodeId};
+use super::{Cluster, Config, Fault, Input, NodeId};
 
 impl Cluster {
     pub(super) fn start_relay(&mut self, node: NodeId) {
@@ -28,7 +28,9 @@ impl Cluster {
         if self.get_relay(node).count_queued_updates() > 0 && self.random.random_bool(0.3) {
             self.schedule_soon(node, Input::WriteUpdates);
         } else {
-            while let Some((link, message)) = self.get_relay(node).poll_update(now) {
+            while self.claim_turn(node, Fault::SlowUpdates)
+                && let Some((link, message)) = self.get_relay(node).poll_update(now)
+            {
                 self.send(link, CLIENT, Message::ToAgent(message));
             }
         }

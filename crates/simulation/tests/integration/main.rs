@@ -33,6 +33,7 @@ mod scenario;
 mod sessions;
 mod shards;
 mod slot_model;
+mod storms;
 mod stride_model;
 mod table_gaps;
 mod tables;

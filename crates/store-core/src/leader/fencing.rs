@@ -99,6 +99,8 @@ impl Fencing {
             late_hosts: &late_hosts,
             can_blame_hosts,
             session_count: state.count_sessions(),
+            disconnected_count: state.count_sessions().saturating_sub(progress.routes.connected_count),
+            ended_disconnection: progress.routes.ended_disconnection,
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
             stored_revision: self.stored_revision,

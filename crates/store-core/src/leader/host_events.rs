@@ -39,11 +39,11 @@ impl Leader {
         let state = &replica.state;
         match (event, self.routes.find_host(route)) {
             (HostEvent::Attached { host, is_primary }, _) => {
-                self.routes.attach_host(&mut self.shards, state, route, host, is_primary)
+                self.routes.attach_host(&mut self.shards, state, route, host, is_primary, now)
             }
             (HostEvent::Detached, host) => {
                 host.into_iter().for_each(|host| self.observations.record_route_loss(host, now));
-                self.routes.detach_host(&mut self.shards, route);
+                self.routes.detach_host(&mut self.shards, route, now);
             }
             (HostEvent::Abandoned(session), _) => {
                 if let Some(id) = self.routes.find_host_id(state, route) {

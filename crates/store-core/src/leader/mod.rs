@@ -141,7 +141,7 @@ impl Leader {
             config,
             term,
             announced_term: state.lineage.get_term(),
-            routes: Routes::default(),
+            routes: Routes::new(now),
             shards: ShardLinks::new(config.shard_count, generation),
             states: States::default(),
             reports: Reports::default(),
@@ -381,7 +381,7 @@ impl Leader {
         }
         self.distribute_entry(replica, changed);
         for &host in &changed.sessions {
-            self.routes.register_host(&mut self.shards, state, host);
+            self.routes.register_host(&mut self.shards, state, host, now);
             self.states.queue_state(host);
             self.fencing.handle_session_change(host);
             self.reports.handle_session_change(host);
@@ -498,6 +498,7 @@ impl Leader {
         let progress = Progress { acknowledgements, probes, reports, routes };
         let can_blame_hosts = self.directory.can_blame_hosts(now) && !probes.is_round_slow();
         self.fencing.handle_tick(&replica.state, &progress, can_blame_hosts, voters, now);
+        self.routes.ended_disconnection = None;
         self.perform_fencer_actions(&replica.state);
         // A change would otherwise wait for up to a tick beyond the lease.
         if let Some(time) = self.fencing.fencer.find_next_fence_time(now) {

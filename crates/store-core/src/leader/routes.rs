@@ -39,11 +39,23 @@ pub(super) struct Routes {
     relay_removed_at: Time,
     /// Indexed by host.
     candidates: Vec<HostRoutes>,
+    /// Indexed by host: when it last lost a route, or this leader started.
+    loss_times: Vec<Time>,
+    started_at: Time,
+    /// The number of hosts that have a route.
+    pub connected_count: usize,
+    /// Since when the longest-disconnected host had had no route, among those with a session that have reconnected since
+    /// the fencer's last tick.
+    pub ended_disconnection: Option<Time>,
     /// The routes of each host that has never had a session.
     unknown_routes: BTreeMap<Id, Vec<Route>>,
 }
 
 impl Routes {
+    pub fn new(now: Time) -> Self {
+        Self { started_at: now, ..Self::default() }
+    }
+
     pub fn add_relay(&mut self, shards: &mut ShardLinks, link: LinkId, now: Time) {
         let index = self.relays.iter().position(Option::is_none).unwrap_or(self.relays.len());
         self.relays.resize_with(self.relays.len().max(index + 1), || None);
@@ -64,7 +76,7 @@ impl Routes {
     pub fn remove_relay(&mut self, shards: &mut ShardLinks, relay: RelayIndex, now: Time) {
         self.relay_removed_at = now;
         let slot_count = self.get_relay(relay).hosts.len().az::<Slot>();
-        (0..slot_count).for_each(|slot| _ = self.remove_route(Route { relay, slot }));
+        (0..slot_count).for_each(|slot| _ = self.remove_route(Route { relay, slot }, now));
         if let Some(removed) = self.relays[relay as usize].take() {
             self.relays_by_link.remove(&removed.link);
         }
@@ -128,7 +140,15 @@ impl Routes {
     }
 
     /// Ignores a slot that another host has had, because that host's shard would take the slot's confirmations for its own.
-    pub fn attach_host(&mut self, shards: &mut ShardLinks, state: &State, route: Route, id: Id, is_primary: bool) {
+    pub fn attach_host(
+        &mut self,
+        shards: &mut ShardLinks,
+        state: &State,
+        route: Route,
+        id: Id,
+        is_primary: bool,
+        now: Time,
+    ) {
         let (host, previous) = (state.find_host(id.as_str()), self.find_host(route));
         if route.slot >= SLOT_LIMIT || previous.is_some_and(|previous| state.get_host(previous).id != id) {
             return;
@@ -136,7 +156,7 @@ impl Routes {
         let was_primary = self.find_candidate(route).is_some_and(|candidate| candidate.is_primary);
         match host {
             Some(_) => self.remove_unknown_route(route),
-            None => self.detach_host(shards, route),
+            None => self.detach_host(shards, route, now),
         }
         let relay = self.get_relay_mut(route.relay);
         relay.hosts.resize(relay.hosts.len().max(route.slot as usize + 1), None);
@@ -147,21 +167,27 @@ impl Routes {
         };
         relay.primary_count = relay.primary_count + usize::from(is_primary) - usize::from(was_primary);
         self.candidates.resize_with(state.hosts.len(), HostRoutes::default);
+        self.loss_times.resize(state.hosts.len(), self.started_at);
+        if self.get_candidates(host).is_empty() {
+            self.connected_count += 1;
+            let lost_at = state.get_session_id(host).map(|_| self.loss_times[host as usize]);
+            self.ended_disconnection = self.ended_disconnection.into_iter().chain(lost_at).min();
+        }
         self.candidates[host as usize].attach_route(route, is_primary);
         shards.send_for_host(host, ShardCommand::Attach { host, route, is_primary });
     }
 
-    pub fn detach_host(&mut self, shards: &mut ShardLinks, route: Route) {
-        if let Some(host) = self.remove_route(route) {
+    pub fn detach_host(&mut self, shards: &mut ShardLinks, route: Route, now: Time) {
+        if let Some(host) = self.remove_route(route, now) {
             shards.send_for_host(host, ShardCommand::Detach { host, route });
         }
     }
 
     /// Call this when a session has opened, which may be the host's first.
-    pub fn register_host(&mut self, shards: &mut ShardLinks, state: &State, host: HostIndex) {
+    pub fn register_host(&mut self, shards: &mut ShardLinks, state: &State, host: HostIndex, now: Time) {
         for route in self.unknown_routes.remove(&state.get_host(host).id).unwrap_or_default() {
             if let Some((id, is_primary)) = self.get_relay_mut(route.relay).unknown_hosts.remove(&route.slot) {
-                self.attach_host(shards, state, route, id, is_primary);
+                self.attach_host(shards, state, route, id, is_primary, now);
             }
         }
     }
@@ -195,11 +221,13 @@ impl Routes {
     }
 
     /// Returns the route's host, if it was attached.
-    fn remove_route(&mut self, route: Route) -> Option<HostIndex> {
+    fn remove_route(&mut self, route: Route, now: Time) -> Option<HostIndex> {
         self.remove_unknown_route(route);
         let host = self.find_host(route)?;
         let candidate = self.candidates[host as usize].detach_route(route)?;
         self.get_relay_mut(route.relay).primary_count -= usize::from(candidate.is_primary);
+        self.loss_times[host as usize] = now;
+        self.connected_count -= usize::from(self.get_candidates(host).is_empty());
         Some(host)
     }
 
