@@ -33,6 +33,7 @@ One file for each design decision: the problem, every option with its numbers, a
 ## The API
 
 - [Canary fleet policies, and transactions](canaries-and-transactions.md)
+- [Source revisions, unplacing, and one token for all tenants](source-revisions.md)
 - [The path of an API request](api-requests.md)
 - [3,000 changes per second](api-pipelining.md)
 - [HTTP/2](http2.md)

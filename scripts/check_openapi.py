@@ -19,7 +19,10 @@ from testbed.dev_cluster import ApiConnection, DevCluster, start_dev_cluster
 from testbed.namespaces import check_condition
 
 PACKAGE = "epochwall_client"
-CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance,ignored_auth"
+CHECKS = (
+    "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance,"
+    "response_headers_conformance,ignored_auth"
+)
 
 
 class GeneratedClient:
@@ -81,13 +84,12 @@ def run_main_job(cluster: DevCluster) -> None:
     print("The generated client changed a rule during a migration.")
 
 
-def remove_predecessor_parameters(document: Path) -> None:
-    """A random `Epochwall-After` names no write, so the request would wait and get 424 without reaching its command."""
+def remove_blocking_parameters(document: Path) -> None:
+    """With a random value of one of these, nearly every request would be refused without reaching its command."""
+    names = {"Epochwall-After", "Epochwall-Tenant", "Epochwall-User", "If-None-Match", "if_history"}
     content = json.loads(document.read_text())
     for operation in (operation for path in content["paths"].values() for operation in path.values()):
-        operation["parameters"] = [
-            item for item in operation.get("parameters", []) if item["name"] != "Epochwall-After"
-        ]
+        operation["parameters"] = [item for item in operation.get("parameters", []) if item["name"] not in names]
     document.write_text(json.dumps(content))
 
 
@@ -141,7 +143,7 @@ def main() -> None:
         tenant_token = operator.call("POST", "/v1/tokens", {"id": "fuzzer", "role": "tenant", "tenant": "acme"})[
             "secret"
         ]
-        remove_predecessor_parameters(document)
+        remove_blocking_parameters(document)
         for token in (tenant_token, cluster.token):
             run_schemathesis(cluster, document, token, arguments.examples)
 

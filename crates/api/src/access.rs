@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use az::SaturatingAs;
+use epochwall_client::{TENANT_HEADER, USER_HEADER};
 use epochwall_policy::Id;
 use epochwall_protocol::compute_digest;
 use epochwall_protocol::content::get_policy_owner;
@@ -12,6 +13,8 @@ use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{Tables, Token, TokenRole, Vm};
 
 use crate::error::{ApiError, Result};
+
+const MAX_USER_BYTES: usize = 255;
 
 /// Returns a new token's secret, and the command that stores its digest.
 pub fn generate_token(id: Id, role: TokenRole, is_read_only: bool, validity: Option<Duration>) -> (String, Command) {
@@ -54,16 +57,57 @@ pub fn check_tenant_id(tenant: &Id) -> Result<()> {
     }
 }
 
+/// For whom a request says that it acts.
+#[derive(Clone, Default)]
+pub struct Delegation {
+    pub tenant: Option<Id>,
+    pub user: Option<String>,
+}
+
+impl Delegation {
+    pub fn parse(headers: &HeaderMap) -> Result<Self> {
+        let read_header = |name: &str| {
+            let mut values = headers.get_all(name).iter().map(|value| value.to_str().ok());
+            let is_valid = |text: &str| (1..=MAX_USER_BYTES).contains(&text.len()) && !text.contains('\t');
+            match (values.next(), values.next()) {
+                (None, _) => Ok(None),
+                (Some(Some(text)), None) if is_valid(text) => Ok(Some(text)),
+                _ => Err(ApiError::invalid(format!(
+                    "the header {name} takes one value of 1 to {MAX_USER_BYTES} printable ASCII characters"
+                ))),
+            }
+        };
+        let tenant = read_header(TENANT_HEADER)?.map(str::parse::<Id>).transpose();
+        let tenant = tenant.map_err(|error| ApiError::invalid(format!("the header {TENANT_HEADER}: {error}")))?;
+        tenant.iter().try_for_each(check_tenant_id)?;
+        Ok(Self { tenant, user: read_header(USER_HEADER)?.map(str::to_owned) })
+    }
+
+    pub fn list_headers(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let headers = [(TENANT_HEADER, self.tenant.as_ref().map(Id::as_str)), (USER_HEADER, self.user.as_deref())];
+        headers.into_iter().filter_map(|(name, value)| Some((name, value?)))
+    }
+}
+
 /// The token of a request.
 #[derive(Clone)]
 pub struct Caller {
     pub digest: [u8; 32],
     pub token: Token,
+    /// Empty unless the token is a delegate.
+    pub delegation: Delegation,
 }
 
 impl Caller {
-    pub fn find(tables: &Tables, digest: [u8; 32]) -> Result<Self> {
-        Self::find_token(tables, digest).map(|token| Self { digest, token: token.clone() })
+    /// Ignoring `delegation` for another role would give the request rights or an author that it did not ask for.
+    pub fn new(digest: [u8; 32], token: Token, delegation: Delegation) -> Result<Self> {
+        if let Some((name, _)) = delegation.list_headers().next().filter(|_| token.role != TokenRole::Delegate) {
+            return Err(ApiError::forbidden(format!(
+                "the header {name} needs a delegate token, which {} is not",
+                token.id
+            )));
+        }
+        Ok(Self { digest, token, delegation })
     }
 
     pub fn find_token(tables: &Tables, digest: [u8; 32]) -> Result<&Token> {
@@ -85,6 +129,7 @@ impl Caller {
     pub fn get_tenant(&self) -> Option<&Id> {
         match &self.token.role {
             TokenRole::Tenant(tenant) => Some(tenant),
+            TokenRole::Delegate => self.delegation.tenant.as_ref(),
             TokenRole::Operator | TokenRole::Orchestrator => None,
         }
     }
@@ -110,7 +155,10 @@ impl Caller {
     }
 
     pub fn require_operator_or_tenant(&self) -> Result<()> {
-        self.require(self.token.role != TokenRole::Orchestrator, "an operator or tenant token")
+        if self.token.role == TokenRole::Delegate && self.get_tenant().is_none() {
+            return Err(ApiError::forbidden("a delegate token needs the header Epochwall-Tenant for this request"));
+        }
+        self.require(self.is_operator() || self.get_tenant().is_some(), "an operator or tenant token")
     }
 
     /// Refuses a tenant token that names another tenant.

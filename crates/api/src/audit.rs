@@ -26,6 +26,7 @@ impl Call {
             path,
             body: start.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned(),
             body_size_bytes: body.len() as u64,
+            user: epochwall_encoding::Extension(self.caller.delegation.user.clone()),
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Call {
     pub has_long_id: AtomicBool,
     /// The same for a rule with `log`.
     pub has_logged_rule: AtomicBool,
+    /// See [`Self::set_source_revisions`].
+    pub source: std::sync::OnceLock<epochwall_state::SourceWrites>,
 }
 
 impl Drop for Call {

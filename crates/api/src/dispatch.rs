@@ -150,6 +150,9 @@ async fn forward_call(call: &Call, headers: &HeaderMap, leader_url: &str, term: 
     let uri = format!("{}{}?{query}", leader_url.trim_end_matches('/'), call.uri.path());
     let mut builder = Request::builder().method(&call.method).uri(uri).header(FORWARDED_TERM_HEADER, term);
     builder = builder.header(AUTHORIZATION, &headers[AUTHORIZATION]);
+    for (name, value) in call.caller.delegation.list_headers() {
+        builder = builder.header(name, value);
+    }
     if let Some(key) = &call.parameters.idempotency_key {
         builder = builder.header(IDEMPOTENCY_KEY_HEADER, &key.0);
     }

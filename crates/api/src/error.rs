@@ -11,6 +11,8 @@ use epochwall_client::types::{Change, ChangeState, Problem};
 use epochwall_state::command::Refusal;
 use epochwall_store::StoreError;
 
+use crate::problem_codes::is_documented;
+
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// A parser's message can quote any amount of the request.
 const MAX_DETAIL_BYTES: usize = 1000;
@@ -24,6 +26,7 @@ pub struct ApiError(pub Box<Problem>);
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &str, detail: impl Display) -> Self {
+        debug_assert!(is_documented(status.as_u16(), code), "add {status} {code} to problem_codes.rs");
         let mut detail = detail.to_string();
         if detail.len() > MAX_DETAIL_BYTES {
             detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));

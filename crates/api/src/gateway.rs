@@ -17,7 +17,7 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Api;
-use crate::access::{Caller, has_expired, read_token_digest};
+use crate::access::{Caller, Delegation, has_expired, read_token_digest};
 use crate::call::Call;
 use crate::connections::Connection;
 use crate::dispatch::{self, dispatch_call};
@@ -60,7 +60,8 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     let parameters = CommonParameters::parse(request, operation)?;
     let deadline = Instant::now() + parameters.timeout;
     let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
-    let (caller, quota) = authenticate(api, digest, deadline.min(refusal_time)).await?;
+    let (caller, quota) =
+        authenticate(api, digest, Delegation::parse(&request.headers)?, deadline.min(refusal_time)).await?;
     // A read-only token without a tenant has a tenant's share of the connections, so that it cannot lock writers out.
     let share = caller.get_tenant().or(caller.token.is_read_only.then_some(&caller.token.id));
     request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.protect_from_eviction(share));
@@ -102,22 +103,30 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         body_digest: Default::default(),
         has_run_job: false.into(),
         has_logged_rule: false.into(),
+        source: Default::default(),
         has_long_id: request.uri.path().split('/').any(|segment| segment.len() > Id::MAX_SHORT_LENGTH).into(),
     })
 }
 
 /// Returns the caller and its tenant's quota. The local state may be stale, so a handler checks the token again.
-pub async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, Quota)> {
+pub async fn authenticate(
+    api: &Api,
+    digest: [u8; 32],
+    delegation: Delegation,
+    deadline: Instant,
+) -> Result<(Caller, Quota)> {
     let find_caller = || {
         let result = api.store.read_state(|state| {
-            let caller = Caller::find(state, digest)?;
+            let caller = Caller::new(digest, Caller::find_token(state, digest)?.clone(), delegation.clone())?;
             let quota = caller.get_tenant().map(|tenant| state.get_quota(tenant.as_str())).unwrap_or_default();
             Ok((caller, quota))
         });
         result.unwrap_or_else(|| Err(ApiError::no_leader()))
     };
-    if let Some((token, quota)) = api.store.find_token(&digest).filter(|(token, _)| !has_expired(token)) {
-        return Ok((Caller { digest, token }, quota));
+    if let Some((token, quota)) =
+        api.store.find_token(&digest, delegation.tenant.as_ref()).filter(|(token, _)| !has_expired(token))
+    {
+        return Ok((Caller::new(digest, token, delegation)?, quota));
     }
     // This node may not have applied the token's creation yet.
     let catch_up = async {
@@ -129,9 +138,9 @@ pub async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Res
     find_caller()
 }
 
-/// Returns the caller if this node knows its token as valid, without asking the leader.
-pub fn find_local_caller(api: &Api, digest: [u8; 32]) -> Option<Caller> {
-    api.store.find_token(&digest).filter(|(token, _)| !has_expired(token)).map(|(token, _)| Caller { digest, token })
+/// Returns whether this node knows the token with `digest` as valid, without asking the leader.
+pub fn is_locally_valid(api: &Api, digest: [u8; 32]) -> bool {
+    api.store.find_token(&digest, None).is_some_and(|(token, _)| !has_expired(&token))
 }
 
 fn describe_body_timeout() -> ApiError {

@@ -97,7 +97,7 @@ impl OperatorJobs {
         let token_permits = self.tokens.lock().entry(token.id.clone()).or_insert_with(create_permits).clone();
         let role_permits = match token.role {
             _ if token.is_read_only => &self.readers,
-            TokenRole::Orchestrator => &self.orchestrators,
+            TokenRole::Orchestrator | TokenRole::Delegate => &self.orchestrators,
             _ => &self.operators,
         };
         vec![token_permits.acquire_permit(is_write).await, role_permits.acquire_permit(is_write).await]

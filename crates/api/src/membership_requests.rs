@@ -32,7 +32,7 @@ impl Call {
         match attempt.find_repeated_result()? {
             // In a log of release 0.2, the request's own key records that it has begun, and nothing records its result.
             Some(Ok(_)) if !is_repeat => return Err(describe_uncertain_repeat("the store was upgraded")),
-            Some(result) => return attempt.finish(result).map(drop),
+            Some(result) => return attempt.finish(result).await.map(drop),
             None => {}
         }
         let start = Request { idempotency: Some(start_key), ..attempt.build_request(Command::BeginMembershipChange) };

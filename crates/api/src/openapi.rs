@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use axum::http::Method;
 use epochwall_client::types::{Change, HostState, Problem};
+use epochwall_policy::Id;
+use utoipa::openapi::extensions::Extensions;
 use utoipa::openapi::path::{Parameter, ParameterIn, PathItem};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, HeaderBuilder, Object, Ref, Response, ResponseBuilder, Type};
 use utoipa::{IntoParams, IntoResponses, OpenApi};
 
 use crate::error::PROBLEM_CONTENT_TYPE;
 use crate::parameters::{IdempotencyKey, PredecessorKey, TimeoutQuery};
+use crate::problem_codes::PROBLEMS;
 use crate::routes;
 
 #[derive(OpenApi)]
@@ -36,19 +39,86 @@ pub enum ChangeResponses {
     Committed(Change),
 }
 
-const PROBLEM_RESPONSES: [(&str, &str); 4] = [
-    (
-        "4XX",
-        "This attempt was refused and changed nothing, unless the problem has a `state`. Only with `is_final` does that \
-         also hold for every other attempt with its `Idempotency-Key`.",
-    ),
-    ("429", "The tenant's rate limit is exceeded, or the store is overloaded. Wait for `Retry-After`."),
-    (
-        "503",
-        "No leader is reachable, or the store is suspended. This attempt changed nothing; an earlier one may have.",
-    ),
-    ("504", "`timeout_ms` passed. For a write, `state` is `committed` or `unknown`."),
-];
+const REFUSAL_DESCRIPTION: &str = "This attempt was refused and changed nothing, unless the problem has a `state`. Only with \
+    `is_final` does that also hold for every other attempt with its `Idempotency-Key`.";
+
+/// The request headers that the gateway reads.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "only describes the headers")]
+struct CommonHeaders {
+    /// Only for a delegate token: the request is that of a token of this tenant.
+    #[param(rename = "Epochwall-Tenant", value_type = Option<Id>, nullable = false)]
+    tenant: (),
+    /// Only for a delegate token: the person whom the audit trail names.
+    #[param(rename = "Epochwall-User", value_type = Option<String>, nullable = false, pattern = "^[ -~]{1,255}$")]
+    user: (),
+    /// The client repeats a 503 on another node, so a node without a leader answers after 0.5 s.
+    #[param(rename = "Epochwall-Failover", value_type = Option<String>, nullable = false, pattern = "^true$")]
+    failover: (),
+    /// The client can read a host's `state` `unknown`, and a null `applied_revision`.
+    #[param(rename = "Epochwall-Unknown-State", value_type = Option<String>, nullable = false, pattern = "^true$")]
+    unknown_state: (),
+}
+
+#[derive(IntoParams)]
+#[into_params(names("If-None-Match"), parameter_in = Header)]
+struct AbsenceCondition(
+    /// `*` means that the resource must not exist. It excludes `If-Match`.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^\\*$")]
+    (),
+);
+
+#[derive(IntoParams)]
+#[into_params(names("Epochwall-Replacement"), parameter_in = Header)]
+struct Replacement(
+    /// With `If-Match`: the result is the whole intended content, so reconciliation treats the patch as a `PUT`.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^true$")]
+    (),
+);
+
+/// The operations whose 200 has an `ETag`.
+const VERSIONED_READS: [&str; 4] = ["get_policy", "get_address_set", "get_vm", "get_fleet_policies"];
+
+fn add_header(response: &mut Response, name: &str, description: &str) {
+    let header = HeaderBuilder::new().schema(Some(Object::with_type(Type::String))).description(Some(description));
+    response.headers.insert(name.to_owned(), header.build().into());
+}
+
+fn add_leader_header(response: &mut Response) {
+    add_header(response, "Epochwall-Leader", "The API URL of the leader, if the node knows one.");
+}
+
+/// A later release may add codes, so they are no `enum`, which a generated client would enforce.
+fn build_problem_response(status: u16, description: &str, codes: &str) -> Response {
+    let refusal = if (400..500).contains(&status) && status != 429 { REFUSAL_DESCRIPTION } else { "" };
+    let description = format!("{description} Codes: `{}`. {refusal}", codes.replace(' ', "`, `"));
+    let extensions = Extensions::builder().add("x-problem-codes", Vec::from_iter(codes.split(' '))).build();
+    let mut response = ResponseBuilder::new()
+        .description(description.trim_end())
+        .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
+        .extensions(Some(extensions))
+        .build();
+    add_leader_header(&mut response);
+    match status {
+        401 => add_header(&mut response, "WWW-Authenticate", "`Bearer`."),
+        429 | 503 => add_header(&mut response, "Retry-After", "The seconds to wait before the next attempt."),
+        _ => {}
+    }
+    response
+}
+
+/// Returns whether an operation can answer with a problem of `status`.
+fn has_status(status: u16, name: &str, is_read: bool, is_conditional: bool) -> bool {
+    match status {
+        405 => false,
+        410 => name == "get_change",
+        412 => !is_read,
+        424 => is_conditional,
+        502 => is_read,
+        _ => true,
+    }
+}
 
 pub fn generate_openapi_json() -> String {
     build_document().to_pretty_json().expect("the document has no unserializable field")
@@ -70,18 +140,40 @@ pub fn build_document() -> openapi::OpenApi {
         if !is_read {
             parameters.extend(IdempotencyKey::into_params(|| None).into_iter().map(Into::into));
         }
+        parameters.extend(CommonHeaders::into_params(|| None).into_iter().map(Into::into));
         if is_conditional {
+            parameters.extend(AbsenceCondition::into_params(|| None).into_iter().map(Into::into));
             parameters.extend(PredecessorKey::into_params(|| None).into_iter().map(Into::into));
         }
-        for (status, description) in PROBLEM_RESPONSES {
-            let content = Content::new(Some(Ref::from_schema_name("Problem")));
-            let response = ResponseBuilder::new().description(description).content(PROBLEM_CONTENT_TYPE, content);
-            operation.responses.responses.insert(status.to_owned(), response.build().into());
+        let name = operation.operation_id.clone().unwrap_or_default();
+        if matches!(&*name, "patch_policy" | "patch_address_set") {
+            parameters.extend(Replacement::into_params(|| None).into_iter().map(Into::into));
+        }
+        let responses = &mut operation.responses.responses;
+        let is_awaited = responses.contains_key("202") && !is_read;
+        for (status, response) in responses.iter_mut() {
+            let openapi::RefOr::T(response) = response else { continue };
+            add_leader_header(response);
+            if status == "200" && VERSIONED_READS.contains(&&*name) {
+                add_header(response, "ETag", "The `version` in quotes, for `If-Match`.");
+            }
+            if status == "200" && is_awaited {
+                add_header(response, "Server-Timing", "Where the write waited, in milliseconds.");
+            }
+        }
+        for (status, ..) in PROBLEMS.iter().filter(|(status, ..)| has_status(*status, &name, is_read, is_conditional)) {
+            responses.entry(status.to_string()).or_insert(Ref::from_response_name(format!("Problem{status}")).into());
         }
         operation.security = Some(vec![SecurityRequirement::new("token", Vec::<String>::new())]);
     }
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let components = document.components.get_or_insert_default();
+    components.add_security_scheme("token", scheme);
+    for &(status, description, codes) in PROBLEMS {
+        components
+            .responses
+            .insert(format!("Problem{status}"), build_problem_response(status, description, codes).into());
+    }
     document.merge_from(routes::create_public_routes().into_openapi())
 }
 

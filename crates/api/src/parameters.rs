@@ -12,12 +12,15 @@ use epochwall_client::{
     UNKNOWN_STATE_HEADER,
 };
 use epochwall_policy::Id;
+use epochwall_protocol::HistoryId;
+use epochwall_protocol::lineage::Era;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
 use crate::error::{ApiError, Result};
 use crate::openapi::Operation;
+use crate::source_revisions::parse_history;
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
@@ -57,6 +60,23 @@ pub struct SpecVersionQuery {
     if_spec_version: Option<u64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// The `history` that `GET /v1/identity` returned before this write was computed. Once the store has been restored or
+    /// recovered, a write with a `source_revision` needs it.
+    if_history: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DeletionQuery {
+    /// The resource's revision in the system that owns it, which must not be below the stored one. With it, the resource need
+    /// not exist, and for 2 hours only a greater one can create it again.
+    #[param(maximum = 9_007_199_254_740_991u64)]
+    source_revision: Option<u64>,
+}
+
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
@@ -91,6 +111,10 @@ pub struct CommonParameters {
     pub expected_spec_version: Option<u64>,
     /// See [`RevertQuery`].
     pub revert_after_ms: Option<u64>,
+    /// See [`HistoryQuery`].
+    pub expected_history: Option<(HistoryId, Era)>,
+    /// See [`DeletionQuery`].
+    pub deletion_source_revision: Option<u64>,
     /// See [`REPLACEMENT_HEADER`].
     pub is_replacement: bool,
     /// See [`UNKNOWN_STATE_HEADER`].
@@ -147,6 +171,12 @@ impl CommonParameters {
             expected_version,
             expected_spec_version: parse_query::<SpecVersionQuery>(query)?.if_spec_version,
             revert_after_ms: parse_query::<RevertQuery>(query)?.revert_after_ms,
+            expected_history: parse_query::<HistoryQuery>(query)?
+                .if_history
+                .as_deref()
+                .map(parse_history)
+                .transpose()?,
+            deletion_source_revision: parse_query::<DeletionQuery>(query)?.source_revision,
             idempotency_key,
             predecessor_key,
         })

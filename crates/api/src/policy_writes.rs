@@ -38,6 +38,7 @@ impl Call {
             Some(result) => result,
             None => attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??,
         };
+        attempt.confirm_repeated_result().await?;
         match &result {
             Err(StoreError::Refused(refusal)) if refusal.get_code().name == "invalid-patch" => {
                 self.await_last_edit(&C::qualify_id(id.clone()), refusal).await?;
@@ -47,7 +48,7 @@ impl Call {
             Ok(_) if is_replacement => Box::pin(self.record_replacement(C::qualify_id(id.clone()))).await,
             _ => {}
         }
-        attempt.finish(result)
+        attempt.finish(result).await
     }
 
     /// If this fails, reconciliation goes on naming `id` as outdated.

@@ -1,7 +1,7 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
@@ -15,7 +15,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Outcome, Refusal, Request};
-use epochwall_state::{PlacementWrite, State, Tables};
+use epochwall_state::{PlacementWrite, Resource, State, Tables};
 use epochwall_store::{Store, StoreError};
 use epochwall_store_core::leader::Condition;
 use ring::digest::{Context, SHA256};
@@ -27,6 +27,7 @@ use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
 use crate::index_work::WorkFunction;
 use crate::sequencing::{PREDECESSOR_TIMEOUT, Slot};
+use crate::source_revisions::SourceFields;
 
 /// The greatest number of hosts or witnesses that an error message names.
 const DETAIL_NAME_LIMIT: usize = 5;
@@ -52,6 +53,8 @@ pub struct Attempt<'a> {
     slot: Option<Slot<'a>>,
     pub is_rollback: bool,
     pub is_shared: Option<bool>,
+    /// Whether this node has found a result in its own state, which may lack a revocation of the token.
+    has_unconfirmed_result: AtomicBool,
 }
 
 impl Attempt<'_> {
@@ -72,7 +75,20 @@ impl Attempt<'_> {
     }
 
     pub fn find_result_in_state(&self, state: &State) -> Option<LogResult> {
-        Some(state.find_repeated_result(self.idempotency?)?.map_err(StoreError::from))
+        let result = state.find_repeated_result(self.idempotency?)?;
+        self.has_unconfirmed_result.store(true, Ordering::Relaxed);
+        Some(result.map_err(StoreError::from))
+    }
+
+    /// A repeat does not pass through the log, so it is a read: a leader that is cut off must not answer it.
+    pub async fn confirm_repeated_result(&self) -> Result<()> {
+        if !self.has_unconfirmed_result.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let result = Box::pin(self.call.read_state(|_| Ok(()))).await;
+        result.map_err(
+            |error| if error.0.status == StatusCode::GATEWAY_TIMEOUT { error.with_unknown_state() } else { error },
+        )
     }
 
     pub fn get_idempotency(&self) -> Option<Idempotency> {
@@ -123,6 +139,7 @@ impl Attempt<'_> {
             predecessor: self.predecessor,
             is_rollback: if self.is_rollback { Extension::new(true) } else { Extension::NONE },
             is_shared: Extension(self.is_shared),
+            source: Extension(self.call.source.get().cloned().map(Box::new)),
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0).map(Revision),
             expected_spec_version: Extension(self.call.parameters.expected_spec_version.map(Revision)),
@@ -160,7 +177,13 @@ impl Attempt<'_> {
         })
     }
 
-    pub fn finish(&self, result: LogResult) -> Result<Outcome> {
+    pub async fn finish(&self, result: LogResult) -> Result<Outcome> {
+        self.confirm_repeated_result().await?;
+        if let Err(StoreError::Refused(refusal)) = &result
+            && refusal.get_code().name == "stale-source-revision"
+        {
+            return Err(Box::pin(self.call.describe_stale_write(refusal)).await?);
+        }
         let outcome = result?;
         self.slot.iter().for_each(|slot| slot.mark_accepted(Instant::now().into()));
         // A no-op can depend on a revision before a restore, which `/v1/changes` no longer reports as enforced.
@@ -234,12 +257,12 @@ impl Call {
                     let charge = self.charge_work(compute_work.take())?;
                     // These waits depend on hosts, so they precede the permit that the tenant's other edits need.
                     if let Err(error) = attempt.run_until_deadline(attempt.stage_attachments(&command)).await? {
-                        return attempt.finish(Err(error));
+                        return attempt.finish(Err(error)).await;
                     }
                     attempt.run_until_deadline(self.api.store.wait_for_holds(&command)).await?;
                     let work_permit = match self.admit_work(charge).await {
                         Ok(permit) => permit,
-                        Err(error) => return attempt.finish(attempt.find_repeated_result()?.ok_or(error)?),
+                        Err(error) => return attempt.finish(attempt.find_repeated_result()?.ok_or(error)?).await,
                     };
                     // A restarted node without a leader honours each revocation in its log, even a refused one.
                     let guard = match command {
@@ -267,14 +290,14 @@ impl Call {
             };
             let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
             else {
-                return attempt.finish(result);
+                return attempt.finish(result).await;
             };
             if self.wait_for(Condition::Settled { vm: vm.clone() }).await?.is_none() {
                 if attempt.slot.as_ref().is_some_and(Slot::has_concurrent_attempts) {
                     let detail = format!("{refusal}; another attempt with this idempotency key may yet be committed");
                     return Err(ApiError::timeout(detail).with_unknown_state());
                 }
-                return attempt.finish(attempt.find_repeated_result()?.unwrap_or(result));
+                return attempt.finish(attempt.find_repeated_result()?.unwrap_or(result)).await;
             }
         }
     }
@@ -293,8 +316,15 @@ impl Call {
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        let mut attempt =
-            Attempt { call: self, idempotency, predecessor: None, slot, is_rollback: false, is_shared: None };
+        let mut attempt = Attempt {
+            call: self,
+            idempotency,
+            predecessor: None,
+            slot,
+            is_rollback: false,
+            is_shared: None,
+            has_unconfirmed_result: false.into(),
+        };
         if self.api.store.is_key_table_full()
             && self.read_local_state(|state| Ok(state.is_out_of_keys(&self.build_author(), self.read_clock())))?
             && attempt.find_repeated_result()?.is_none()
@@ -339,7 +369,13 @@ impl Call {
 
     /// Commits a deletion. If its subject is already deleted, but that is not yet enforced, the request repeats that change:
     /// 404 would tell the caller that no host forwards under the subject any more.
-    pub async fn write_deletion(&self, command: Command) -> Result<Response> {
+    pub async fn write_deletion(&self, resource: Resource) -> Result<Response> {
+        self.set_source_revisions([(resource.clone(), SourceFields::Whole(self.parameters.deletion_source_revision))])?;
+        let command = match resource {
+            Resource::Policy(id) => Command::DeletePolicy { id },
+            Resource::Set(id) => Command::DeleteAddressSet { id },
+            Resource::Vm(id) => Command::DeleteVm { id },
+        };
         let store = &self.api.store;
         // The log learns of acknowledgements periodically. Until then it would accept a repeat of an enforced deletion.
         let acknowledgement = store.read_leader(|leader, state, _| {
@@ -386,6 +422,17 @@ impl Call {
         let spec_version =
             self.parameters.expected_spec_version.map_or(String::new(), |version| format!("?{version:020}"));
         let revert_after_ms = self.parameters.revert_after_ms.map_or(String::new(), |ms| format!("&{ms:020}"));
+        // A request that release 0.3 could accept keeps its fingerprint.
+        let source = (
+            self.parameters.deletion_source_revision,
+            self.parameters.expected_history,
+            &self.caller.delegation.tenant,
+        );
+        let source = if source == (None, None, &None) {
+            Vec::new()
+        } else {
+            serde_json::to_vec(&source).expect("it has no map")
+        };
         let request = [
             &body_digest,
             self.method.as_str().as_bytes(),
@@ -394,6 +441,7 @@ impl Call {
             version,
             spec_version.as_bytes(),
             revert_after_ms.as_bytes(),
+            &source,
         ];
         Ok(Some(Idempotency { key: self.hash_key(&key.0), fingerprint: u64::from_le_bytes(hash_parts(&request)) }))
     }

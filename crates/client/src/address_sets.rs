@@ -19,7 +19,7 @@ impl Client {
         addresses: &AddressSet,
         options: &WriteOptions,
     ) -> Result<Change> {
-        let body = AddressSetMembers { addresses: addresses.clone(), is_shared: None };
+        let body = AddressSetMembers { addresses: addresses.clone(), is_shared: None, source_revision: None };
         self.write(Method::PUT, &format_path(COLLECTION, id)?, Some(&body), options).await
     }
 

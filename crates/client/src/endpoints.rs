@@ -25,8 +25,8 @@ pub(crate) fn format_path(collection: &str, id: impl Display) -> Result<String> 
 /// Policies.
 impl Client {
     pub async fn put_policy(&self, id: impl Display, rules: &RuleSet, options: &WriteOptions) -> Result<Change> {
-        self.write(Method::PUT, &format_path("policies", id)?, Some(&PolicyRules { rules: rules.clone() }), options)
-            .await
+        let body = PolicyRules { rules: rules.clone(), source_revision: None };
+        self.write(Method::PUT, &format_path("policies", id)?, Some(&body), options).await
     }
 
     pub async fn patch_policy(&self, id: impl Display, patch: &PolicyPatch, options: &WriteOptions) -> Result<Change> {
@@ -109,6 +109,12 @@ impl Client {
     /// Returns when the VM's gate is open on the host.
     pub async fn place_vm(&self, id: impl Display, placement: &Placement, options: &WriteOptions) -> Result<Change> {
         self.write(Method::POST, &(format_path("vms", id)? + "/place"), Some(placement), options).await
+    }
+
+    /// Returns when no host forwards for the VM. The next placement must expect the result's `epoch`.
+    pub async fn unplace_vm(&self, id: impl Display, expected_epoch: u64, options: &WriteOptions) -> Result<Change> {
+        let path = format_path("vms", id)? + "/unplace";
+        self.write(Method::POST, &path, Some(&Unplacement { expected_epoch }), options).await
     }
 
     /// Returns when `target` is staged. The result's `epoch` identifies the migration.

@@ -35,6 +35,10 @@ pub const REPLACEMENT_HEADER: &str = "epochwall-replacement";
 pub const FAILOVER_HEADER: &str = "epochwall-failover";
 /// The request header by which a client says that it reads a host's state `unknown`, and a null `applied_revision`.
 pub const UNKNOWN_STATE_HEADER: &str = "epochwall-unknown-state";
+/// The request header by which a delegate token acts as this tenant.
+pub const TENANT_HEADER: &str = "epochwall-tenant";
+/// The request header by which a delegate token names the person for whom it acts.
+pub const USER_HEADER: &str = "epochwall-user";
 /// The response header that says where an acknowledged write waited.
 pub const SERVER_TIMING_HEADER: &str = "server-timing";
 /// How long a write waits for its acknowledgement unless `timeout_ms` is given.
@@ -47,5 +51,7 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 pub const MAX_BULK_POLICY_COUNT: usize = 50_000;
 /// The greatest number of VMs in one bulk load.
 pub const MAX_BULK_VM_COUNT: usize = 10_000;
+/// The greatest `source_revision`, which every JSON parser reads exactly.
+pub const MAX_SOURCE_REVISION: u64 = (1 << 53) - 1;
 /// The greatest `limit` of a paged list.
 pub const MAX_PAGE_SIZE: usize = 10_000;

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwall_policy::Id;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, IF_MATCH};
 use http::{HeaderMap, HeaderValue, Method, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
@@ -47,6 +48,10 @@ pub struct WriteOptions {
     pub if_match: Option<u64>,
     /// A write of a VM's specification is refused unless the VM has this `spec_version`.
     pub if_spec_version: Option<u64>,
+    /// The `source_revision` of a write of one policy, address set or VM, unless its body has one.
+    pub source_revision: Option<u64>,
+    /// The write is refused unless this is the `history` of [`Client::get_identity`].
+    pub if_history: Option<String>,
     /// A patch with `if_match` stands for a replacement, which settles a policy or set that a restore has outdated.
     pub is_replacement: bool,
     /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
@@ -66,6 +71,8 @@ impl Default for WriteOptions {
             timeout: None,
             if_match: None,
             if_spec_version: None,
+            source_revision: None,
+            if_history: None,
             is_replacement: false,
             idempotency_key: None,
             predecessor_key: None,
@@ -90,6 +97,8 @@ pub struct Client {
     nodes: Arc<Nodes>,
     pipeline: Arc<Pipeline>,
     authorization: HeaderValue,
+    /// The headers of a delegate token.
+    delegation: HeaderMap,
     timeout: Duration,
     connect_timeout: Duration,
     reports_suspensions: bool,
@@ -98,6 +107,20 @@ pub struct Client {
 fn format_target(path: &str, query: &impl Serialize) -> Result<String, ClientError> {
     let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
     Ok(if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") })
+}
+
+#[derive(Serialize)]
+struct WriteConditions<'a> {
+    if_spec_version: Option<u64>,
+    if_history: Option<&'a str>,
+    source_revision: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct NumberedBody<'a, B> {
+    #[serde(flatten)]
+    body: &'a B,
+    source_revision: u64,
 }
 
 struct Call {
@@ -149,6 +172,7 @@ impl Client {
             nodes,
             pipeline: Arc::default(),
             authorization: encode_token(token)?,
+            delegation: HeaderMap::new(),
             timeout,
             connect_timeout: Duration::MAX,
             reports_suspensions: false,
@@ -158,6 +182,17 @@ impl Client {
     /// Returns a client that shares this one's connections and sends `token`.
     pub fn with_token(&self, token: &str) -> Result<Self, ClientError> {
         Ok(Self { authorization: encode_token(token)?, ..self.clone() })
+    }
+
+    /// Returns a client whose delegate token acts as `tenant`, and names `user` in the audit trail.
+    pub fn with_delegation(&self, tenant: Option<&Id>, user: Option<&str>) -> Result<Self, ClientError> {
+        let mut delegation = HeaderMap::new();
+        for (name, value) in [(crate::TENANT_HEADER, tenant.map(Id::as_str)), (crate::USER_HEADER, user)] {
+            if let Some(value) = value {
+                delegation.insert(name, value.try_into().map_err(describe_configuration_error)?);
+            }
+        }
+        Ok(Self { delegation, ..self.clone() })
     }
 
     /// Returns a client that shares this one's connections and whose calls time out after `timeout` by default.
@@ -253,8 +288,17 @@ impl Client {
         if body.is_some() {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
-        let body = body.map(serde_json::to_vec).transpose().map_err(describe_configuration_error)?;
-        let condition = options.if_spec_version.map_or(String::new(), |version| format!("if_spec_version={version}&"));
+        let conditions = WriteConditions {
+            if_spec_version: options.if_spec_version,
+            if_history: options.if_history.as_deref(),
+            source_revision: options.source_revision.filter(|_| body.is_none()),
+        };
+        let encode_body = |body| match options.source_revision {
+            Some(source_revision) => serde_json::to_vec(&NumberedBody { body, source_revision }),
+            None => serde_json::to_vec(body),
+        };
+        let body = body.map(encode_body).transpose().map_err(describe_configuration_error)?;
+        let condition = format_target("", &conditions)?.split_off(1);
         let separator = if path.contains('?') { '&' } else { '?' };
         let target = format!("{path}{separator}{condition}{}", if options.wait { "" } else { "wait=false&" });
         let call = Call::new(method, target, options.timeout.unwrap_or(self.timeout));
@@ -382,6 +426,7 @@ impl Client {
         let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));
         let mut request = request.map_err(|error| Failure::from_final_error(describe_configuration_error(error)))?;
         *request.headers_mut() = call.headers.clone();
+        request.headers_mut().extend(self.delegation.clone());
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
         request.headers_mut().insert(crate::UNKNOWN_STATE_HEADER, HeaderValue::from_static("true"));

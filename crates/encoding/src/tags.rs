@@ -91,4 +91,9 @@ define_tags! {
     // Fleet policies, transactions and shared sets, from 230.
     FLEET_SCOPES = 230,
     IS_SHARED = 231,
+
+    // Systems that own resources, from 360.
+    SOURCE_REVISIONS = 360,
+    AUDIT_USER = 361,
+    VM_DETACHED_EPOCH = 362,
 }

@@ -158,6 +158,7 @@ impl State {
             }
             Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
             Command::PlaceVm { id, .. }
+            | Command::UnplaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
             | Command::PrepareMigrationAtEpoch { id, .. }
             | Command::FinishMigration { id, .. }

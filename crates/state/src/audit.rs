@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::{HistoryId, Revision};
@@ -41,6 +42,8 @@ pub struct AuditNote {
     /// The start of the request's body.
     pub body: String,
     pub body_size_bytes: u64,
+    /// The person for whom a delegate token made the request.
+    pub user: Extension<String, { tags::AUDIT_USER }>,
 }
 
 /// Selects the trails that record a write.
@@ -66,6 +69,8 @@ pub struct AuditRecord {
     pub body_size_bytes: u64,
     /// Empty in [`AuditScope::Tenant`], where the path names the resource.
     pub resources: AuditResources,
+    /// The person for whom a delegate token made the request.
+    pub user: Extension<String, { tags::AUDIT_USER }>,
 }
 
 /// The resources of one tenant that an entry wrote.
@@ -302,6 +307,7 @@ impl State {
                 body: if has_body { take_text(&mut note.body) } else { String::new() },
                 body_size_bytes: if has_body { note.body_size_bytes } else { 0 },
                 resources,
+                user: note.user.clone(),
             });
         }
     }
@@ -322,6 +328,7 @@ mod tests {
             body: "x".repeat(body_bytes),
             body_size_bytes: 0,
             resources: AuditResources::default(),
+            user: Extension::NONE,
         };
         (0..record_count).for_each(|_| log.append(&record));
     }

@@ -33,6 +33,7 @@ pub struct BatchItem {
     predecessor: Option<u128>,
     audit: Option<Box<AuditNote>>,
     origin: Option<Origin>,
+    source: Option<Box<super::SourceWrites>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +61,7 @@ impl BatchItem {
             is_rollback: Extension(None),
             is_shared: Extension(None),
             expected_spec_version: Extension(expected_spec_version),
+            source: Extension(source),
         } = request
         else {
             return None;
@@ -81,6 +83,7 @@ impl BatchItem {
             predecessor,
             audit,
             origin,
+            source,
         })
     }
 
@@ -98,6 +101,7 @@ impl BatchItem {
             idempotency,
             expected_version,
             expected_spec_version: Extension(self.expected_spec_version),
+            source: Extension(self.source),
             predecessor,
             audit,
             origin,

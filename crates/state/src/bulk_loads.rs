@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{Epoch, HostIndex, Revision};
 
@@ -102,6 +103,13 @@ impl State {
 
     fn check_bulk_host(&self, id: &Id, old: Option<&Vm>, host: &Id) -> Result<HostIndex, Refusal> {
         let host = self.require_host(host)?;
+        // Only a placement that names the epoch can follow the removal from a host.
+        if let Some(old) = old.filter(|old| old.get_placement().is_none() && old.get_open_migration().is_none())
+            && old.latest_epoch != Epoch::ZERO
+            && self.feature_level >= LEVEL_4
+        {
+            return Err(Refusal::EpochMismatch { vm: id.clone(), expected: Epoch::ZERO, actual: old.latest_epoch });
+        }
         if let Some(grant) = old.and_then(|old| old.get_placement().or(old.grants.first()))
             && grant.host != host
         {

@@ -59,6 +59,8 @@ pub struct Request {
     pub expected_spec_version: Extension<Revision, { tags::EXPECTED_SPEC_VERSION }>,
     /// Whether tenants may read and name the address set that the request puts or patches.
     pub is_shared: Extension<bool, { tags::IS_SHARED }>,
+    /// The request is refused unless these follow the stored source revisions, which they then replace.
+    pub source: Extension<Box<crate::SourceWrites>, { tags::SOURCE_REVISIONS }>,
 }
 
 /// What the API knew when it proposed a request.
@@ -82,6 +84,9 @@ impl Request {
     pub fn needs_level_4(&self) -> bool {
         self.expected_spec_version.is_some()
             || self.is_shared.is_some()
+            || self.source.is_some()
+            || matches!(&self.command, Command::CreateToken { token, .. } if token.role == crate::TokenRole::Delegate)
+            || matches!(self.command, Command::UnplaceVm { .. })
             || matches!(
                 self.command,
                 Command::WriteFleetPolicies(_) | Command::ConfirmFleetPolicies { .. } | Command::Transact(_)
@@ -140,6 +145,7 @@ impl From<Command> for Request {
             is_rollback: Extension::NONE,
             expected_spec_version: Extension::NONE,
             is_shared: Extension::NONE,
+            source: Extension::NONE,
         }
     }
 }
@@ -463,6 +469,11 @@ pub enum Command {
     },
     /// Takes all of its writes, or none.
     Transact(Vec<crate::TransactionWrite>),
+    /// Revokes every grant of the VM, and advances its latest epoch.
+    UnplaceVm {
+        id: Id,
+        expected_epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

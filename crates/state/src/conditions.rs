@@ -16,6 +16,7 @@ impl Command {
             | Self::EditNics { id, .. }
             | Self::DeleteVm { id }
             | Self::PlaceVm { id, .. }
+            | Self::UnplaceVm { id, .. }
             | Self::PrepareMigration { id, .. }
             | Self::PrepareMigrationAtEpoch { id, .. }
             | Self::RestageMigration { id, .. }

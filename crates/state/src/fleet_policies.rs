@@ -147,7 +147,14 @@ impl State {
         if let Some((author, timeout_ms)) = author.zip(timeout_ms) {
             let body = format!(r#"{{"revision":{version}}}"#);
             let (method, path) = ("REVERT".to_owned(), "/v1/fleet-policies".to_owned());
-            let note = AuditNote { scope: AuditScope::Cluster, method, path, body_size_bytes: body.len() as u64, body };
+            let note = AuditNote {
+                scope: AuditScope::Cluster,
+                method,
+                path,
+                body_size_bytes: body.len() as u64,
+                body,
+                user: Default::default(),
+            };
             let unix_time_ms = author.unix_time_ms.saturating_add(timeout_ms);
             self.record_audit_note(note, &Author { unix_time_ms, ..author });
         }

@@ -51,6 +51,7 @@ mod rule_writes;
 mod sessions;
 mod skipped_revisions;
 mod snapshot;
+mod source_revisions;
 mod term_strides;
 mod transactions;
 mod uploads;
@@ -94,6 +95,7 @@ use self::requests::AcceptedRequest;
 pub use self::restore::{Restore, RestoreSource};
 use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
+pub use self::source_revisions::{Resource, SOURCE_RETENTION_MS, SourceRevision, SourceWrites};
 pub use self::transactions::TransactionWrite;
 pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
 pub use self::validation::may_reference;
@@ -129,6 +131,8 @@ pub struct Tables {
     /// The operator's address sets that tenants may read and name.
     #[serde(skip)]
     pub shared_sets: OrdSet<Id>,
+    #[serde(skip)]
+    sources: source_revisions::SourceTable,
     pub fleet: FleetPolicies,
     #[serde(skip)]
     pub fleet_rollout: FleetRollout,
@@ -231,6 +235,7 @@ impl Tables {
             policies: OrdMap::new(),
             address_sets: OrdMap::new(),
             shared_sets: OrdSet::new(),
+            sources: Default::default(),
             fleet: FleetPolicies::default(),
             fleet_rollout: FleetRollout::default(),
             expired_revision: Extension::NONE,
@@ -406,10 +411,16 @@ impl State {
         (result, std::mem::take(&mut self.effects))
     }
 
-    fn execute(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
-        let Some(level) = *request.required_level else { return self.execute_command(term, request) };
-        self.check_fleet_level(level)?;
-        self.execute_command(term, request).inspect(|_| self.raise_required_level(level))
+    fn execute(&mut self, term: Term, mut request: Request) -> Result<Outcome, Refusal> {
+        let level = *request.required_level;
+        if let Some(level) = level {
+            self.check_fleet_level(level)?;
+        }
+        let source_updates = self.check_source_revisions(&mut request)?;
+        let result = self.execute_command(term, request);
+        let outcome = self.store_source_revisions(source_updates, result)?;
+        level.into_iter().for_each(|level| self.raise_required_level(level));
+        Ok(outcome)
     }
 
     /// Each command validates before it mutates, so that a refusal changes nothing.
@@ -455,6 +466,7 @@ impl State {
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),
             Command::PlaceVm { id, host, expected_epoch } => self.place_vm_unless_migrating(id, &host, expected_epoch),
+            Command::UnplaceVm { id, expected_epoch } => self.unplace_vm(id, expected_epoch),
             Command::ReconcileVm { id, write } => self.reconcile_vm(id, write),
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::PrepareMigrationAtEpoch { id, target, expected_epoch } => {

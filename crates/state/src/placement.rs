@@ -53,6 +53,7 @@ impl Vm {
                 Arrival::Return(epoch, first)
             }
             None if self.migration.as_deref().is_some_and(is_reverted) => Arrival::Migration,
+            None if *self.detached_epoch == Some(self.latest_epoch) => Arrival::Migration,
             _ => Arrival::Placement,
         }
     }
@@ -150,6 +151,23 @@ impl State {
         }
         self.check_cordon(Some(&vm), host)?;
         Ok(self.move_vm(id, vm, host))
+    }
+
+    /// The new latest epoch belongs to no host. It refuses a placement that was sent before this request.
+    pub(super) fn unplace_vm(&mut self, id: Id, expected: Epoch) -> Result<Outcome, Refusal> {
+        let mut vm = self.copy_vm(&id)?;
+        if expected != vm.latest_epoch {
+            return Err(Refusal::EpochMismatch { vm: id, expected, actual: vm.latest_epoch });
+        }
+        if let Some(migration) = vm.get_undecided_migration() {
+            return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
+        }
+        let epoch = Epoch::from_revision(self.revision);
+        *vm.detached_epoch = (vm.get_placement().is_some() || vm.detached_epoch.is_some()).then_some(epoch);
+        vm.latest_epoch = epoch;
+        vm.grants.iter_mut().for_each(|grant| grant.revoke(self.tables.revision));
+        self.store_vm(id, vm);
+        Ok(Outcome { revision: self.revision, epoch: Some(epoch) })
     }
 
     pub(super) fn prepare_migration_at_epoch(
@@ -392,7 +410,9 @@ impl State {
 pub(super) fn add_grant(vm: &mut Vm, host: HostIndex, revision: Revision) {
     let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
     let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
+    let is_detached = *vm.detached_epoch == Some(vm.latest_epoch) && vm.get_placement().is_none();
     vm.latest_epoch = staged_epoch.unwrap_or(Epoch::from_revision(revision));
+    *vm.detached_epoch = is_detached.then_some(vm.latest_epoch);
     vm.grants.retain(|grant| !is_staged_here(grant));
     vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
     vm.grants.reserve_exact(1);

@@ -30,6 +30,9 @@ pub struct Vm {
     pub migration: Option<Box<Migration>>,
     /// Of the lists in `spec`. Without it, nothing is known through `spec_version`.
     pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
+    /// The epoch of the last removal of the VM from its host, or of the placement that followed it. The guest may have kept its
+    /// connections, which no host has tracked since.
+    pub detached_epoch: Extension<Epoch, { tags::VM_DETACHED_EPOCH }>,
 }
 
 impl Vm {
@@ -183,6 +186,8 @@ pub enum TokenRole {
     Operator,
     Orchestrator,
     Tenant(Id),
+    /// An orchestrator, or any tenant that a request names.
+    Delegate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,12 @@ impl Refusal {
             MixedPolicyLists { .. } | UnequalNetworkPolicies { .. } | TooManyNicPolicies { .. } => {
                 (400, "invalid-request")
             }
+            MissingNicPolicies { .. } => (400, "invalid-request"),
+            StaleSourceRevision { .. } => (409, "stale-source-revision"),
+            SourceRevisionConflict { .. } => (409, "source-revision-conflict"),
+            SourceBaseMismatch { .. } => (409, "source-base-mismatch"),
+            SourceRevisionRequired { .. } => (409, "source-revision-required"),
+            SourceHistoryMismatch { .. } => (409, "history-mismatch"),
             AmbiguousPolicies(_) => (409, "per-nic-policies"),
             TooLarge { .. } | TooManyAuditRecords { .. } => (413, "body-too-large"),
             SkipPending => (503, "history-unverified"),

@@ -9,8 +9,8 @@ use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::FeatureLevel;
 use epochwall_protocol::{Epoch, Revision};
 
-use crate::Decision;
 use crate::refusal_code::RefusalCode;
+use crate::{Decision, Resource};
 
 /// Why a request changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -194,4 +194,28 @@ pub enum Refusal {
     RepeatedWrite,
     #[error("a transaction removes and adds at most {limit} {resource}; make the large write by itself")]
     TransactionTooLarge { resource: &'static str, limit: usize },
+    #[error("source_revision {value} of {resource} is superseded by a write or deletion with source_revision {actual}")]
+    StaleSourceRevision { resource: Resource, value: u64, actual: u64 },
+    #[error("{resource} has source_revision {value} with other content; use a greater source_revision")]
+    SourceRevisionConflict { resource: Resource, value: u64 },
+    #[error(
+        "the patch has base_source_revision {base}, but {resource} has {}; replace it with a PUT",
+        actual.map_or("no source_revision".to_owned(), |actual| format!("source_revision {actual}"))
+    )]
+    SourceBaseMismatch { resource: Resource, base: u64, actual: Option<u64> },
+    #[error(
+        "{resource} was last written with source_revision {actual}, so another system owns it; change it there, or send \
+         a source_revision"
+    )]
+    SourceRevisionRequired { resource: Resource, actual: u64 },
+    #[error(
+        "the store was restored or recovered, and if_history {}; read history from GET /v1/identity, and compute the write again",
+        if *is_omitted { "is missing" } else { "names another history" }
+    )]
+    SourceHistoryMismatch { is_omitted: bool },
+    #[error(
+        "each NIC of VM {vm} has policies of its own, and the new NIC {nic} would have none; give it a list, or make the NICs \
+         share one with policy_lists shared, or with policies null on each of additional_nics"
+    )]
+    MissingNicPolicies { vm: Id, nic: Id },
 }

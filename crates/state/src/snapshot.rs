@@ -77,6 +77,7 @@ pub(crate) enum Record {
     RollbackTrackingStart(Revision),
     FleetRollout(Box<super::FleetRollout>),
     SharedSet(Id),
+    Source(super::Resource, super::source_revisions::SourceRecord),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -139,6 +140,7 @@ impl Tables {
             .chain(self.rollback_tracking_start.map(Record::RollbackTrackingStart))
             .chain(rollout.map(|rollout| Record::FleetRollout(Box::new(rollout.clone()))))
             .chain(self.shared_sets.iter().cloned().map(Record::SharedSet))
+            .chain(self.sources.records.iter().map(|(resource, &record)| Record::Source(resource.clone(), record)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -234,6 +236,7 @@ impl Tables {
                 Record::RollbackTrackingStart(revision) => self.rollback_tracking_start = Some(revision),
                 Record::FleetRollout(rollout) => self.fleet_rollout = *rollout,
                 Record::SharedSet(id) => _ = self.shared_sets.insert(id),
+                Record::Source(resource, record) => self.sources.insert_record(resource, record),
                 Record::Header(_) | Record::End => {}
             }
         }

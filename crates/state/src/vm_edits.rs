@@ -205,7 +205,15 @@ impl State {
         };
         edit.check_list_target(id, &old)?;
         let named_nic = edit.nic_policies.as_ref().map(|edit| edit.0.clone());
+        let keeps_nic_lists = old.identity.has_nic_policies() && *edit.policy_lists != Some(PolicyLists::Shared);
         let spec = edit.apply_to(old);
+        // If no NIC were left with a list, the primary NIC's would apply to the new ones.
+        if let Some((nic, _)) = spec.identity.additional_nics.first()
+            && keeps_nic_lists
+            && !spec.identity.has_nic_policies()
+        {
+            return Err(Refusal::MissingNicPolicies { vm: id.clone(), nic: nic.clone() });
+        }
         match named_nic.filter(|nic| spec.identity.find_nic(Some(nic.as_str())).is_none()) {
             Some(nic) => Err(Refusal::UnknownNic { vm: id.clone(), nic }),
             None => Ok(spec),

@@ -184,5 +184,6 @@ pub(super) fn replace_spec(old: Option<&Vm>, spec: VmSpec, revision: Revision) -
         latest_epoch: Epoch::ZERO,
         migration: None,
         revocations: Default::default(),
+        detached_epoch: Default::default(),
     }
 }

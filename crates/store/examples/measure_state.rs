@@ -94,7 +94,14 @@ impl Benchmark {
         Request {
             author: Some(Author { name: parse_id("token"), is_tenant, unix_time_ms: self.request_count }),
             idempotency: Some(Idempotency { key, fingerprint: 0 }),
-            audit: Some(Box::new(AuditNote { scope, method, path, body, body_size_bytes: 160 })),
+            audit: Some(Box::new(AuditNote {
+                scope,
+                method,
+                path,
+                body,
+                body_size_bytes: 160,
+                user: Default::default(),
+            })),
             ..command.into()
         }
     }

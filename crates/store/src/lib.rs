@@ -188,12 +188,13 @@ impl Store {
     }
 
     /// Returns the token with `digest` as far as this node knows, which includes the log that it has yet to replay.
-    /// Also returns the quota of its tenant.
-    pub fn find_token(&self, digest: &[u8; 32]) -> Option<(Token, Quota)> {
+    /// Also returns the quota of its tenant, or else of `delegated_tenant`.
+    pub fn find_token(&self, digest: &[u8; 32], delegated_tenant: Option<&Id>) -> Option<(Token, Quota)> {
         let find_in_tables = |tokens: &OrdMap<_, _>, quotas: &OrdMap<Id, Quota>| {
             let token = self.0.machine.logged_access.lock().find_token(tokens, digest).cloned()?;
             let quota = match &token.role {
                 TokenRole::Tenant(tenant) => quotas.get(tenant).copied(),
+                TokenRole::Delegate => delegated_tenant.and_then(|tenant| quotas.get(tenant)).copied(),
                 TokenRole::Operator | TokenRole::Orchestrator => None,
             };
             Some((token, quota.unwrap_or_default()))

@@ -20,6 +20,7 @@ use crate::access::{check_tenant_id, generate_token, has_expired};
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId};
+use crate::source_revisions::format_history;
 
 /// 100 years.
 const MAX_TOKEN_VALIDITY_SECONDS: u64 = 3_153_600_000;
@@ -30,8 +31,12 @@ const HOST_NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Describes the token that the request carries.
 #[utoipa::path(get, path = "/v1/identity", tag = "access", responses((status = 200, description = "The token.", body = Token)))]
 pub async fn get_identity(Extension(call): CallExtension) -> Result<Response> {
-    call.read_state(|_| Ok(())).await?;
-    Ok(encode_json(&describe_token(&call.caller.token, false)))
+    let history = Some(call.read_state(|state| Ok(format_history(state))).await?);
+    Ok(encode_json(&Token {
+        history,
+        tenant: call.caller.get_tenant().cloned(),
+        ..describe_token(&call.caller.token, false)
+    }))
 }
 
 /// Creates a token. Only this response contains its secret.
@@ -51,6 +56,7 @@ pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
         (Role::Tenant, None) => return Err(ApiError::invalid("a token with the role tenant needs a tenant")),
         (Role::Operator | Role::ReadOnly, None) => TokenRole::Operator,
         (Role::Orchestrator, None) => TokenRole::Orchestrator,
+        (Role::Delegate, None) => TokenRole::Delegate,
         (_, Some(tenant)) => {
             return Err(ApiError::invalid(format!(
                 "tenant \"{tenant}\": only the roles tenant and read_only take a tenant"
@@ -223,6 +229,7 @@ fn describe_token(token: &epochwall_state::Token, is_suspended: bool) -> Token {
     let (role, tenant) = match &token.role {
         TokenRole::Operator => (Role::Operator, None),
         TokenRole::Orchestrator => (Role::Orchestrator, None),
+        TokenRole::Delegate => (Role::Delegate, None),
         TokenRole::Tenant(tenant) => (Role::Tenant, Some(tenant.clone())),
     };
     Token {
@@ -233,6 +240,7 @@ fn describe_token(token: &epochwall_state::Token, is_suspended: bool) -> Token {
         expires_unix_time_ms: token.expires_unix_time_ms,
         is_expired: has_expired(token),
         is_suspended,
+        history: None,
     }
 }
 

@@ -9,32 +9,35 @@ use epochwall_client::types::{
 use epochwall_policy::{AddressDelta, AddressSet, Id, Reference};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::get_policy_owner;
-use epochwall_state::command::Command;
-use epochwall_state::{AddressSetWrite, HostSet, State, Tables, Versioned};
+use epochwall_state::{AddressSetWrite, HostSet, Resource, State, Tables, Versioned};
 
-use super::collections::{delete_record, list_records, list_versions, read_version};
+use super::collections::{list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
-use crate::parameters::{ExpectedVersion, PathId, WaitQuery, parse_query};
+use crate::parameters::{DeletionQuery, ExpectedVersion, HistoryQuery, PathId, WaitQuery, parse_query};
 use crate::responses::encode_with_items;
+use crate::source_revisions::SourceFields;
 use crate::write::Completion;
 
 /// Creates an address set or replaces its addresses.
-#[utoipa::path(put, path = "/v1/address-sets/{id}", tag = "address-sets", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(put, path = "/v1/address-sets/{id}", tag = "address-sets", params(PathId, WaitQuery, HistoryQuery, ExpectedVersion),
     request_body = AddressSetMembers, responses(ChangeResponses))]
 pub async fn put_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let AddressSetMembers { addresses, is_shared } = call.parse_body().await?;
+    let AddressSetMembers { addresses, is_shared, source_revision } = call.parse_body().await?;
+    call.set_source_revisions([(Resource::Set(id.clone()), SourceFields::Whole(source_revision))])?;
     write_set(&call, &id, AddressSetWrite::Put(addresses), is_shared).await
 }
 
 /// Removes and then adds addresses, atomically.
-#[utoipa::path(patch, path = "/v1/address-sets/{id}", tag = "address-sets", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/address-sets/{id}", tag = "address-sets", params(PathId, WaitQuery, HistoryQuery, ExpectedVersion),
     request_body = AddressSetPatch, responses(ChangeResponses))]
 pub async fn patch_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let AddressSetPatch { add, remove, is_shared } = call.parse_body().await?;
+    let AddressSetPatch { add, remove, is_shared, source_revision: value, base_source_revision: base } =
+        call.parse_body().await?;
+    call.set_source_revisions([(Resource::Set(id.clone()), SourceFields::Patch { value, base })])?;
     write_set(&call, &id, AddressSetWrite::Patch(AddressDelta { removed: remove, added: add }), is_shared).await
 }
 
@@ -43,11 +46,12 @@ pub async fn patch_address_set(Extension(call): CallExtension, PathId(id): PathI
     delete,
     path = "/v1/address-sets/{id}",
     tag = "address-sets",
-    params(PathId, WaitQuery, ExpectedVersion),
+    params(PathId, WaitQuery, HistoryQuery, DeletionQuery, ExpectedVersion),
     responses(ChangeResponses)
 )]
 pub async fn delete_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    delete_record(&call, &id, Command::DeleteAddressSet { id: id.clone() }).await
+    call.caller.require_policy_access(&id)?;
+    call.write_deletion(Resource::Set(id)).await
 }
 
 /// Restores the addresses of an earlier version as a new version.
@@ -82,7 +86,9 @@ pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId)
     let describe_use = |state: &State| {
         // An earlier version may predate the sharing.
         let is_shared = state.shared_sets.contains(&id);
-        if !is_shared || version.is_some_and(|version| version != state.address_sets[&id].get_version().0) {
+        let is_current =
+            version.is_none_or(|version| state.address_sets.get(&id).is_some_and(|set| set.get_version().0 == version));
+        if !is_shared || !is_current {
             access?;
         }
         let (mut policy_count, mut hosts) = (0, HostSet::default());
@@ -90,11 +96,20 @@ pub async fn get_address_set(Extension(call): CallExtension, PathId(id): PathId)
             policy_count += 1;
             *hosts |= &**state.get_policy_hosts(policy.as_str());
         }
-        Ok((is_shared, policy_count, hosts.len()))
+        let source_revision = state.get_source_revision(&Resource::Set(id.clone())).filter(|_| is_current);
+        Ok((is_shared, policy_count, hosts.len(), source_revision))
     };
-    let (version, addresses, (is_shared, policy_count, host_count)) = read_version(&call, &id, describe_use).await?;
-    let create_body =
-        move |addresses| NamedAddressSet { id, version: version.0, is_shared, policy_count, host_count, addresses };
+    let (version, addresses, (is_shared, policy_count, host_count, source_revision)) =
+        read_version(&call, &id, describe_use).await?;
+    let create_body = move |addresses| NamedAddressSet {
+        id,
+        version: version.0,
+        is_shared,
+        policy_count,
+        host_count,
+        source_revision,
+        addresses,
+    };
     encode_with_items(call, version.0, addresses, create_body).await
 }
 
@@ -128,8 +143,9 @@ pub async fn list_address_sets(Extension(call): CallExtension) -> Result<Respons
         }
         Some(_) => return Err(ApiError::invalid("is_shared takes only true, and without tenant")),
     };
-    let summarize = |tables: &Tables, id, set: &Versioned<AddressSet>, policy_count| AddressSetSummary {
+    let summarize = |tables: &Tables, id: Id, set: &Versioned<AddressSet>, policy_count| AddressSetSummary {
         is_shared: tables.shared_sets.contains(&id),
+        source_revision: tables.get_source_revision(&Resource::Set(id.clone())),
         id,
         version: set.get_version().0,
         address_count: set.content.len(),

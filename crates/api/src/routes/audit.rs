@@ -75,6 +75,7 @@ fn describe_record(sequence: AuditSequence, record: epochwall_state::AuditRecord
         revision: record.revision.0,
         unix_time_ms: record.unix_time_ms,
         author: record.author,
+        user: record.user.0,
         tenant: record.tenant,
         method: record.method,
         path: record.path,

@@ -20,7 +20,7 @@ use super::leases::describe_leases;
 use super::suspension::check_local_continuity;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
-use crate::gateway::find_local_caller;
+use crate::gateway::is_locally_valid;
 use crate::parameters::{Paging, PathId};
 
 pub const CLUSTER_PATH: &str = "/v1/cluster";
@@ -68,7 +68,10 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
 /// Answers a request for the cluster's status from the local state, because an outage is when it is needed most.
 pub fn answer_without_leader(call: &Call) -> Option<Response> {
     let (store, status) = (&call.api.store, get_status(call));
-    if call.uri.path() != CLUSTER_PATH || find_local_caller(&call.api, call.caller.digest)?.get_tenant().is_some() {
+    if call.uri.path() != CLUSTER_PATH
+        || !is_locally_valid(&call.api, call.caller.digest)
+        || call.caller.get_tenant().is_some()
+    {
         return None;
     }
     if let Err(error) = check_local_continuity(&call.api) {

@@ -7,9 +7,9 @@ use axum::response::Response;
 use epochwall_client::types::{PolicyFilter, PolicyQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
-use epochwall_protocol::content::{DependencyId, Difference};
-use epochwall_state::command::{Author, Command, Refusal};
-use epochwall_state::{Collection, HISTORY_LIMIT, State, Tables, Versioned};
+use epochwall_protocol::content::{DependencyId, Difference, get_policy_owner};
+use epochwall_state::command::{Author, Refusal};
+use epochwall_state::{Collection, HISTORY_LIMIT, State, Tables, TokenRole, Versioned};
 use imbl::OrdSet;
 use serde::Serialize;
 
@@ -26,11 +26,6 @@ pub struct VersionRow {
     pub item_count: usize,
     pub added_count: usize,
     pub removed_count: usize,
-}
-
-pub async fn delete_record(call: &Call, id: &Id, command: Command) -> Result<Response> {
-    call.caller.require_policy_access(id)?;
-    call.write_deletion(command).await
 }
 
 /// Returns the version that the query asks for, its content, and what `describe_use` reads from the same state. The
@@ -86,7 +81,11 @@ pub async fn list_records<C: Collection, T: Serialize + 'static>(
     count_users: impl Fn(&State, &Id) -> usize,
     summarize: fn(&Tables, Id, &Versioned<C>, usize) -> T,
 ) -> Result<Response> {
-    call.caller.require_operator_or_tenant()?;
+    // A delegate could list each tenant's records in turn.
+    let hides_operator_records = call.caller.token.role == TokenRole::Delegate && select_ids.is_none();
+    if !hides_operator_records {
+        call.caller.require_operator_or_tenant()?;
+    }
     let PolicyFilter { tenant } = parse_query(call.get_query())?;
     tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
     let prefix = tenant.as_ref().or(call.caller.get_tenant()).map_or_else(String::new, |tenant| format!("{tenant}."));
@@ -100,6 +99,7 @@ pub async fn list_records<C: Collection, T: Serialize + 'static>(
             }
             None => Box::new(list_by_prefix::<C>(&tables, &prefix, &paging.after)),
         };
+        let records = records.filter(|(id, _)| !hides_operator_records || get_policy_owner(id).is_some());
         let rows = records.map(|(id, record)| (id.clone(), record.clone(), None));
         let mut page = paging.collect_page(rows, |(id, ..)| id.to_string());
         page.items.iter_mut().for_each(|(id, _, user_count)| *user_count = count_in_job(&tables, id));

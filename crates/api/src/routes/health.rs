@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::suspension::check_local_tokens;
 use crate::Api;
-use crate::access::read_token_digest;
+use crate::access::{Delegation, read_token_digest};
 use crate::dispatch::{check_addressee, get_election_allowance};
 use crate::error::{ApiError, Result};
 use crate::gateway::authenticate;
@@ -54,7 +54,7 @@ pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> 
         content_type = "application/problem+json")))]
 pub async fn get_metrics(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
     let deadline = Instant::now() + get_election_allowance(&headers);
-    let (caller, _) = authenticate(&api, read_token_digest(&headers)?, deadline).await?;
+    let (caller, _) = authenticate(&api, read_token_digest(&headers)?, Delegation::parse(&headers)?, deadline).await?;
     caller.require_operator_or_orchestrator()?;
     check_local_tokens(&api)?;
     let mut text = String::new();

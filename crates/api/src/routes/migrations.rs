@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{
-    Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic,
+    Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, Unplacement, VmTraffic,
 };
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{GrantState, HostQuery};
@@ -35,6 +35,16 @@ pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
     let Placement { host, expected_epoch } = call.parse_body().await?;
     let command = Command::PlaceVm { id: id.clone(), host, expected_epoch: Epoch(expected_epoch.unwrap_or(0)) };
     call.write(command, Completion::Open(id)).await
+}
+
+/// Leaves a VM without a host. Returns when no host forwards for it, with the epoch that its next placement must expect.
+/// Refused while the VM has an undecided migration.
+#[utoipa::path(post, path = "/v1/vms/{id}/unplace", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+    request_body = Unplacement, responses(ChangeResponses))]
+pub async fn unplace_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    let Unplacement { expected_epoch } = call.parse_body().await?;
+    call.write(Command::UnplaceVm { id, expected_epoch: Epoch(expected_epoch) }, Completion::Acknowledged).await
 }
 
 /// Stages a VM's rules on the target. Returns the new epoch when the target has them and the connection table.

@@ -69,6 +69,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(live_state::list_vm_rule_hits))
         .routes(routes!(ports::get_vm_ports))
         .routes(routes!(migrations::place_vm))
+        .routes(routes!(migrations::unplace_vm))
         .routes(routes!(migrations::prepare_migration))
         .routes(routes!(migrations::cut_over_migration))
         .routes(routes!(migrations::abort_migration))

@@ -8,32 +8,34 @@ use epochwall_client::types::{
 };
 use epochwall_policy::{Id, RulePatch, RuleSet};
 use epochwall_protocol::Revision;
-use epochwall_state::command::Command;
-use epochwall_state::{PolicyWrite, State, Tables, Versioned};
+use epochwall_state::{PolicyWrite, Resource, State, Tables, Versioned};
 
-use super::collections::{delete_record, list_records, list_versions, read_version};
+use super::collections::{list_records, list_versions, read_version};
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::Result;
 use crate::openapi::ChangeResponses;
-use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
+use crate::parameters::{DeletionQuery, ExpectedVersion, HistoryQuery, PathId, WaitQuery};
 use crate::responses::encode_with_items;
+use crate::source_revisions::SourceFields;
 use crate::write::Completion;
 
 /// Creates a policy or replaces its rules.
-#[utoipa::path(put, path = "/v1/policies/{id}", tag = "policies", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(put, path = "/v1/policies/{id}", tag = "policies", params(PathId, WaitQuery, HistoryQuery, ExpectedVersion),
     request_body = PolicyRules, responses(ChangeResponses))]
 pub async fn put_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let PolicyRules { rules } = call.parse_body().await?;
+    let PolicyRules { rules, source_revision } = call.parse_body().await?;
+    call.set_source_revisions([(Resource::Policy(id.clone()), SourceFields::Whole(source_revision))])?;
     write_policy(&call, &id, PolicyWrite::Put(rules)).await
 }
 
 /// Removes and then adds rules, atomically.
-#[utoipa::path(patch, path = "/v1/policies/{id}", tag = "policies", params(PathId, WaitQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/policies/{id}", tag = "policies", params(PathId, WaitQuery, HistoryQuery, ExpectedVersion),
     request_body = PolicyPatch, responses(ChangeResponses))]
 pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    let PolicyPatch { add, remove } = call.parse_body().await?;
+    let PolicyPatch { add, remove, source_revision: value, base_source_revision: base } = call.parse_body().await?;
+    call.set_source_revisions([(Resource::Policy(id.clone()), SourceFields::Patch { value, base })])?;
     write_policy(&call, &id, PolicyWrite::Patch(RulePatch { add, remove })).await
 }
 
@@ -42,11 +44,12 @@ pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) ->
     delete,
     path = "/v1/policies/{id}",
     tag = "policies",
-    params(PathId, WaitQuery, ExpectedVersion),
+    params(PathId, WaitQuery, HistoryQuery, DeletionQuery, ExpectedVersion),
     responses(ChangeResponses)
 )]
 pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    delete_record(&call, &id, Command::DeletePolicy { id: id.clone() }).await
+    call.caller.require_policy_access(&id)?;
+    call.write_deletion(Resource::Policy(id)).await
 }
 
 /// Restores the rules of an earlier version as a new version.
@@ -69,9 +72,10 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
     call.caller.require_policy_access(&id)?;
     let count_users = |state: &State| {
         let scoped_tables = state.fleet.get_scope(&id).map(|_| Tables::clone(state));
-        (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count(), scoped_tables)
+        let source = (state.get_policy_version(&id), state.get_source_revision(&Resource::Policy(id.clone())));
+        (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count(), scoped_tables, source)
     };
-    let (version, rules, (mut vm_count, host_count, scoped_tables)) =
+    let (version, rules, (mut vm_count, host_count, scoped_tables, (current_version, source_revision))) =
         read_version(&call, &id, |state| Ok(count_users(state))).await?;
     if let Some(tables) = scoped_tables {
         let id = id.clone();
@@ -82,6 +86,7 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
         version: version.0,
         vm_count,
         host_count,
+        source_revision: source_revision.filter(|_| version == current_version),
         rules,
     })
     .await
@@ -110,7 +115,8 @@ pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): Path
 #[utoipa::path(get, path = "/v1/policies", tag = "policies", params(PolicyFilter, PageQuery),
     responses((status = 200, description = "One page.", body = Page<PolicySummary>)))]
 pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
-    let summarize = |_: &Tables, id, policy: &Versioned<RuleSet>, vm_count| PolicySummary {
+    let summarize = |tables: &Tables, id: Id, policy: &Versioned<RuleSet>, vm_count| PolicySummary {
+        source_revision: tables.get_source_revision(&Resource::Policy(id.clone())),
         id,
         version: policy.get_version().0,
         rule_count: policy.content.len(),

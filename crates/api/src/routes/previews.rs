@@ -39,7 +39,7 @@ pub async fn preview_policy_patch(Extension(call): CallExtension, PathId(id): Pa
     call.caller.require_policy_access(&id)?;
     let named_vms = parse_vms(parse_query(call.get_query())?)?;
     call.api.host_queries.admit_caller(&call.caller, QueryKind::Preview)?;
-    let PolicyPatch { add, remove } = call.parse_body().await?;
+    let PolicyPatch { add, remove, source_revision: _, base_source_revision: _ } = call.parse_body().await?;
     let patch = std::sync::Arc::new(RulePatch { add, remove });
     for _ in 0..ATTEMPT_COUNT {
         let copy_state = |state: &State| {

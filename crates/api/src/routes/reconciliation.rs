@@ -262,6 +262,7 @@ fn describe_spec(spec: &epochwall_protocol::messages::VmSpec) -> VmSpec {
     let nic = identity.primary_nic;
     // A client of release 0.3 refuses the later fields, so unused ones are omitted.
     VmSpec {
+        source_revision: None,
         network: nic.get_network().cloned().map(Some),
         mode: None,
         log_drops,

@@ -10,21 +10,29 @@ use epochwall_policy::{AddressDelta, Id, RulePatch};
 use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_state::command::Command;
-use epochwall_state::{State, TransactionWrite};
+use epochwall_state::{Resource, State, TransactionWrite};
 use tokio::time::timeout_at;
 
 use crate::call::{CallExtension, parse_json_object};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::openapi::ChangeResponses;
-use crate::parameters::WaitQuery;
+use crate::parameters::{HistoryQuery, WaitQuery};
+use crate::source_revisions::SourceFields;
 use crate::write::Completion;
 
 /// The entry is not uploaded in chunks, so it delays every other write.
 const MAX_TRANSACTION_BYTES: usize = 2 << 20;
 
+/// The body of a deletion in a transaction.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Deletion {
+    source_revision: Option<u64>,
+}
+
 /// Puts, patches and deletes several policies and address sets at one revision, or none of them.
-#[utoipa::path(post, path = "/v1/transactions", tag = "policies", params(WaitQuery),
+#[utoipa::path(post, path = "/v1/transactions", tag = "policies", params(WaitQuery, HistoryQuery),
     request_body = Transaction, responses(ChangeResponses))]
 pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator_or_tenant()?;
@@ -32,8 +40,11 @@ pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Respon
         let detail = format!("the transaction has {} bytes; the limit is {MAX_TRANSACTION_BYTES}", call.body.len());
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
     }
-    let (ids, writes): (Vec<_>, Vec<_>) = call.process_body(parse_writes).await??.into_iter().unzip();
+    let (ids, sources, writes): (Vec<_>, Vec<_>, Vec<_>) =
+        call.process_body(parse_writes).await??.into_iter().collect();
     ids.iter().try_for_each(|id| call.caller.require_policy_access(id))?;
+    let resources = writes.iter().filter_map(|write| Resource::from_dependency(write.command.get_dependency_id()?));
+    call.set_source_revisions(resources.zip(sources))?;
     call.admission.iter().for_each(|admission| admission.charge_further_changes(writes.len() - 1));
     let mut subjects = Vec::from_iter(writes.iter().filter_map(|write| write.command.get_dependency_id()));
     subjects.sort();
@@ -69,7 +80,7 @@ fn compute_index_work(state: &State, command: &Command) -> IndexWork {
     IndexWork::of_edit(state, &id, rule_count, edit_count)
 }
 
-fn parse_writes(body: &[u8]) -> Result<Vec<(Id, TransactionWrite)>> {
+fn parse_writes(body: &[u8]) -> Result<Vec<(Id, SourceFields, TransactionWrite)>> {
     let Transaction { writes } = parse_json_object(body)?;
     if writes.is_empty() {
         return Err(ApiError::invalid("writes is empty; a transaction has 1 to 64"));
@@ -80,7 +91,7 @@ fn parse_writes(body: &[u8]) -> Result<Vec<(Id, TransactionWrite)>> {
     writes.iter().enumerate().map(parse_item).collect()
 }
 
-fn parse_write(write: &types::TransactionWrite) -> Result<(Id, TransactionWrite)> {
+fn parse_write(write: &types::TransactionWrite) -> Result<(Id, SourceFields, TransactionWrite)> {
     let describe_path =
         || ApiError::invalid(format!("path {:.200?}: use /v1/policies/ID or /v1/address-sets/ID", write.path));
     let path = write.path.strip_prefix("/v1/").and_then(|path| path.split_once('/'));
@@ -92,27 +103,38 @@ fn parse_write(write: &types::TransactionWrite) -> Result<(Id, TransactionWrite)
         Some(_) => Err(ApiError::invalid("is_shared cannot be part of a transaction; write it by itself")),
         None => Ok(()),
     };
-    let command = match (write.method, collection == "policies") {
-        (WriteMethod::Delete, _) if !matches!(body, b"" | b"{}") => {
-            return Err(ApiError::invalid("DELETE takes no body"));
+    let parse_deletion = || -> Result<_> {
+        let fields = (!body.is_empty()).then(|| parse_json_object::<Deletion>(body)).transpose();
+        let fields = fields.map_err(|error| {
+            ApiError::invalid(format!("DELETE takes no body but source_revision: {}", error.0.detail))
+        })?;
+        Ok(SourceFields::Whole(fields.and_then(|fields| fields.source_revision)))
+    };
+    let (command, source) = match (write.method, collection == "policies") {
+        (WriteMethod::Delete, true) => (Command::DeletePolicy { id }, parse_deletion()?),
+        (WriteMethod::Delete, false) => (Command::DeleteAddressSet { id }, parse_deletion()?),
+        (WriteMethod::Put, true) => {
+            let PolicyRules { rules, source_revision } = parse_json_object(body)?;
+            (Command::PutPolicy { id, rules }, SourceFields::Whole(source_revision))
         }
-        (WriteMethod::Delete, true) => Command::DeletePolicy { id },
-        (WriteMethod::Delete, false) => Command::DeleteAddressSet { id },
-        (WriteMethod::Put, true) => Command::PutPolicy { id, rules: parse_json_object::<PolicyRules>(body)?.rules },
         (WriteMethod::Patch, true) => {
-            let PolicyPatch { add, remove } = parse_json_object(body)?;
-            Command::PatchPolicy { id, patch: RulePatch { add, remove } }
+            let PolicyPatch { add, remove, source_revision: value, base_source_revision: base } =
+                parse_json_object(body)?;
+            (Command::PatchPolicy { id, patch: RulePatch { add, remove } }, SourceFields::Patch { value, base })
         }
         (WriteMethod::Put, false) => {
-            let AddressSetMembers { addresses, is_shared } = parse_json_object(body)?;
+            let AddressSetMembers { addresses, is_shared, source_revision } = parse_json_object(body)?;
             refuse_sharing(is_shared)?;
-            Command::PutAddressSet { id, addresses }
+            (Command::PutAddressSet { id, addresses }, SourceFields::Whole(source_revision))
         }
         (WriteMethod::Patch, false) => {
-            let AddressSetPatch { add, remove, is_shared } = parse_json_object(body)?;
+            let AddressSetPatch { add, remove, is_shared, source_revision: value, base_source_revision: base } =
+                parse_json_object(body)?;
             refuse_sharing(is_shared)?;
-            Command::PatchAddressSet { id, patch: AddressDelta { removed: remove, added: add } }
+            let patch = AddressDelta { removed: remove, added: add };
+            (Command::PatchAddressSet { id, patch }, SourceFields::Patch { value, base })
         }
     };
-    Ok((subject, TransactionWrite { command, expected_version: write.if_match.map(Revision) }))
+    source.validate()?;
+    Ok((subject, source, TransactionWrite { command, expected_version: write.if_match.map(Revision) }))
 }

@@ -15,7 +15,7 @@ use epochwall_policy::{Id, NicIdentity, check_address_family};
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::GrantState;
 use epochwall_state::command::{Command, Refusal};
-use epochwall_state::{BulkEdit, Decision, NicEdit, Tables, VersionCache, VmEdit};
+use epochwall_state::{BulkEdit, Decision, NicEdit, Resource, Tables, VersionCache, VmEdit};
 use epochwall_store_core::leader::Condition;
 use imbl::OrdSet;
 
@@ -25,17 +25,22 @@ use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::jobs::Cancellation;
 use crate::openapi::ChangeResponses;
-use crate::parameters::{ExpectedVersion, Paging, PathId, SpecVersionQuery, WaitQuery, parse_query};
+use crate::parameters::{
+    DeletionQuery, ExpectedVersion, HistoryQuery, Paging, PathId, SpecVersionQuery, WaitQuery, parse_query,
+};
+use crate::source_revisions::SourceFields;
 use crate::write::Completion;
 
 /// The version of a VM with more references is computed on a job thread, and charged to the tenant.
 const INLINE_REFERENCE_LIMIT: usize = 256;
 
 /// Creates a VM or replaces its specification. An omitted `operator_policies`, `network`, `mode` or `log_drops` keeps its value.
-#[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
+#[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, HistoryQuery, SpecVersionQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let edit = convert_patch(call.parse_body::<VmSpec>().await?.into())?;
+    let spec: VmSpec = call.parse_body().await?;
+    call.set_source_revisions([(Resource::Vm(id.clone()), SourceFields::Whole(spec.source_revision))])?;
+    let edit = convert_patch(spec.into())?;
     if call.caller.get_tenant().is_some() {
         return edit_vm(&call, id, edit).await;
     }
@@ -43,21 +48,32 @@ pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Resul
 }
 
 /// Changes only the given fields of an existing VM.
-#[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, HistoryQuery, SpecVersionQuery, ExpectedVersion),
     request_body = VmPatch, responses(ChangeResponses))]
 pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
+    let patch = call.parse_body().await?;
+    call.set_source_revisions([get_patch_source(&id, &patch)])?;
+    edit_vm(&call, id, convert_patch(patch)?).await
+}
+
+fn get_patch_source(id: &Id, patch: &VmPatch) -> (Resource, SourceFields) {
+    (Resource::Vm(id.clone()), SourceFields::Patch { value: patch.source_revision, base: patch.base_source_revision })
 }
 
 /// Removes, adds or changes single additional NICs of an existing VM, together with other fields of the VM. A tenant can
 /// change only the lists of policies.
-#[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
+#[utoipa::path(patch, path = "/v1/vms/{id}/nics", tag = "vms", params(PathId, WaitQuery, HistoryQuery, SpecVersionQuery, ExpectedVersion),
     request_body = NicPatch, responses(ChangeResponses))]
 pub async fn patch_nics(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     if call.caller.get_tenant().is_none() {
         call.caller.require_operator_or_orchestrator()?;
     }
-    let NicPatch { remove, nic, policy_lists, patch } = call.parse_body().await?;
+    let NicPatch { remove, nic, policy_lists, patch, source_revision: value, base_source_revision: base } =
+        call.parse_body().await?;
+    if patch.source_revision.or(patch.base_source_revision).is_some() {
+        return Err(ApiError::invalid("send source_revision and base_source_revision beside patch, not in it"));
+    }
+    call.set_source_revisions([(Resource::Vm(id.clone()), SourceFields::Patch { value, base })])?;
     let mut fields = convert_patch(patch)?;
     if fields.additional_nics.is_some() {
         return Err(ApiError::invalid("patch cannot have additional_nics; use nic and remove, or patch the VM"));
@@ -146,16 +162,16 @@ fn check_operator_fields(call: &Call, edit: &VmEdit) -> Result<()> {
     delete,
     path = "/v1/vms/{id}",
     tag = "vms",
-    params(PathId, WaitQuery, SpecVersionQuery, ExpectedVersion),
+    params(PathId, WaitQuery, HistoryQuery, DeletionQuery, SpecVersionQuery, ExpectedVersion),
     responses(ChangeResponses)
 )]
 pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
-    call.write_deletion(Command::DeleteVm { id }).await
+    call.write_deletion(Resource::Vm(id)).await
 }
 
 /// Puts all address sets, then all policies, then puts and patches all VMs, or changes nothing.
-#[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery), request_body = BulkLoad, responses(ChangeResponses))]
+#[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery, HistoryQuery), request_body = BulkLoad, responses(ChangeResponses))]
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let bulk: BulkLoad = call.parse_body().await?;
@@ -166,6 +182,7 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
             "vms and vm_patches have {vm_count} items; the limit is {MAX_BULK_VM_COUNT}"
         )));
     }
+    call.set_source_revisions(list_bulk_sources(&bulk))?;
     let puts = bulk.vms.into_iter().map(|vm| {
         let (id, host, spec) = vm.into_parts();
         Ok((id, add_defaults(convert_patch(spec.into())?), host))
@@ -182,6 +199,14 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     };
     edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_fields(&call, edit))?;
     call.write(Command::EditBulk(edit), Completion::Acknowledged).await
+}
+
+fn list_bulk_sources(bulk: &BulkLoad) -> impl Iterator<Item = (Resource, SourceFields)> {
+    let sets = bulk.address_sets.iter().map(|set| (Resource::Set(set.id.clone()), set.source_revision));
+    let policies = bulk.policies.iter().map(|policy| (Resource::Policy(policy.id.clone()), policy.source_revision));
+    let vms = bulk.vms.iter().map(|vm| (Resource::Vm(vm.id.clone()), vm.source_revision));
+    let puts = sets.chain(policies).chain(vms).map(|(resource, value)| (resource, SourceFields::Whole(value)));
+    puts.chain(bulk.vm_patches.iter().map(|vm| get_patch_source(&vm.id, &vm.patch)))
 }
 
 /// An orchestrator reaches only VMs. A refused `expected_policies` would tell it a policy's version.
@@ -301,6 +326,7 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &epochwall_state::Vm, version: Revi
         latest_epoch: vm.latest_epoch.0,
         version: version.0,
         spec_version: Some(vm.spec_version.0),
+        source_revision: tables.get_source_revision(&Resource::Vm(id.clone())),
         migration: vm.get_open_migration().map(|migration| Migration {
             source: get_host_id(migration.source),
             target: get_host_id(migration.target),

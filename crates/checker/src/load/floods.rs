@@ -69,7 +69,7 @@ impl RunningFlood {
             ..WriteOptions::default()
         };
         self.calls.spawn(async move {
-            let patch = AddressSetPatch { add: vec![get_member(number)], remove: Vec::new(), is_shared: None };
+            let patch = AddressSetPatch { add: vec![get_member(number)], remove: Vec::new(), ..Default::default() };
             let outcome = match client.patch_address_set(&set, &patch, &options).await {
                 Ok(_) => FloodOutcome::Committed,
                 Err(error) => match error.get_problem().filter(|_| error.is_definite_refusal()) {
@@ -91,7 +91,7 @@ impl RunningFlood {
     /// Call this once every write is answered.
     pub async fn read_result(&self) -> Result<Flood> {
         // It follows any refused write that the leader would still have queued.
-        let last_patch = AddressSetPatch { add: vec![get_member(u32::MAX)], remove: Vec::new(), is_shared: None };
+        let last_patch = AddressSetPatch { add: vec![get_member(u32::MAX)], remove: Vec::new(), ..Default::default() };
         self.client.patch_address_set(&self.set, &last_patch, &WriteOptions::default()).await?;
         let addresses = self.client.get_address_set(&self.set, None).await?.addresses;
         let members = std::collections::HashSet::<IpNet>::from_iter(addresses.iter());

@@ -57,7 +57,7 @@ async fn list_connections(load: Arc<Load>, vm: Id) {
 async fn preview_change(load: Arc<Load>, vm: Id, policy: Id) {
     let add = RuleSet::from_rules(vec![create_previewed_rule()]).expect("the rule is valid");
     let query = PreviewQuery { vms: (load.vms.len() > MAX_UNNAMED_VM_COUNT).then(|| vm.to_string()) };
-    let (patch, sent) = (PolicyPatch { add, remove: Vec::new() }, load.recorder.read_clock());
+    let (patch, sent) = (PolicyPatch { add, remove: Vec::new(), ..Default::default() }, load.recorder.read_clock());
     let Ok(preview) = load.client.preview_policy_patch(&policy, &patch, &query).await else { return };
     let received = load.recorder.read_clock();
     if preview.is_complete && preview.vms.iter().any(|vm| !vm.is_complete || vm.epoch.is_none()) {

@@ -110,6 +110,7 @@ impl Load {
         let create_patch = |rules: &[Rule]| PolicyPatch {
             add: create_rule_set(rules.to_vec()),
             remove: rules.iter().map(|rule| rule.id.clone()).collect(),
+            ..Default::default()
         };
         match &pending.write.operation {
             Operation::PutPolicy { rules, padding } => {
@@ -123,7 +124,7 @@ impl Load {
                         TransactionWrite::new(WriteMethod::Patch, format!("/v1/policies/{id}"), &create_patch(&rules))
                     }
                     Operation::PatchSet { add, remove } => {
-                        let patch = AddressSetPatch { add, remove, is_shared: None };
+                        let patch = AddressSetPatch { add, remove, ..Default::default() };
                         TransactionWrite::new(WriteMethod::Patch, format!("/v1/address-sets/{id}"), &patch)
                     }
                     _ => unreachable!("the load's transactions have only patches"),
@@ -139,7 +140,7 @@ impl Load {
                 client
                     .patch_address_set(
                         id,
-                        &AddressSetPatch { add: add.clone(), remove: remove.clone(), is_shared: None },
+                        &AddressSetPatch { add: add.clone(), remove: remove.clone(), ..Default::default() },
                         options,
                     )
                     .await

@@ -10,9 +10,10 @@ use epochwall_policy::Id;
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
 
-const ROLES: [(&str, Role); 4] = [
+const ROLES: [(&str, Role); 5] = [
     ("tenant", Role::Tenant),
     ("orchestrator", Role::Orchestrator),
+    ("delegate", Role::Delegate),
     ("operator", Role::Operator),
     ("read-only", Role::ReadOnly),
 ];
@@ -23,7 +24,7 @@ pub enum TokenCommand {
     Create {
         /// The token's name, which is recorded as the author of its changes
         id: Id,
-        /// tenant, orchestrator, operator or read-only
+        /// tenant, orchestrator, delegate, operator or read-only
         #[arg(long, default_value = "tenant", value_parser = parse_role)]
         role: Role,
         /// The tenant that a tenant token acts for, or that a read-only token is limited to
@@ -63,7 +64,7 @@ pub enum TokenCommand {
 
 fn parse_role(text: &str) -> Result<Role, &'static str> {
     let role = ROLES.iter().find(|(name, _)| *name == text.replace('_', "-")).map(|&(_, role)| role);
-    role.ok_or("use tenant, orchestrator, operator or read-only")
+    role.ok_or("use tenant, orchestrator, delegate, operator or read-only")
 }
 
 impl TokenCommand {

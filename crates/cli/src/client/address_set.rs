@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use super::apply::{ApplyArgs, Content, Snapshot, VersionRow, format_history};
 use super::output::{format_count, format_quantity};
-use super::progress::{WaitArgs, format_change};
+use super::progress::format_change;
+use super::source_revision::{ResourceWriteArgs, SourceArgs, format_source_revision};
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -25,6 +26,8 @@ pub enum AddressSetCommand {
         file: PathBuf,
         #[command(flatten)]
         apply: ApplyArgs,
+        #[command(flatten)]
+        source: SourceArgs,
     },
     /// Remove and add addresses atomically, leaving the others as they are
     #[command(group = ArgGroup::new("edits").required(true).multiple(true))]
@@ -35,7 +38,7 @@ pub enum AddressSetCommand {
         #[arg(long, group = "edits", value_name = "PREFIX,...", value_delimiter = ',', value_parser = parse_prefix)]
         remove: Vec<IpNet>,
         #[command(flatten)]
-        wait: WaitArgs,
+        wait: ResourceWriteArgs,
     },
     /// Show a set's addresses
     Get {
@@ -61,13 +64,13 @@ pub enum AddressSetCommand {
         #[arg(long)]
         off: bool,
         #[command(flatten)]
-        wait: WaitArgs,
+        wait: ResourceWriteArgs,
     },
     /// Delete a set that no rule names
     Delete {
         set: Id,
         #[command(flatten)]
-        wait: WaitArgs,
+        wait: ResourceWriteArgs,
     },
     /// List a set's retained versions with author and time
     History { set: Id },
@@ -86,18 +89,20 @@ impl AddressSetCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Apply { set, file, apply } => apply.apply_file::<AddressSet>(context, &set, file).await,
+            Self::Apply { set, file, apply, source } => {
+                apply.apply_file::<AddressSet>(context, &set, file, &source).await
+            }
             Self::Patch { set, add, remove, wait } => {
-                let patch = AddressSetPatch { add, remove, is_shared: None };
+                let patch = AddressSetPatch { add, remove, ..Default::default() };
                 let change =
-                    wait.submit(context, None, async |options| client.patch_address_set(&set, &patch, options).await);
+                    wait.submit(context, async |options| client.patch_address_set(&set, &patch, options).await);
                 context.print(&change.await?, |change| format!("{set}: {}", format_change(change)))
             }
             Self::Get { set, version } => context.print(&client.get_address_set(set, version).await?, format_set),
             Self::Share { set, off, wait } => {
                 let patch = AddressSetPatch { is_shared: Some(!off), ..AddressSetPatch::default() };
                 let change =
-                    wait.submit(context, None, async |options| client.patch_address_set(&set, &patch, options).await);
+                    wait.submit(context, async |options| client.patch_address_set(&set, &patch, options).await);
                 context.print(&change.await?, |_| format!("{set}: {}", if off { "not shared" } else { "shared" }))
             }
             Self::List { tenant, shared, page } => {
@@ -117,7 +122,7 @@ impl AddressSetCommand {
                 })
             }
             Self::Delete { set, wait } => {
-                let change = wait.submit(context, None, async |options| client.delete_address_set(&set, options).await);
+                let change = wait.submit(context, async |options| client.delete_address_set(&set, options).await);
                 context.print(&change.await?, |_| format!("{set}: deleted"))
             }
             Self::History { set } => context.print(&client.get_address_set_history(set).await?, |history| {
@@ -131,9 +136,10 @@ impl AddressSetCommand {
 /// The result is an address file that `apply` reads.
 fn format_set(set: &NamedAddressSet) -> String {
     let heading = format!(
-        "# {} at version {}: {}, named by {}{}",
+        "# {} at version {}{}: {}, named by {}{}",
         set.id,
         set.version,
+        format_source_revision(set.source_revision),
         format_quantity(set.addresses.len(), "address"),
         format_quantity(set.policy_count, "policy"),
         if set.is_shared { ", shared with tenants" } else { "" },
@@ -216,7 +222,7 @@ impl Content for AddressSet {
         if !exists || plan.added.len() + plan.removed.len() >= self.len() {
             return client.put_address_set(&plan.address_set, self, options).await;
         }
-        let patch = AddressSetPatch { add: plan.added.clone(), remove: plan.removed.clone(), is_shared: None };
+        let patch = AddressSetPatch { add: plan.added.clone(), remove: plan.removed.clone(), ..Default::default() };
         client.patch_address_set(&plan.address_set, &patch, options).await
     }
 

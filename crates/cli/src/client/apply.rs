@@ -15,6 +15,7 @@ use super::exit_code::UsageError;
 use super::output::{format_optional, format_quantity, format_table, format_time, print_line};
 use super::progress::{WaitArgs, format_change, retry_while_limited};
 use super::rollback_record::{PendingRollback, RollbackRecord};
+use super::source_revision::SourceArgs;
 
 /// The number of difference lines that are shown without `--full-diff`.
 const DIFF_LINE_LIMIT: usize = 40;
@@ -89,11 +90,17 @@ struct Report<P> {
 }
 
 impl ApplyArgs {
-    pub async fn apply_file<C: Content>(&self, context: &Context, id: &Id, file: PathBuf) -> Result<()> {
+    pub async fn apply_file<C: Content>(
+        &self,
+        context: &Context,
+        id: &Id,
+        file: PathBuf,
+        source: &SourceArgs,
+    ) -> Result<()> {
         let parsing = tokio::task::spawn_blocking(move || C::read_file(&file));
         let current = fetch_current(context, id).await;
         let content = parsing.await??;
-        self.apply_content(context, id, current?, &content).await
+        self.apply_content(context, id, current?, &content, source).await
     }
 
     pub async fn roll_back<C: Content>(&self, context: &Context, id: &Id, version: Option<u64>) -> Result<()> {
@@ -158,12 +165,13 @@ impl ApplyArgs {
         id: &Id,
         current: Snapshot<C>,
         content: &C,
+        source: &SourceArgs,
     ) -> Result<()> {
-        let exists = current.version > 0;
+        // A patch would need the stored source revision as its base.
+        let can_patch = current.version > 0 && !source.is_given();
         let write = async |plan: &C::Plan, options: &WriteOptions| {
-            content
-                .write(&context.client, plan, exists, &WriteOptions { is_replacement: true, ..options.clone() })
-                .await
+            let options = WriteOptions { is_replacement: true, ..source.extend_options(context, options).await? };
+            content.write(&context.client, plan, can_patch, &options).await
         };
         self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await.map(drop)
     }

@@ -143,7 +143,8 @@ fn is_temporary(error: &ClientError) -> bool {
 
 fn format_record(record: &AuditRecord) -> String {
     let AuditRecord { sequence, author, method, path, resources, .. } = record;
-    let mut line = format!("{sequence}  {}  {author}  {method} {path}", format_time(record.unix_time_ms));
+    let user = record.user.as_ref().map(|user| format!(" for {user}")).unwrap_or_default();
+    let mut line = format!("{sequence}  {}  {author}{user}  {method} {path}", format_time(record.unix_time_ms));
     if !matches!(&resources[..], [resource] if path.contains(resource)) {
         line += &format!("  {}", resources[..resources.len().min(NAMED_RESOURCE_LIMIT)].join(","));
         if let Some(count @ 1..) = resources.len().checked_sub(NAMED_RESOURCE_LIMIT) {

@@ -90,12 +90,12 @@ async fn replace_content<C: Content + Default + PartialEq>(
     content: &C,
 ) -> Result<()> {
     let was_missing = current.version == 0;
-    let mut result = apply.apply_content(context, id, current, content).await;
+    let mut result = apply.apply_content(context, id, current, content, &Default::default()).await;
     let is_conflict = |error: &anyhow::Error| error.downcast_ref().is_some_and(is_version_mismatch);
     if was_missing && result.as_ref().is_err_and(is_conflict) {
         let current = fetch_current::<C>(context, id).await?;
         if current.content == C::default() {
-            result = apply.apply_content(context, id, current, content).await;
+            result = apply.apply_content(context, id, current, content, &Default::default()).await;
         }
     }
     result.with_context(|| format!("{} {id}", C::NAME))

@@ -25,6 +25,7 @@ mod reach;
 mod reconcile;
 mod rollback_record;
 mod rules;
+mod source_revision;
 mod status;
 mod temporary_file;
 mod traffic;

@@ -14,8 +14,9 @@ use super::connection::ContextArgs;
 use super::import::import_policies;
 use super::output::{format_list, format_quantity};
 use super::preview::PreviewArgs;
-use super::progress::{WaitArgs, format_change};
+use super::progress::format_change;
 use super::rules::{fetch_policy, format_rule_table};
+use super::source_revision::{ResourceWriteArgs, SourceArgs, format_source_revision};
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -37,6 +38,8 @@ pub enum RemoteCommand {
         #[command(flatten)]
         apply: ApplyArgs,
         #[command(flatten)]
+        source: SourceArgs,
+        #[command(flatten)]
         preview: PreviewArgs,
     },
     /// Apply each address set and policy in the output of `policy convert`
@@ -56,7 +59,7 @@ pub enum RemoteCommand {
         #[arg(long, group = "edits", value_name = "RULE,...", value_delimiter = ',')]
         remove: Vec<Id>,
         #[command(flatten)]
-        wait: WaitArgs,
+        wait: ResourceWriteArgs,
     },
     /// Show a policy's rules in evaluation order
     Get {
@@ -85,7 +88,7 @@ pub enum RemoteCommand {
     Delete {
         policy: Id,
         #[command(flatten)]
-        wait: WaitArgs,
+        wait: ResourceWriteArgs,
     },
     /// List a policy's retained versions with author and time
     History { policy: Id },
@@ -113,16 +116,17 @@ impl RemoteCommand {
     async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Apply { policy, file, apply, preview } if preview.connections => {
+            Self::Apply { policy, file, apply, preview, .. } if preview.connections => {
                 preview.preview_file(context, &apply, &policy, file).await
             }
-            Self::Apply { policy, file, apply, .. } => apply.apply_file::<RuleSet>(context, &policy, file).await,
+            Self::Apply { policy, file, apply, source, .. } => {
+                apply.apply_file::<RuleSet>(context, &policy, file, &source).await
+            }
             Self::Import { file, apply } => import_policies(context, &file, &apply).await,
             Self::Patch { policy, add, remove, wait } => {
                 let add = add.as_deref().map(files::read_policy_file).transpose()?.unwrap_or_default();
-                let patch = PolicyPatch { add, remove };
-                let change =
-                    wait.submit(context, None, async |options| client.patch_policy(&policy, &patch, options).await);
+                let patch = PolicyPatch { add, remove, ..Default::default() };
+                let change = wait.submit(context, async |options| client.patch_policy(&policy, &patch, options).await);
                 context.print(&change.await?, |change| format!("{policy}: {}", format_change(change)))
             }
             Self::Get { policy, version } => {
@@ -138,7 +142,7 @@ impl RemoteCommand {
                 })
             }
             Self::Delete { policy, wait } => {
-                let change = wait.submit(context, None, async |options| client.delete_policy(&policy, options).await);
+                let change = wait.submit(context, async |options| client.delete_policy(&policy, options).await);
                 context.print(&change.await?, |_| format!("{policy}: deleted"))
             }
             Self::History { policy } => context.print(&client.get_policy_history(policy).await?, |history| {
@@ -172,9 +176,10 @@ async fn list_members(context: &Context, policy: Id, tenant: Option<Id>, page: &
 
 fn format_policy(policy: &Policy) -> String {
     format!(
-        "{} at version {}: {}, attached to {}\n{}",
+        "{} at version {}{}: {}, attached to {}\n{}",
         policy.id,
         policy.version,
+        format_source_revision(policy.source_revision),
         format_quantity(policy.rules.len(), "rule"),
         format_quantity(policy.vm_count, "VM"),
         format_rule_table(&policy.rules)

@@ -68,7 +68,11 @@ impl WaitArgs {
         }
         let revision = change.revision;
         let result = wait_until_enforced(context, revision).await;
-        let result = result.map(|enforced| Change { observed_vm_count: change.observed_vm_count, ..enforced });
+        let result = result.map(|enforced| Change {
+            epoch: change.epoch,
+            observed_vm_count: change.observed_vm_count,
+            ..enforced
+        });
         result.map_err(|error| anyhow::Error::new(error).context(UnconfirmedChange { revision }))
     }
 }

@@ -77,7 +77,11 @@ pub struct PolicyPlan {
 
 impl PolicyPlan {
     pub fn to_patch(&self) -> PolicyPatch {
-        PolicyPatch { add: self.delta.added.clone(), remove: [&self.changed[..], &self.removed].concat() }
+        PolicyPatch {
+            add: self.delta.added.clone(),
+            remove: [&self.changed[..], &self.removed].concat(),
+            ..Default::default()
+        }
     }
 }
 

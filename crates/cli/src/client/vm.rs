@@ -16,6 +16,7 @@ use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
 use super::progress::{WaitArgs, describe_partial_failure, describe_skipped_writes, format_change};
 use super::rules::format_rule;
+use super::source_revision::{ResourceWriteArgs, SourceArgs};
 use super::vm_ports::{VmWithPorts, format_ports};
 use super::vm_spec::SpecArgs;
 use super::{Context, PageArgs};
@@ -31,6 +32,8 @@ pub enum VmCommand {
         host: Option<Id>,
         #[command(flatten)]
         fields: SpecArgs,
+        #[command(flatten)]
+        source: SourceArgs,
     },
     /// Change the given fields of a VM, and wait until its host enforces them
     Update {
@@ -72,6 +75,15 @@ pub enum VmCommand {
         #[arg(long, value_name = "EPOCH")]
         expected_epoch: Option<u64>,
     },
+    /// Leave a VM without a host, and wait until no host forwards for it
+    Unplace {
+        vm: Id,
+        /// Change nothing unless this is the VM's latest epoch [default: the present one]
+        #[arg(long, value_name = "EPOCH")]
+        expected_epoch: Option<u64>,
+        #[command(flatten)]
+        wait: WaitArgs,
+    },
     /// Live-migrate a VM, in one step or in two
     Migrate(MigrateArgs),
     /// Delete a VM, and wait until no host forwards for it
@@ -111,7 +123,7 @@ pub struct WriteArgs {
     #[arg(long, value_name = "VERSION")]
     if_spec_version: Option<u64>,
     #[command(flatten)]
-    wait: WaitArgs,
+    write: ResourceWriteArgs,
 }
 
 impl WriteArgs {
@@ -122,7 +134,7 @@ impl WriteArgs {
     ) -> Result<Change> {
         let add_condition =
             |options: &WriteOptions| WriteOptions { if_spec_version: self.if_spec_version, ..options.clone() };
-        self.wait.submit(context, None, async |options| write(&add_condition(options)).await).await
+        self.write.submit(context, async |options| write(&add_condition(options)).await).await
     }
 }
 
@@ -161,12 +173,13 @@ impl VmCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Create { vm, tenant, host, fields } => {
+            Self::Create { vm, tenant, host, fields, source } => {
                 if let Some(host) = &host {
                     check_host(context, host).await?;
                 }
                 let spec = fields.build_spec(tenant)?;
-                let result = client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await;
+                let options = WriteOptions { if_match: Some(0), ..Default::default() };
+                let result = client.put_vm(&vm, &spec, &source.extend_options(context, &options).await?).await;
                 let change = result.map_err(|error| {
                     // The API hides from a tenant whether a VM that is not its own exists.
                     let hint = match error.get_status() {
@@ -219,6 +232,16 @@ impl VmCommand {
             }
             Self::Place { vm, host, expected_epoch } => {
                 place_vm(context, &vm, Placement { host, expected_epoch }).await
+            }
+            Self::Unplace { vm, expected_epoch, wait } => {
+                let epoch = match expected_epoch {
+                    Some(epoch) => epoch,
+                    None => client.get_vm(&vm).await?.latest_epoch,
+                };
+                let change = wait.submit(context, None, async |options| client.unplace_vm(&vm, epoch, options).await);
+                context.print(&change.await?, |change| {
+                    format!("{vm}: unplaced at epoch {}; {}", format_optional(change.epoch), format_change(change))
+                })
             }
             Self::Migrate(arguments) => arguments.run(context).await,
             Self::Delete { vm, write } => {
@@ -337,6 +360,7 @@ fn format_vm(details @ VmWithPorts { vm, .. }: &VmWithPorts) -> String {
         ("Latest epoch", vm.latest_epoch.to_string()),
         ("Version", vm.version.to_string()),
         ("Spec version", format_optional(vm.spec_version)),
+        ("Source revision", format_optional(vm.source_revision)),
         ("Operator policies", format_list(&vm.operator_policies)),
         ("Policies", format_list(&vm.policies) + if has_nic_policies { " (primary NIC only)" } else { "" }),
         ("Mode", vm.mode.as_str().to_owned()),

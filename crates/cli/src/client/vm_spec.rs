@@ -76,12 +76,20 @@ impl SpecArgs {
             network: self.network,
             mode: self.mode,
             log_drops: self.log_drops,
+            source_revision: None,
+            base_source_revision: None,
         };
-        NicPatch { remove: self.remove_nics, nic: self.nic, policy_lists: self.policy_lists, patch }
+        NicPatch {
+            remove: self.remove_nics,
+            nic: self.nic,
+            policy_lists: self.policy_lists,
+            patch,
+            ..NicPatch::default()
+        }
     }
 
     pub fn build_spec(self, tenant: Id) -> Result<VmSpec> {
-        let NicPatch { remove, nic, policy_lists, patch } = self.build_nic_patch();
+        let NicPatch { remove, nic, policy_lists, patch, .. } = self.build_nic_patch();
         ensure!(policy_lists.is_none(), "--policy-lists: a new VM has no list yet; give --nic with --policies");
         ensure!(remove.is_empty(), "--remove-nics: a new VM has no additional NIC");
         if let Some(id) = nic {
@@ -102,6 +110,7 @@ impl SpecArgs {
             network: patch.network,
             mode: patch.mode,
             log_drops: patch.log_drops,
+            source_revision: None,
         })
     }
 }

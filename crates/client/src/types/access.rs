@@ -16,6 +16,9 @@ pub enum Role {
     Tenant,
     /// Reads what an operator reads, apart from backups; with a tenant, what that tenant reads. Changes nothing.
     ReadOnly,
+    /// With the header `Epochwall-Tenant`, a token of that tenant. Without it, an orchestrator that can also list the tenants'
+    /// policies and address sets.
+    Delegate,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -55,6 +58,9 @@ pub struct Token {
     /// The token stems from the source of a restore, and is refused until an operator approves it.
     #[serde(default)]
     pub is_suspended: bool,
+    /// Only in `GET /v1/identity`: the value for `if_history`, which each restore or recovery of the store changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -15,6 +15,10 @@ pub struct AddressSetMembers {
     /// Whether tenants may read and name the set, which must be the operator's. If omitted, it stays as it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_shared: Option<bool>,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -40,6 +44,13 @@ pub struct AddressSetPatch {
     /// Whether tenants may read and name the set, which must be the operator's. If omitted, it stays as it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_shared: Option<bool>,
+    /// The revision of the result in the system that owns it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
+    /// The `source_revision` that must be stored. Defaults to `source_revision` minus 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_source_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -54,6 +65,9 @@ pub struct NamedAddressSet {
     pub policy_count: usize,
     /// The number of hosts that have a VM with such a policy.
     pub host_count: usize,
+    /// That of the last write, if another system owns the resource.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
     /// IPv4 before IPv6, each in address order.
     #[schema(value_type = Vec<String>)]
     #[serde(serialize_with = "address_array::serialize", deserialize_with = "address_array::deserialize_stored")]
@@ -68,6 +82,9 @@ pub struct AddressSetSummary {
     pub is_shared: bool,
     pub address_count: usize,
     pub policy_count: usize,
+    /// That of the last write, if another system owns the resource.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -98,4 +115,8 @@ pub struct BulkAddressSet {
     #[schema(value_type = Vec<String>, max_items = 1000000)]
     #[serde(with = "address_array")]
     pub addresses: AddressSet,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }

@@ -45,6 +45,9 @@ pub struct AuditRecord {
     pub unix_time_ms: u64,
     /// The id of the token that made the request.
     pub author: Id,
+    /// The header `Epochwall-User` of a delegate token's request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// The owner of `resources`. Null for the cluster's own.
     pub tenant: Option<Id>,
     pub method: String,

@@ -98,6 +98,9 @@ pub struct Problem {
     /// How long to wait before repeating a request that was refused with 429.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// For `stale-source-revision` of one resource: the stored value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
 }
 
 impl Problem {

@@ -19,6 +19,10 @@ pub struct PolicyRules {
     #[schema(value_type = Vec<Rule>, max_items = 100000)]
     #[serde(serialize_with = "rule_array::serialize", deserialize_with = "rule_array::deserialize_input")]
     pub rules: RuleSet,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }
 
 /// An atomic edit. Removals apply first, so a rule is replaced by naming it in both lists.
@@ -32,6 +36,13 @@ pub struct PolicyPatch {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_RULES_PER_POLICY>")]
     pub remove: Vec<Id>,
+    /// The revision of the result in the system that owns it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
+    /// The `source_revision` that must be stored. Defaults to `source_revision` minus 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_source_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -42,6 +53,9 @@ pub struct Policy {
     /// The number of VMs that the policy applies to: all of them for a fleet policy.
     pub vm_count: usize,
     pub host_count: usize,
+    /// That of the last write, if another system owns the resource.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
     /// In evaluation order.
     #[schema(value_type = Vec<Rule>)]
     #[serde(with = "rule_array")]
@@ -61,6 +75,9 @@ pub struct PolicySummary {
     pub version: u64,
     pub rule_count: usize,
     pub vm_count: usize,
+    /// That of the last write, if another system owns the resource.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -152,6 +169,10 @@ pub struct BulkPolicy {
     #[schema(value_type = Vec<Rule>, max_items = 100000)]
     #[serde(serialize_with = "rule_array::serialize", deserialize_with = "rule_array::deserialize_input")]
     pub rules: RuleSet,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }
 
 /// The fields of `PUT /v1/vms/{id}`, with the id and an optional first placement.
@@ -200,6 +221,10 @@ pub struct BulkVm {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_present")]
     #[schema(nullable = false)]
     pub log_drops: Option<bool>,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }
 
 impl BulkVm {
@@ -219,6 +244,7 @@ impl BulkVm {
             network,
             mode,
             log_drops,
+            source_revision,
         } = spec;
         Self {
             id,
@@ -237,6 +263,7 @@ impl BulkVm {
             network,
             mode,
             log_drops,
+            source_revision,
         }
     }
 
@@ -259,6 +286,7 @@ impl BulkVm {
             network,
             mode,
             log_drops,
+            source_revision,
         } = self;
         (
             id,
@@ -278,6 +306,7 @@ impl BulkVm {
                 network,
                 mode,
                 log_drops,
+                source_revision,
             },
         )
     }

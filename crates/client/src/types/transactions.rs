@@ -21,7 +21,7 @@ pub struct TransactionWrite {
     pub method: WriteMethod,
     /// `/v1/policies/{id}` or `/v1/address-sets/{id}`.
     pub path: String,
-    /// The body of that request. A deletion has none.
+    /// The body of that request. A deletion has none, or `{"source_revision": N}`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub body: Option<Box<RawValue>>,

@@ -95,6 +95,10 @@ pub struct VmSpec {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     pub log_drops: Option<bool>,
+    /// The revision of this content in the system that owns it. It must exceed the stored one, or equal it with equal content.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
 }
 
 impl VmSpec {
@@ -114,6 +118,7 @@ impl VmSpec {
             network: None,
             mode: None,
             log_drops: None,
+            source_revision: None,
         }
     }
 }
@@ -179,6 +184,13 @@ pub struct VmPatch {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     pub log_drops: Option<bool>,
+    /// The revision of the result in the system that owns it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
+    /// The `source_revision` that must be stored. Defaults to `source_revision` minus 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_source_revision: Option<u64>,
 }
 
 impl From<VmSpec> for VmPatch {
@@ -198,6 +210,8 @@ impl From<VmSpec> for VmPatch {
             network: spec.network,
             mode: spec.mode,
             log_drops: spec.log_drops,
+            source_revision: spec.source_revision,
+            base_source_revision: None,
         }
     }
 }
@@ -262,7 +276,7 @@ pub struct Vm {
     pub mode: VmMode,
     #[serde(default)]
     pub log_drops: bool,
-    /// Null before the first placement, and while a migration has lost its source.
+    /// Null before the first placement, after an unplacement, and while a migration has lost its source.
     pub host: Option<Id>,
     /// The epoch that `host` holds, or 0.
     pub epoch: u64,
@@ -283,6 +297,9 @@ pub struct Vm {
     /// The migration that is undecided, or whose decision gave the VM its present `host` and `epoch`.
     #[serde(default)]
     pub current_migration: Option<MigrationRecord>,
+    /// That of the last write, if another system owns the resource.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_revision: Option<u64>,
 }
 
 impl Vm {
@@ -307,6 +324,7 @@ impl Vm {
             network: Some(self.network.clone()),
             mode: Some(self.mode),
             log_drops: Some(self.log_drops),
+            source_revision: None,
         }
     }
 }
@@ -375,6 +393,13 @@ pub struct Placement {
     /// The VM's `latest_epoch`. Required unless this is the first placement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unplacement {
+    /// The VM's `latest_epoch`.
+    pub expected_epoch: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

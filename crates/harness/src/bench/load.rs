@@ -183,7 +183,7 @@ async fn create_groups(client: &Client, workload: &Workload, mut existing: HashS
                 && *id != policy.id
                 && existing.insert(id.clone())
             {
-                policies.push(BulkPolicy { id: id.clone(), rules: RuleSet::default() });
+                policies.push(BulkPolicy { id: id.clone(), rules: RuleSet::default(), source_revision: None });
             }
         }
     }
@@ -219,7 +219,7 @@ async fn load_policies(
         request_size += size;
         rule_count += policy.rules.len();
         let request = requests.last_mut().expect("the first policy starts a request");
-        request.policies.push(BulkPolicy { id: policy.id.clone(), rules: policy.rules.clone() });
+        request.policies.push(BulkPolicy { id: policy.id.clone(), rules: policy.rules.clone(), source_revision: None });
     }
     let send_request = |request: BulkLoad| {
         let last_index = request.policies.last().map_or(0, |policy| progress.policy_indexes[&policy.id]);

@@ -180,11 +180,12 @@ impl<'a> Compiler<'a> {
             EventKind::AddRules { policy, rules } => {
                 self.added_rules.extend(rules.iter().map(|rule| ((policy, &rule.id), rule)));
                 let add = RuleSet::from_rules(rules.clone())?;
-                Request::PatchPolicy(policy.clone(), PolicyPatch { add, remove: Vec::new() })
+                Request::PatchPolicy(policy.clone(), PolicyPatch { add, remove: Vec::new(), ..Default::default() })
             }
-            EventKind::RemoveRules { policy, rule_ids } => {
-                Request::PatchPolicy(policy.clone(), PolicyPatch { add: RuleSet::default(), remove: rule_ids.clone() })
-            }
+            EventKind::RemoveRules { policy, rule_ids } => Request::PatchPolicy(
+                policy.clone(),
+                PolicyPatch { add: RuleSet::default(), remove: rule_ids.clone(), ..Default::default() },
+            ),
             EventKind::ReplacePolicy { policy, rules } => {
                 let rules = RuleSet::from_rules(rules.clone())?;
                 self.rule_sets.insert(policy, rules.clone());
@@ -192,7 +193,7 @@ impl<'a> Compiler<'a> {
             }
             EventKind::PatchAddressSet { set, add, remove } => Request::PatchAddressSet(
                 set.clone(),
-                AddressSetPatch { add: add.clone(), remove: remove.clone(), is_shared: None },
+                AddressSetPatch { add: add.clone(), remove: remove.clone(), ..Default::default() },
             ),
             EventKind::CreateVm { vm, tenant, policies, addresses, .. } => {
                 self.put_vm(vm, VmFields { tenant, policies, addresses })

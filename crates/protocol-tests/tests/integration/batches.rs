@@ -35,7 +35,14 @@ fn build_request(key: u128, command: Command) -> Request {
     Request {
         author: Some(Author { name: parse_id(&format!("token-{key}")), is_tenant: false, unix_time_ms: 1 }),
         idempotency: Some(Idempotency { key, fingerprint: 0 }),
-        audit: Some(Box::new(AuditNote { scope: AuditScope::Vm, method, path, body, body_size_bytes: 0 })),
+        audit: Some(Box::new(AuditNote {
+            scope: AuditScope::Vm,
+            method,
+            path,
+            body,
+            body_size_bytes: 0,
+            user: Default::default(),
+        })),
         ..command.into()
     }
 }

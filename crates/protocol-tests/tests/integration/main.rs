@@ -31,6 +31,7 @@ mod rule_writes;
 mod shards;
 mod shared_ids;
 mod sizes;
+mod source_revisions;
 mod store;
 mod transactions;
 mod undecided_migrations;

@@ -196,6 +196,7 @@ impl From<Vm> for crate::Vm {
             is_deleted,
             grants,
             latest_epoch,
+            detached_epoch: Default::default(),
             migration,
             revocations: Default::default(),
         }

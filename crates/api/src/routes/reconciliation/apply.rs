@@ -46,7 +46,7 @@ pub async fn apply_reconciliation(Extension(call): CallExtension) -> Result<Resp
     let attempt = call.begin_attempt().await?;
     // A restore by release 0.2 has no sources.
     if are_hosts_checked && call.read_local_state(|state| Ok(!state.restore_sources.is_empty()))? {
-        attempt.finish(attempt.run_until_deadline(attempt.submit(Command::FinishReconciliation)).await?)?;
+        attempt.finish(attempt.run_until_deadline(attempt.submit(Command::FinishReconciliation)).await?).await?;
     }
     let commit_difference = |index| Reconciler { call: &call, attempt: &attempt, index }.commit(&differences[index]);
     let outcomes: Vec<_> =
@@ -137,6 +137,6 @@ impl Reconciler<'_> {
             audit: Some(Box::new(note)),
             ..self.attempt.build_request(Command::ReconcileVm { id: id.clone(), write })
         };
-        self.attempt.finish(self.attempt.run_until_deadline(self.call.api.store.submit(request, || ())).await?)
+        self.attempt.finish(self.attempt.run_until_deadline(self.call.api.store.submit(request, || ())).await?).await
     }
 }

@@ -111,6 +111,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "PATCH /v1/vms/owner-vm/nics 400",
             "POST /v1/vms/owner-vm/place 400",
             "GET /v1/vms/owner-vm/ports 200",
+            "POST /v1/vms/owner-vm/unplace 400",
         ]
     );
     for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=owner.web"] {

@@ -125,6 +125,8 @@ fn each_documented_write_leaves_a_record() {
         let operation = format!("POST /v1/vms/{{id}}/migration/{decision}");
         check_write(&operation, "vms/web", tenant, json!({"epoch": staged["epoch"]}));
     }
+    let unplacement = json!({"expected_epoch": operator.get("/v1/vms/web")["latest_epoch"]});
+    check_write("POST /v1/vms/{id}/unplace", "vms/web", tenant, unplacement);
     check_write("DELETE /v1/vms/{id}", "vms/web", tenant, Value::Null);
     let quota = json!({"max_policies": 5, "max_rules": 5, "changes_per_second": 5});
     check_write("PUT /v1/quotas/{id}", "quotas/acme", tenant, quota);

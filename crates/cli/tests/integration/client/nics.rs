@@ -139,3 +139,23 @@ fn observe_mode_lifts_only_the_tenant_tier_and_every_write_says_so() {
     assert_eq!(operator.send("PUT /v1/vms/watched-vm", spec).expect(200).get("observed_vm_count"), None);
     assert_eq!(list_open_ports("watched"), [vec![80], vec![]]);
 }
+
+#[test]
+fn nic_that_replaces_the_only_one_with_a_list_does_not_inherit_the_primary_list() {
+    let operator = create_vm("swap");
+    let spec = json!({"tenant": "swap", "policies": ["swap.web"], "additional_nics": [{"id": "other"}]});
+    for (request, body) in [
+        ("PATCH /v1/vms/swap-vm/nics", json!({"remove": ["mgmt"], "nic": "other"})),
+        ("PATCH /v1/vms/swap-vm", json!({"additional_nics": [{"id": "other"}]})),
+        ("PUT /v1/vms/swap-vm", spec),
+    ] {
+        operator.send(request, body).expect_problem(400, "NIC other would have none");
+    }
+    assert_eq!(list_open_ports("swap"), [vec![80], vec![22]]);
+    let replacement = json!({"remove": ["mgmt"], "nic": "other", "patch": {"policies": []}});
+    operator.send("PATCH /v1/vms/swap-vm/nics", replacement).expect(200);
+    let replacement =
+        json!({"remove": ["other"], "nic": "mgmt", "policy_lists": "shared", "patch": {"source_check": false}});
+    operator.send("PATCH /v1/vms/swap-vm/nics", replacement).expect(200);
+    assert_eq!(list_open_ports("swap"), [vec![80], vec![80]]);
+}

@@ -101,3 +101,39 @@ fn bulk_load_awaits_no_gate_after_an_edit_of_its_vm() {
     wait_until("host-0 is down", || operator.get("/v1/hosts/host-0")["state"] == "down");
     assert_eq!(operator.get(&format!("/v1/changes/{}?wait=false", change["revision"]))["state"], "enforced");
 }
+
+#[test]
+fn unplaced_vm_is_fenced_and_refuses_a_late_placement() {
+    // The lease outlasts the test, so the change waits for as long as the host is paused.
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let read_epoch = || operator.get("/v1/vms/acme-vm")["latest_epoch"].take();
+    let unplace = |epoch: &Value, query: &str| {
+        operator.send(&format!("POST /v1/vms/acme-vm/unplace{query}"), json!({"expected_epoch": epoch}))
+    };
+    let staged = operator.send("POST /v1/vms/acme-vm/migration", json!({"target": "host-1"})).expect(200);
+    unplace(&staged["epoch"], "").expect_problem(409, "cut it over or abort it");
+    operator.send("POST /v1/vms/acme-vm/migration/abort", json!({"epoch": staged["epoch"]})).expect(200);
+    unplace(&staged["epoch"], "").expect_problem(409, "latest_epoch");
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+
+    let placed_epoch = read_epoch();
+    cluster.pause_node("host-0").unwrap();
+    // The second request finds the VM without a host, and must wait for the first.
+    for _ in 0..2 {
+        assert_eq!(unplace(&read_epoch(), "?timeout_ms=500").expect(504)["epoch"], read_epoch());
+    }
+    cluster.resume_node("host-0").unwrap();
+    let change = operator.run("vm unplace acme-vm --json").expect_json();
+    assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
+    let vm = operator.get("/v1/vms/acme-vm");
+    assert_eq!([&vm["host"], &vm["epoch"], &vm["latest_epoch"]], [&json!(null), &json!(0), &change["epoch"]]);
+
+    let place = |epoch| operator.send("POST /v1/vms/acme-vm/place", json!({"host": "host-1", "expected_epoch": epoch}));
+    place(&placed_epoch).expect_problem(409, "latest_epoch");
+    let item = json!({"id": "acme-vm", "host": "host-1", "tenant": "acme", "policies": ["acme.web"]});
+    operator.send("POST /v1/bulk", json!({"vms": [item]})).expect_problem(409, "latest_epoch");
+    place(&change["epoch"]).expect(200);
+    assert!(cluster.is_forwarded("host-1", "acme-vm", 80));
+}

@@ -181,3 +181,22 @@ fn waiting_addition_of_a_voter_ends_when_its_token_is_revoked() {
         })
     });
 }
+
+#[test]
+fn leader_without_a_majority_answers_no_repeat() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let (leader, _) = cluster.find_leader_and_follower();
+    let tenant = cluster.create_tenant("acme").with_store(&leader);
+    let put_policy = |query| {
+        let keyed = tenant.with_header("idempotency-key", "repeated");
+        keyed.send(&format!("PUT /v1/policies/acme.web?wait=false{query}"), json!({"rules": []}))
+    };
+    put_policy("").expect(202);
+    for follower in ["store-0", "store-1", "store-2"].into_iter().filter(|id| *id != leader) {
+        cluster.kill_node(follower).unwrap();
+    }
+    // The leader cannot tell this from a partition, behind which the others may have revoked the token.
+    let reply = put_policy("&timeout_ms=300");
+    assert!([503, 504].contains(&reply.status), "{}", reply.text);
+    assert!(!reply.text.contains("committed\""), "{}", reply.text);
+}

@@ -12,7 +12,7 @@ use super::reconciliation::build_acceptance_flag;
 use crate::history::wait_for_restore;
 
 /// Starts the store from the file `backup`, on a machine that knows no revocation. Returns the restore's operator.
-fn restore_backup<'a>(cluster: &'a TestCluster, flags: &[&OsStr]) -> User<'a> {
+pub fn restore_backup<'a>(cluster: &'a TestCluster, flags: &[&OsStr]) -> User<'a> {
     cluster.kill_node("store-0").unwrap();
     forget_revocations(cluster, "certificates/store-0");
     let backup = cluster.get_directory().join("backup");

@@ -74,6 +74,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/vms/{id}/ports", "get", BOTH),
     ("/vms/{id}/reach", "get", TENANT),
     ("/vms/{id}/rule-hits", "get", TENANT),
+    ("/vms/{id}/unplace", "post", ORCHESTRATOR),
 ];
 
 fn list_keys(object: &Value) -> BTreeSet<String> {
@@ -90,6 +91,10 @@ fn every_operation_follows_the_table_of_roles() {
         ("operator", true, json!({"id": "d", "role": "read_only"})),
     ]
     .map(|(role, is_read_only, token)| (role, is_read_only, cluster.create_user(token)));
+    let delegate = cluster.create_user(json!({"id": "e", "role": "delegate"}));
+    let delegates =
+        [("tenant", false, delegate.with_header("epochwall-tenant", "acme")), ("delegate", false, delegate)];
+    let users = [&users[..], &delegates].concat();
     let rows = OPERATIONS.iter().flat_map(|&(path, methods, roles)| methods.split(' ').map(move |m| (path, m, roles)));
     let document = cluster.get_operator().get("/openapi.json");
     let documented = document["paths"].as_object().unwrap().iter().flat_map(|(path, item)| {
@@ -104,7 +109,9 @@ fn every_operation_follows_the_table_of_roles() {
         let request = format!("{} /v1{target}", method.to_uppercase());
         for (role, is_read_only, user) in &users {
             let is_read = method == "get" && path != "/cluster/backup" || path == "/policies/{id}/preview";
-            let is_permitted = (*role == "operator" || roles.contains(role)) && (is_read || !is_read_only);
+            let is_delegated = roles.contains(&"orchestrator") || ["/policies", "/address-sets"].contains(&path);
+            let has_role = if *role == "delegate" { is_delegated } else { *role == "operator" || roles.contains(role) };
+            let is_permitted = has_role && (is_read || !is_read_only);
             // The body is invalid, so no permitted request changes anything.
             let reply = user.send(&request, json!({"unknown": 0}));
             assert_eq!(reply.status != 403, is_permitted, "{request} as {role}, {is_read_only}: {}", reply.text);
@@ -154,7 +161,9 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
         ("additional_nics", json!([]), true),
     ];
     let names = vm_fields.iter().map(|(name, ..)| name.to_string());
-    assert_eq!(list_fields("VmPatch"), names.clone().collect());
+    // The tests of source revisions cover these.
+    let names = names.chain(["source_revision".to_owned()]);
+    assert_eq!(list_fields("VmPatch"), names.clone().chain(["base_source_revision".to_owned()]).collect());
     assert_eq!(list_fields("BulkVm"), names.chain(["id".to_owned(), "host".to_owned()]).collect());
     for (name, value, is_permitted) in vm_fields {
         let mut vm = json!({"id": "loader-vm", "host": "host-0", "tenant": "loader", "policies": []});

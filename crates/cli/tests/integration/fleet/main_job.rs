@@ -112,8 +112,11 @@ async fn killing_and_restarting_every_process_loses_no_acknowledged_change() {
     for is_power_loss in [false, true] {
         let mut revision = 0;
         for _ in 0..20 {
-            let patch =
-                PolicyPatch { remove: vec![format!("port-{port}").parse().unwrap()], add: create_port_rule(port + 1) };
+            let patch = PolicyPatch {
+                remove: vec![format!("port-{port}").parse().unwrap()],
+                add: create_port_rule(port + 1),
+                ..Default::default()
+            };
             revision = client.patch_policy(POLICY, &patch, &WriteOptions::default()).await.unwrap().revision;
             port += 1;
         }

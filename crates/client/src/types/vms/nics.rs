@@ -74,6 +74,13 @@ pub struct NicPatch {
     /// Without `additional_nics`. With `nic`, also without `tenant`, `operator_policies`, `mode` and `log_drops`, which all NICs share.
     #[serde(default)]
     pub patch: VmPatch,
+    /// The revision of the result in the system that owns it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 9_007_199_254_740_991u64)]
+    pub source_revision: Option<u64>,
+    /// The `source_revision` that must be stored. Defaults to `source_revision` minus 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_source_revision: Option<u64>,
 }
 
 impl Nic {

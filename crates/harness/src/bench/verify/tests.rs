@@ -258,7 +258,7 @@ fn verdicts_and_versions_follow_sets_and_fleet_policies() {
     let patch = AddressSetPatch {
         add: vec![Packet::create_default().header.source.into()],
         remove: Vec::new(),
-        is_shared: None,
+        ..Default::default()
     };
     let judge = |sets: &[&str], verdict, version| {
         let requests = sets.iter().map(|set| Request::PatchAddressSet(parse_id(set), patch.clone()));

@@ -17,7 +17,14 @@ pub fn build_audited_request(key: u128, command: Command) -> Request {
     Request {
         idempotency: Some(Idempotency { key, fingerprint: 0 }),
         author: Some(Author { name: parse_id("alice"), is_tenant: false, unix_time_ms: 0 }),
-        audit: Some(Box::new(AuditNote { scope: AuditScope::Cluster, method, path, body, body_size_bytes: 0 })),
+        audit: Some(Box::new(AuditNote {
+            scope: AuditScope::Cluster,
+            method,
+            path,
+            body,
+            body_size_bytes: 0,
+            user: Default::default(),
+        })),
         ..command.into()
     }
 }

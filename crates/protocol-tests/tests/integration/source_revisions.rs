@@ -1,0 +1,94 @@
+//! Source revisions and unplacements, in the replicated state.
+
+use epochwall_encoding::Extension;
+use epochwall_protocol::Epoch;
+use epochwall_protocol::messages::Arrival;
+use epochwall_state::command::{Author, ClockReading, Command, Origin, Refusal, Request};
+use epochwall_state::{
+    BatchItem, Quota, Resource, SOURCE_RETENTION_MS, SourceRevision, SourceWrites, Tables, Token, TokenRole,
+};
+
+use crate::fixture::*;
+
+fn add_revision(command: Command, resource: Resource, value: u64) -> Request {
+    let revisions = [(resource, SourceRevision { value, base: None })].into();
+    Request { source: Extension::new(Box::new(SourceWrites { history: None, revisions })), ..command.into() }
+}
+
+fn put_numbered_policy(id: &str, value: u64) -> Request {
+    add_revision(put_policy(id, [1]), Resource::Policy(parse_id(id)), value)
+}
+
+fn delete_numbered_policy(id: &str, value: u64) -> Request {
+    add_revision(Command::DeletePolicy { id: parse_id(id) }, Resource::Policy(parse_id(id)), value)
+}
+
+fn set_request_clock(fixture: &mut Fixture, time_ms: u64) {
+    let (id, role) = (parse_id("clock"), TokenRole::Operator);
+    let token = Token { id, role, created_unix_time_ms: 0, expires_unix_time_ms: None, is_read_only: false };
+    let _ = fixture.state.apply(TERM, Some(Command::CreateToken { digest: [1; 32], token }.into()));
+    let origin = Some(Origin { token_digest: [1; 32], time: ClockReading { clock_id: 1, time_ms } });
+    fixture.accept(Request { origin, ..Command::RaiseFeatureLevel.into() });
+}
+
+#[test]
+fn deleted_id_keeps_its_source_revision_through_a_snapshot_until_the_retention_ends() {
+    let mut fixture = Fixture::new();
+    set_request_clock(&mut fixture, 0);
+    fixture.accept(put_numbered_policy("acme.kept", 5));
+    fixture.accept(delete_numbered_policy("acme.gone", 5));
+    fixture.state = Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap().into();
+    set_request_clock(&mut fixture, SOURCE_RETENTION_MS);
+    assert!(matches!(fixture.refuse(put_numbered_policy("acme.gone", 5)), Refusal::StaleSourceRevision { .. }));
+    set_request_clock(&mut fixture, SOURCE_RETENTION_MS + 1);
+    fixture.accept(put_numbered_policy("acme.gone", 1));
+    assert!(matches!(fixture.refuse(put_numbered_policy("acme.kept", 4)), Refusal::StaleSourceRevision { .. }));
+}
+
+#[test]
+fn tenant_has_a_bounded_number_of_deleted_ids() {
+    let mut fixture = Fixture::new();
+    set_request_clock(&mut fixture, 0);
+    let author = Some(Author { name: parse_id("acme"), is_tenant: true, unix_time_ms: 0 });
+    let delete = |id: &str| Request { author: author.clone(), ..delete_numbered_policy(id, 1) };
+    (0..Quota::default().max_policies).for_each(|index| _ = fixture.accept(delete(&format!("acme.{index}"))));
+    assert!(matches!(fixture.refuse(delete("acme.further")), Refusal::QuotaExceeded { .. }));
+    fixture.accept(delete("acme.db"));
+    fixture.accept(delete("globex.first"));
+    set_request_clock(&mut fixture, SOURCE_RETENTION_MS + 1);
+    fixture.accept(delete("acme.further"));
+}
+
+#[test]
+fn item_of_a_batch_has_its_own_source_revision() {
+    let mut fixture = Fixture::new();
+    let put = |id, value| add_revision(put_vm(id, &["acme.db"]), Resource::Vm(parse_id(id)), value);
+    fixture.accept(put("vm", 5));
+    let items = [put("vm", 4), put("other", 4)].map(|request| BatchItem::from_request(request).unwrap());
+    let request = Request::decode(&Request::from(Command::WriteVms(items.into())).encode()).unwrap();
+    let results = fixture.state.apply(TERM, Some(request)).1.item_results;
+    assert!(matches!(results[..], [Err(Refusal::StaleSourceRevision { .. }), Ok(_)]), "{results:?}");
+    assert_eq!(fixture.state.get_source_revision(&Resource::Vm(parse_id("other"))), Some(4));
+}
+
+#[test]
+fn only_the_placement_after_an_unplacement_assumes_connections() {
+    let mut fixture = Fixture::new();
+    let unplace = |fixture: &mut Fixture, id, expected_epoch| {
+        fixture.accept(Command::UnplaceVm { id: parse_id(id), expected_epoch }).epoch.unwrap()
+    };
+    let place = |fixture: &mut Fixture, id, expected_epoch| {
+        let epoch = fixture.accept(place_vm(id, 1, expected_epoch)).epoch.unwrap();
+        (epoch, fixture.state.get_arrival(&parse_id(id), &fixture.state.vms[id], 1))
+    };
+    let first_epoch = fixture.first_epoch;
+    let epoch = unplace(&mut fixture, "vm", first_epoch);
+    let epoch = unplace(&mut fixture, "vm", epoch);
+    let (epoch, arrival) = place(&mut fixture, "vm", epoch);
+    assert_eq!(arrival, Arrival::Migration);
+    assert_eq!(place(&mut fixture, "vm", epoch).1, Arrival::Placement);
+
+    fixture.accept(put_vm("new", &[]));
+    let epoch = unplace(&mut fixture, "new", Epoch::ZERO);
+    assert_eq!(place(&mut fixture, "new", epoch).1, Arrival::Placement);
+}
