@@ -89,6 +89,22 @@ flows far below their share. That probably explains the two slow recoveries abov
 Waiting 1.5 s before any limit would hide that, but lets a real overload build seconds of backlog; this was not built. Instead no limit is set, for up to 3 s, while the arrivals and the backlog are at most
 1.25 times what the rate of the last quick windows explains. In a queue with a fifth of its capacity for 1.2 s, that gives no refusal, and a lasting loss is limited after 3 s. Twice the capacity is limited as early as before.
 
+## A slow network is not overload
+
+On [separate machines](region-on-many-machines.md), a change took about 100 ms after its commit without any queue. The fixed threshold then held the limit near 256, which by Little's law is under 3,000 changes/s.
+`rule-burst` had 20,949 refusals at 2,984 accepted a second, a minute before the same fleet accepted 9,200.
+
+The threshold is now twice the average duration without a queue, between 95 and 500 ms. The overload simulation gained fleets that need 100 to 250 ms, and its other checks stayed as they were. It judged each option:
+
+| Option | Result |
+|---|---|
+| A fixed threshold of 400 ms | Not built. In a real overload on a quick network, every tenant's change would take that long |
+| Learn from every quick window below the limit | An overload of 6% raised its own threshold, and a quiet tenant's change took 529 ms instead of at most 330. Windows whose backlog is above its average no longer count |
+| Also learn whenever at most 256 changes wait | A fleet that carries 2,000/s has a queue at that backlog: 451 ms |
+| Start from the first window's duration | A leader that starts in an overload sets no limit |
+| A factor of 2.5 | 331 ms |
+| **Learn below the limit; after two windows at the smallest limit, allow 1.5 times their duration** | Passes. If the duration does not follow the limit, the limit keeps growing |
+
 ## Limits
 
 - **A refusal still costs its HTTP request,** about 80 µs of the leader's CPU time without link-time optimization, against about 230 µs for an accepted write. If the leader's cores are the bottleneck, the accepted rate falls with the offered one. With the driver and

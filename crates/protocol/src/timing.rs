@@ -36,10 +36,13 @@ pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
 /// Allows 10,000 effects per second to be sent again to hosts that are late, and half a second's worth at once.
 pub const RETRANSMISSION_COST: Duration = Duration::from_micros(100);
 pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
-/// Writes wait for their turn while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
+/// Writes wait for their turn while most changes of each such window take over [`BACKLOG_DELAY`] after their commit,
+/// and much longer than without a queue.
 pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 /// Above the 60 to 90 ms of a busy but stable fleet whose relays let effects share updates; see journal/admission.md.
 pub const BACKLOG_DELAY: Duration = Duration::from_millis(95);
+/// Changes that take longer count as queued on any network, so that an overload still ends within 2 s.
+pub const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(500);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// The same while the relay has yet to send a wide change to some of its hosts.

@@ -41,7 +41,9 @@ struct Config {
     /// Whether the stall is of the log, or of the fleet.
     is_log_stalled: bool,
     /// The flood's multiple of the capacity.
-    flood_factor: usize,
+    flood_factor: f64,
+    /// The same flows' multiple in the calm phases.
+    calm_factor: f64,
     flood_class: WriteClass,
     flood_flow_count: usize,
     /// No write arrives for this long after the flood.
@@ -59,12 +61,29 @@ impl Config {
             delivery_ms: random.random_range(1..=80),
             stall_ms: random.random_range(0..=700),
             is_log_stalled: random.random(),
-            flood_factor: random.random_range(2..=6),
+            flood_factor: random.random_range(2..=6_usize) as f64,
+            calm_factor: 0.4,
             flood_class: *[WriteClass::Tenant, WriteClass::Vm].choose(random).expect("there are classes"),
             flood_flow_count: *[1, 3, 20].choose(random).expect("there are counts"),
             idle_ms: random.random_range(0..=500),
             dead_host_share: random.random_range(0.0..=1.0),
         }
+    }
+
+    /// A fleet on a slow network, whose flood is a burst within its capacity.
+    fn generate_distant(random: &mut SmallRng) -> Self {
+        Self {
+            delivery_capacity: random.random_range(2..=10),
+            delivery_ms: random.random_range(100..=250),
+            stall_ms: 0,
+            flood_factor: 0.7,
+            calm_factor: 0.1,
+            ..Self::generate(random)
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.flood_factor > 1.0
     }
 
     fn get_capacity(&self) -> usize {
@@ -80,7 +99,8 @@ impl Config {
             let share = if class == self.flood_class { 0.004 } else { 0.05 };
             (create_flow(class, "quiet".into()), [share * capacity; 2])
         });
-        let rates = [0.4, self.flood_factor as f64].map(|factor| factor * capacity / self.flood_flow_count as f64);
+        let rates =
+            [self.calm_factor, self.flood_factor].map(|factor| factor * capacity / self.flood_flow_count as f64);
         let create_flood = |index| (create_flow(self.flood_class, format!("flood-{index}")), rates);
         quiet_flows.into_iter().chain((0..self.flood_flow_count).map(create_flood)).collect()
     }
@@ -144,8 +164,17 @@ macro_rules! require {
 
 /// Returns the first violation, with its time and the run's configuration.
 pub fn run_overload_seed(seed: u64) -> Result<Counts, String> {
+    run_seed(seed, Config::generate)
+}
+
+/// The same for a burst within the capacity of a fleet whose changes take 100 to 250 ms without a queue.
+pub fn run_distant_fleet_seed(seed: u64) -> Result<Counts, String> {
+    run_seed(seed, Config::generate_distant)
+}
+
+fn run_seed(seed: u64, generate_config: fn(&mut SmallRng) -> Config) -> Result<Counts, String> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let config = Config::generate(&mut random);
+    let config = generate_config(&mut random);
     let flows = config.list_flows();
     let mut run = Run {
         config,
@@ -262,7 +291,8 @@ impl Run {
 
     fn check_refusal(&self, write: Write) -> Result<(), String> {
         require!(!write.is_quiet(), "{write:?} is refused below its flow's fair share");
-        require!((FLOOD_MS.start..RECOVERY_END_MS).contains(&self.now_ms), "{write:?} is refused within the capacity");
+        let is_overloaded = self.config.is_overloaded() && (FLOOD_MS.start..RECOVERY_END_MS).contains(&self.now_ms);
+        require!(is_overloaded, "{write:?} is refused within the capacity");
         Ok(())
     }
 
@@ -288,7 +318,8 @@ impl Run {
             self.counts.acknowledged_writes += 1;
             self.steady_acknowledgement_count += usize::from(STEADY_FLOOD_MS.contains(&self.now_ms));
             let latency_ms = self.now_ms - write.arrival_ms;
-            let limit_ms = if write.arrival_ms >= DEAD_HOST_MS.start {
+            let unqueued_start_ms = if self.config.is_overloaded() { DEAD_HOST_MS.start } else { FLOOD_MS.start };
+            let limit_ms = if write.arrival_ms >= unqueued_start_ms {
                 commit_ms + delivery_ms + 20
             } else if write.is_quiet() && STEADY_FLOOD_MS.contains(&write.arrival_ms) {
                 (ACTIVE_WRITE_LIMIT / commit_capacity) as u64 + 300
@@ -310,7 +341,10 @@ impl Run {
         require!(!self.admission.is_sampling(), "an idle store still takes samples");
         let possible_count = self.config.get_capacity() * STEADY_FLOOD_MS.count();
         let count = self.steady_acknowledgement_count;
-        require!(10 * count >= 9 * possible_count, "the flood completed {count} of {possible_count} possible changes");
+        require!(
+            10 * count >= 9 * possible_count || !self.config.is_overloaded(),
+            "the flood completed {count} of {possible_count} possible changes"
+        );
         Ok(())
     }
 }

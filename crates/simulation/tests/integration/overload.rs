@@ -1,6 +1,6 @@
 //! Admission under floods, stalls and a dead host.
 
-use epochwall_simulation::overload::{Counts, run_overload_seed};
+use epochwall_simulation::overload::{Counts, run_distant_fleet_seed, run_overload_seed};
 
 const SEED_COUNT: u64 = 100;
 
@@ -13,6 +13,14 @@ fn overload_is_refused_fairly_uses_the_capacity_and_ends() {
     let run_counts =
         [count_runs(|it| it.expired_writes), count_runs(|it| it.full_backlogs), count_runs(|it| it.full_windows)];
     assert!(run_counts.iter().all(|&run_count| run_count >= 20), "{run_counts:?}");
+}
+
+#[test]
+fn burst_within_the_capacity_of_a_distant_fleet_is_neither_refused_nor_delayed() {
+    for seed in 0..SEED_COUNT {
+        let counts = run_distant_fleet_seed(seed).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(counts.acknowledged_writes + counts.cancelled_writes, counts.offered_writes, "seed {seed}");
+    }
 }
 
 #[test]

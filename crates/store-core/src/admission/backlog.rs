@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use az::SaturatingAs;
 use epochwall_protocol::Time;
-use epochwall_protocol::timing::{BACKLOG_DELAY, BACKLOG_WINDOW};
+use epochwall_protocol::timing::BACKLOG_WINDOW;
 
+use super::delay_target::{DelayTarget, SMOOTHING_FACTOR};
 use super::stalls::StallDetector;
 
 /// Keeps the hosts busy. A smaller backlog is never the cause of slow changes.
@@ -20,7 +21,7 @@ const MIN_FACTOR: f64 = 0.75;
 const MAX_FACTOR: f64 = 2.0;
 
 /// The number of unacknowledged changes up to which further writes may start. It settles where the median change takes
-/// [`BACKLOG_DELAY`]. Only completed changes count, so those that wait for a failed host do not lower it.
+/// its [`DelayTarget`]. Only completed changes count, so those that wait for a failed host do not lower it.
 #[derive(Clone, Debug)]
 pub struct BacklogLimit {
     limit: usize,
@@ -34,7 +35,11 @@ pub struct BacklogLimit {
     slow_window_count: u32,
     /// Consecutive, up to the last one.
     empty_window_count: u32,
+    average_pending_count: f64,
+    /// Whether the last window ended with the smallest limit, and a backlog near it.
+    is_at_minimum: bool,
     stalls: StallDetector,
+    target: DelayTarget,
 }
 
 impl BacklogLimit {
@@ -46,7 +51,10 @@ impl BacklogLimit {
             durations: Vec::new(),
             slow_window_count: 0,
             empty_window_count: 0,
+            average_pending_count: 0.0,
+            is_at_minimum: false,
             stalls: StallDetector::default(),
+            target: DelayTarget::default(),
         }
     }
 
@@ -67,20 +75,36 @@ impl BacklogLimit {
         self.window_end = now + BACKLOG_WINDOW;
         self.draining_limit = pending_count.saturating_sub((3 * self.durations.len()).div_ceil(4));
         let (completed_count, median) = (self.durations.len(), self.take_median());
+        let target = self.target.get_delay();
         // An idle window is quick too.
-        let is_quick = median.map_or(pending_count == 0, |median| median <= BACKLOG_DELAY);
-        // Near the limit, the arrivals do not show the demand.
-        let is_stall =
-            self.stalls.record_window(is_quick, completed_count, pending_count) && pending_count < self.limit / 2;
+        let is_quick = median.map_or(pending_count == 0, |median| median <= target);
+        // Near the limit, the arrivals do not show the demand, and the durations include a queue.
+        let is_unlimited = pending_count < self.limit / 2;
+        let is_stall = self.stalls.record_window(is_quick, completed_count, pending_count) && is_unlimited;
+        // A queue that grows slowly would otherwise raise its own target.
+        let is_growing = pending_count as f64 > self.average_pending_count;
+        self.average_pending_count += SMOOTHING_FACTOR * (pending_count as f64 - self.average_pending_count);
+        // The changes of the first such window may have waited in a larger backlog.
+        let is_at_minimum = self.limit == MIN_BACKLOG_LIMIT && !is_unlimited && pending_count < 5 * self.limit / 4;
+        let was_at_minimum = std::mem::replace(&mut self.is_at_minimum, is_at_minimum);
+        match median {
+            Some(median) if is_at_minimum && was_at_minimum => {
+                self.target.record_delay_at_minimum(median);
+            }
+            Some(median) if is_unlimited && (pending_count <= MIN_BACKLOG_LIMIT || (is_quick && !is_growing)) => {
+                self.target.record_unqueued_delay(median);
+            }
+            _ => {}
+        }
         self.empty_window_count = if median.is_none() { self.empty_window_count.saturating_add(1) } else { 0 };
         if (1..EMPTY_WINDOW_COUNT).contains(&self.empty_window_count) {
             return;
         }
         let median = median.unwrap_or_default();
         // A new limit shows in the durations only one window later, so the whole ratio would make it oscillate.
-        let factor = BACKLOG_DELAY.div_duration_f64(median).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
+        let factor = target.div_duration_f64(median).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
         let scale_limit = |limit: usize| (limit as f64 * factor).saturating_as::<usize>();
-        let is_slow = median > BACKLOG_DELAY;
+        let is_slow = median > target;
         self.slow_window_count = if is_slow { self.slow_window_count.saturating_add(1) } else { 0 };
         if !is_slow {
             self.limit = scale_limit(self.limit);
@@ -99,6 +123,8 @@ impl BacklogLimit {
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
+
+    use epochwall_protocol::timing::BACKLOG_DELAY;
 
     use super::*;
 

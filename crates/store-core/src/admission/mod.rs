@@ -2,6 +2,7 @@
 //! they cost no work, and where their age decides which are refused (journal/admission.md).
 
 mod backlog;
+mod delay_target;
 mod queue;
 mod stalls;
 

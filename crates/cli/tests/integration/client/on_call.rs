@@ -43,8 +43,8 @@ fn slow_change_without_a_waiting_client_is_counted_and_its_host_is_logged() {
 fn vms_are_listed_by_an_address_of_any_nic() {
     let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("locator"));
     let specs = [
-        ("locator-a", json!({"tenant": "locator", "policies": [], "addresses": ["10.77.1.5"]})),
-        ("locator-b", json!({"tenant": "locator-other", "policies": [], "addresses": ["10.77.1.0/24"]})),
+        ("locator-a", json!({"tenant": "locator", "policies": [], "addresses": ["10.66.1.5"]})),
+        ("locator-b", json!({"tenant": "locator-other", "policies": [], "addresses": ["10.66.1.0/24"]})),
         (
             "locator-c",
             json!({"tenant": "locator", "policies": [], "additional_nics": [{"id": "b", "addresses": ["fd77::5"]}]}),
@@ -54,17 +54,17 @@ fn vms_are_listed_by_an_address_of_any_nic() {
         operator.send(&format!("PUT /v1/vms/{id}"), spec).expect(200);
     }
     for (user, address, expected) in [
-        (&operator, "10.77.1.5", "locator-a locator-b"),
-        (&operator, "::ffff:10.77.1.6", "locator-b"),
+        (&operator, "10.66.1.5", "locator-a locator-b"),
+        (&operator, "::ffff:10.66.1.6", "locator-b"),
         (&operator, "fd77::5", "locator-c"),
-        (&operator, "10.77.2.5", ""),
-        (&tenant, "10.77.1.5", "locator-a"),
+        (&operator, "10.66.2.5", ""),
+        (&tenant, "10.66.1.5", "locator-a"),
     ] {
         let page = user.run(&format!("vm list --json --address {address}")).expect_json();
         let ids = list_fields(&page["items"], "id").into_iter().filter(|id| id.starts_with("locator"));
         assert_eq!(Vec::from_iter(ids).join(" "), expected, "{address}");
     }
-    operator.send("GET /v1/vms?address=10.77.1", Null).expect_problem(400, "address");
+    operator.send("GET /v1/vms?address=10.66.1", Null).expect_problem(400, "address");
 }
 
 #[test]
