@@ -39,4 +39,25 @@ The leader counts a host's lateness from when the last of its peers was served (
 | End the excuse once under 1% wait | The last hosts wait the longest. A wait counts if it began while the mass waited |
 | Relays report their queues | A relay does not see the connections in its kernel's queue, or those that it drops |
 
+| 25,000 hosts and 102 relays, with all three changes | Before | After |
+|---|---|---|
+| Restart at once: the slowest change | 3.9 s | 1.1 s |
+| Down for 7 s: the swarm's timers; dropped VM-seconds; failed changes | 10.9 s late; 1,753; 9,427 | 0.4 s late; 0; 744 |
+
+No floor was due in the second run, so its gain is that of the first two changes. Only the simulation shows the third.
+
 Each rule has a mutation in `backlogs.toml`, which a test in `storms.rs` catches. The rule only delays floors, so the lease model, in which a floor may rise at any time, covers its safety.
+
+## A late fleet kept itself late
+
+With 100,000 real agents on separate machines, before these changes, a restart of every relay was followed by 38 s in which new changes reached almost no host within a second. A large write did the same for two minutes, without any fault.
+The logs show the leader's main thread stalling for up to 0.5 s at a time, and witnesses that got no answer on a new link for 3 s. There was no profile, so the cause is from those logs, from reading, and from the swarm, where 25,000 late hosts stalled that thread for 40 to 200 ms in each round.
+
+Once a change had waited for a second, the leader examined every one of its hosts in each round, and asked all eight witnesses about each. Their answers, of megabytes, shared one queue with the relays' confirmations.
+So the next wide change was late on every host too. While a shard was slow, the same stale list was also examined in every tick.
+
+- **A host that renews is examined only from half a lease before its floor can be due.** Until then a sample shows the mass. Silent hosts are found in the witnesses' arrays of ages, which the leader has anyway.
+- **The shards find the waits that end,** as they count confirmations. The first version compared successive lists of late hosts, and would have taken a host that left the sample for one that was served.
+- A query names at most 2,048 hosts, an answer that decides nothing is only stored, and a slow round keeps its interval.
+
+With 2,000 late hosts that reconnect over 20 s, the leader examines at most 512 in a round, instead of all. Hosts that do need floors, such as those of a dead zone, are still examined and queried together.

@@ -27,7 +27,7 @@ pub use feed::{
 };
 pub use fencer::{
     AwaitedChanges, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LateHost, WitnessHealth,
-    count_mass_lateness_hosts,
+    count_mass_lateness_hosts, get_long_wait,
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use round_trip::PingMeter;

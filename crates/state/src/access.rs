@@ -83,6 +83,13 @@ impl Token {
 }
 
 impl State {
+    /// Returns the hosts for which [`Tables::is_host_revoked`] is true.
+    pub fn list_revoked_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        let certificates = self.certificates.iter().take_while(|_| !self.revoked_serials.is_empty());
+        let revoked = certificates.filter(|(_, certificate)| self.revoked_serials.contains(&certificate.serial));
+        revoked.filter_map(|(node, _)| self.find_host(node.strip_prefix("agent/")?))
+    }
+
     /// Returns the key in [`Tables::tokens`] or [`Tables::suspended_tokens`] of each token id, in constant time.
     pub fn get_token_digests(&self) -> OrdMap<Id, [u8; 32]> {
         self.token_digests.clone()

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use az::Az;
 use epochwall_protocol::{HostIndex, Revision, SessionId, Time, add_drift_margin};
+use smallvec::SmallVec;
 
-use super::backlog::{Backlog, is_long_wait};
+use super::backlog::Backlog;
 use super::congestion::Congestion;
 use super::set_tags::{SetTags, can_renew_in_zone};
 use super::{
@@ -20,6 +21,11 @@ use crate::timing::{
     TENTATIVE_LEASE_THIRDS,
 };
 use epochwall_protocol::messages::MemberTag;
+
+/// The members of a larger witness set are counted on the heap.
+const MAX_SET_SIZE: usize = 5;
+/// The most hosts in one query. Its answer then occupies a witness, and the leader, for about a millisecond.
+const QUERY_SIZE_LIMIT: usize = 2048;
 
 /// Returns how many hosts that still renew may have a floor before they are a whole lease late.
 ///
@@ -57,14 +63,6 @@ struct UnmetFloor {
     is_fenced: bool,
 }
 
-/// A host's wait to receive one change, or to enforce it.
-#[derive(Clone, Copy, Debug)]
-struct Wait {
-    /// The change, and whether the host has received it.
-    step: (Revision, bool),
-    since: Time,
-}
-
 #[derive(Clone, Debug, Default)]
 struct HostTracker {
     session: SessionId,
@@ -87,8 +85,6 @@ struct HostTracker {
     cut_off_at: Time,
     answers: Vec<Answer>,
     is_late: bool,
-    /// As of the last tick. A host below its floor has none, because its fence may be what ends its lateness.
-    wait: Option<Wait>,
     /// When it was last late, it lacked a change although its relays were prompt.
     is_at_fault: bool,
     /// When it was last late, its reports had not reached its floor.
@@ -110,7 +106,7 @@ impl HostTracker {
     ) -> Option<T> {
         sets.iter().try_fold(unbounded, |lowest, members| {
             let answers = self.answers.iter().filter(|answer| members.contains(&answer.member));
-            let mut values: Vec<T> = answers.filter_map(&get_value).collect();
+            let mut values: SmallVec<[T; MAX_SET_SIZE]> = answers.filter_map(&get_value).collect();
             values.sort_by(|left, right| right.cmp(left));
             Some(lowest.min(values.into_iter().nth(members.len() / 2)?))
         })
@@ -137,16 +133,6 @@ impl HostTracker {
 
     fn is_fenced(&self) -> bool {
         self.unmet.is_some_and(|unmet| unmet.is_fenced)
-    }
-
-    /// Returns the start of the previous wait if `wait` shows that it has ended.
-    fn replace_wait(&mut self, wait: Option<Wait>) -> Option<Time> {
-        if self.unmet.is_some() {
-            self.wait = None;
-            return None;
-        }
-        let previous = std::mem::replace(&mut self.wait, wait)?;
-        wait.is_none_or(|wait| wait.step > previous.step).then_some(previous.since)
     }
 
     /// Returns whether only its claims show that the host has met its floor, so that its leases are provisional.
@@ -300,18 +286,14 @@ pub(super) struct Floors {
     /// When each host's session last changed in this term.
     session_change_times: BTreeMap<HostIndex, Time>,
     recent_leases: RecentLeases,
-    backlog: Backlog,
 }
 
 impl Floors {
     pub fn update_hosts(&mut self, context: &mut Context, input: &FencerInput) {
         self.recent_leases.record_lease(context.table.get_lease(), context.now);
         self.hosts.values_mut().for_each(|tracker| tracker.is_late = false);
-        let mut served_since = input.ended_disconnection.unwrap_or(Time::MAX);
         for late in input.late_hosts {
             let tracker = self.track_session(late.host, late.session);
-            let wait = late.awaited.map(|it| Wait { step: (it.oldest, it.has_received()), since: it.since });
-            served_since = tracker.replace_wait(wait).into_iter().fold(served_since, Time::min);
             tracker.is_late = true;
             tracker.zone.clone_from(&late.zone);
             tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
@@ -324,13 +306,8 @@ impl Floors {
                 tracker.received = (awaited.received, context.now);
             }
         }
-        let (lease, now) = (context.table.get_lease(), context.now);
-        let (mut bars, mut long_wait_count) = (Vec::new(), 0);
+        let mut bars = Vec::new();
         self.hosts.retain(|&host, tracker| {
-            if !tracker.is_late {
-                served_since = tracker.replace_wait(None).into_iter().fold(served_since, Time::min);
-            }
-            long_wait_count += usize::from(tracker.wait.is_some_and(|wait| is_long_wait(wait.since, lease, now)));
             let is_fenced = tracker.is_fenced();
             if is_fenced
                 && !tracker.is_late
@@ -348,11 +325,6 @@ impl Floors {
             }
             tracker.is_late || tracker.is_forced || is_barred || tracker.is_fenced() || tracker.is_provisional()
         });
-        self.backlog.remove_expired(lease, now);
-        if long_wait_count.max(input.disconnected_count) >= count_mass_lateness_hosts(input.session_count) {
-            self.backlog.record_mass_wait(now);
-        }
-        self.backlog.record_served_wait(served_since.min(now), lease, now);
         if !bars.is_empty() {
             context.propose(LeaseCommand::RaiseFloors(bars));
         }
@@ -364,6 +336,7 @@ impl Floors {
         input: &FencerInput,
         blame: Option<Blame>,
         congestion: &Congestion,
+        backlog: &Backlog,
     ) {
         let is_at_risk = |late: &&LateHost| {
             late.awaited.is_some_and(|awaited| !awaited.has_received())
@@ -378,7 +351,7 @@ impl Floors {
         for late in input.late_hosts {
             let changed_at = self.session_change_times.get(&late.host);
             let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
-            let served_at = late.awaited.and_then(|awaited| self.backlog.find_last_service(awaited.since, lease));
+            let served_at = late.awaited.and_then(|awaited| backlog.find_last_service(awaited.since, lease));
             let blame = blame.map(|blame| Blame { since: blame.since.max(served_at.unwrap_or_default()), ..blame });
             if let Some(tracker) = self.hosts.get_mut(&late.host)
                 && let Some((floor, is_early)) = tracker.choose_floor(
@@ -413,8 +386,8 @@ impl Floors {
         Some(StoreToWitness::TentativeFloors { floors: Arc::new(floors), duration: interval + TENTATIVE_FLOOR_TIMEOUT })
     }
 
-    /// Returns the hosts to ask the witnesses about.
-    pub fn poll_query(&mut self, table: &LeaseTable, now: Time) -> Option<Arc<Vec<HostIndex>>> {
+    /// Returns the queries that are due for every witness.
+    pub fn poll_queries(&mut self, table: &LeaseTable, now: Time) -> Vec<StoreToWitness> {
         let mut hosts = std::mem::take(&mut self.raised_hosts);
         if now >= self.query_at {
             // Only its claims show for how long a host on probation stays below a floor that nothing waits for any more.
@@ -426,7 +399,7 @@ impl Floors {
                 self.query_at = now + get_query_interval(hosts.len());
             }
         }
-        (!hosts.is_empty()).then(|| Arc::new(hosts))
+        hosts.chunks(QUERY_SIZE_LIMIT).map(|hosts| StoreToWitness::Query(Arc::new(hosts.to_vec()))).collect()
     }
 
     pub fn handle_answers(&mut self, context: &mut Context, member: MemberTag, answers: &[HostAnswer]) {
@@ -434,7 +407,8 @@ impl Floors {
         for &HostAnswer { host, floor, claim, wait, silence } in answers {
             let Some(tracker) = self.hosts.get_mut(&host) else { continue };
             // A claim is the host's own report, by another path.
-            if claim.session == tracker.session && claim.revision > tracker.progress {
+            let has_progressed = claim.session == tracker.session && claim.revision > tracker.progress;
+            if has_progressed {
                 tracker.record_progress(claim.revision);
                 tracker.announce_revision(context, host, claim.revision);
             }
@@ -443,7 +417,8 @@ impl Floors {
             let approvals_end_at = tracker.unmet.is_some_and(holds_floor).then_some(now.saturating_add(wait));
             tracker.answers.retain(|answer| answer.member != member);
             tracker.answers.push(Answer { member, received_at: now, silence, approvals_end_at });
-            if tracker.evaluate_fence(context, host) {
+            // Any other answer decides nothing before the next tick.
+            if (has_progressed || approvals_end_at == Some(now)) && tracker.evaluate_fence(context, host) {
                 self.raised_hosts.push(host);
             }
         }

@@ -18,7 +18,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use az::Az;
+use az::{Az, SaturatingAs};
+use backlog::Backlog;
+pub use backlog::get_long_wait;
 use congestion::Congestion;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Member, SetKind, SetStatus};
@@ -107,10 +109,10 @@ pub struct FencerInput<'a> {
     /// False while the control plane may be what keeps changes from the hosts. Only silent and revoked hosts are fenced then.
     pub can_blame_hosts: bool,
     pub session_count: usize,
-    /// The number of sessions whose hosts have no route.
-    pub disconnected_count: usize,
-    /// Since when the longest of them had had none, among those that have reconnected since the last tick.
-    pub ended_disconnection: Option<Time>,
+    /// The number of hosts that have no route, or that of those whose wait is [long](get_long_wait), whichever is greater.
+    pub waiting_count: usize,
+    /// The earliest start of a wait, for a route or for a change, that a host has ended since the last tick.
+    pub served_since: Option<Time>,
     pub voters: &'a [Id],
     /// Every change to the witness view at or below this revision is acknowledged.
     pub acknowledged_view_revision: Revision,
@@ -188,6 +190,7 @@ pub struct Fencer {
     membership: Membership,
     probation: Probation,
     congestion: Congestion,
+    backlog: Backlog,
     round_trips: RoundTrips,
     stated_serials: StatedSerials,
     blame: Option<Blame>,
@@ -210,6 +213,7 @@ impl Fencer {
             membership: Membership::default(),
             probation: Probation::default(),
             congestion: Congestion::default(),
+            backlog: Backlog::default(),
             round_trips: RoundTrips::default(),
             stated_serials: StatedSerials::default(),
             blame: None,
@@ -243,11 +247,12 @@ impl Fencer {
         self.links.handle_tick(table, input, now);
         self.membership.update_sets(context, &self.links, input, self.config.witness_limit, is_store_set_used);
         self.congestion.record_hosts(list_overdue_hosts(context, input).map(|(late, _)| late), now);
+        self.backlog.handle_tick(input, table.get_lease(), now);
         self.floors.update_hosts(context, input);
         if !self.membership.is_installing(now) {
-            self.floors.raise_floors(context, input, self.blame, &self.congestion);
+            self.floors.raise_floors(context, input, self.blame, &self.congestion, &self.backlog);
         }
-        let mut queries = Vec::from_iter(self.floors.poll_query(table, now).map(StoreToWitness::Query));
+        let mut queries = self.floors.poll_queries(table, now);
         queries.extend(self.floors.poll_tentative_floors(now));
         if now >= self.age_query_at {
             self.round_trips.remove_expired(now);
@@ -343,6 +348,30 @@ impl Fencer {
     /// Returns the hosts whose floors rise before [`LISTING_DELAY`](super::LISTING_DELAY): those on probation, and those below a floor.
     pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
         table.list_probation_hosts().chain(self.floors.list_watched_hosts()).collect()
+    }
+
+    /// Returns the time before which the wait of a host that renews must have begun, for its floor to be due within half a
+    /// lease. While a mass of hosts is late, [`FencerInput::late_hosts`] may omit most of the others that renew.
+    pub fn find_due_wait_start(&self, table: &LeaseTable, now: Time) -> Time {
+        let (lease, time) = (table.get_lease(), now.saturating_sub(table.get_lease() / 2));
+        let blame = self.blame.filter(|blame| blame.since <= time);
+        blame.map_or(Time::ZERO, |_| self.backlog.find_unserved_start(time, lease))
+    }
+
+    /// Returns the hosts that no witness is known to have approved within half a lease, or none without any report.
+    pub fn list_silent_hosts(&self, table: &LeaseTable, host_count: usize) -> impl Iterator<Item = HostIndex> {
+        let mut is_silent = vec![!self.approval_ages.is_empty(); host_count];
+        let age_limit = (table.get_lease() / 2).div_duration_f32(AGE_UNIT).saturating_as::<u32>();
+        for (_, ages) in self.approval_ages.values() {
+            let rows = is_silent.iter_mut().zip(ages.iter());
+            rows.for_each(|(is_silent, &age)| *is_silent &= age == 0 || age > age_limit);
+        }
+        (0..).zip(is_silent).filter_map(|(host, is_silent)| is_silent.then_some(host))
+    }
+
+    /// Returns each host with the certificate that it has last stated.
+    pub fn list_stated_serials(&self) -> impl Iterator<Item = (HostIndex, SerialDigest)> {
+        self.stated_serials.list_digests()
     }
 
     /// Returns the next time after `now` at which a witness's approvals below a floor end, so that a tick may end a fence.

@@ -36,6 +36,10 @@ impl StatedSerials {
         (statement.session == session).then_some(statement.digest)
     }
 
+    pub fn list_digests(&self) -> impl Iterator<Item = (HostIndex, SerialDigest)> {
+        self.statements.iter().map(|(&host, (statement, _))| (host, statement.digest))
+    }
+
     pub fn poll_query(&mut self, hosts: Vec<HostIndex>, is_urgent: bool, now: Time) -> Option<StoreToWitness> {
         (!hosts.is_empty() && (is_urgent || now >= self.query_at)).then(|| {
             self.query_at = now + get_query_interval(hosts.len());

@@ -16,6 +16,7 @@ mod leader;
 mod leader_fixture;
 mod lineage;
 mod liveness;
+mod mass_lateness;
 mod nic_policies;
 mod peer_values;
 mod placement;

@@ -1,6 +1,7 @@
 //! Tells the [`Fencer`] which hosts something waits on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_lease::{AwaitedChanges, Fencer, FencerConfig, FencerInput, LateHost, SerialDigest};
@@ -10,19 +11,21 @@ use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::{GrantState, SetStatus};
 use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
 use epochwall_protocol::{Epoch, HostIndex, Revision, SessionId, Time};
-use epochwall_state::{Grant, State};
+use epochwall_state::{Grant, HostSet, State};
 
 use super::acknowledgements::Acknowledgements;
 use super::probes::Probes;
 use super::reports::Reports;
 use super::routes::Routes;
 use super::zones::Zones;
-use crate::shard::messages::HostProgress;
+use crate::shard::messages::{Deferral, HostProgress};
 
 /// A request for a session counts until this many of its repeats are missing.
 const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
 /// Leaves a healthy source the time to finish its handoff and report it, however short the lease is.
 const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval between two searches of the whole fleet for silent and revoked hosts.
+const EXEMPTION_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the leader knows of the hosts' progress.
 pub(super) struct Progress<'a> {
@@ -48,6 +51,8 @@ pub(super) struct Fencing {
     release_times: BTreeMap<(HostIndex, Revision), Time>,
     /// The digests of the revoked serials, sorted.
     revoked_digests: Vec<SerialDigest>,
+    /// For [`Deferral::exempt_hosts`], and when they are next searched for.
+    exempt_hosts: (Arc<HostSet>, Time),
 }
 
 impl Fencing {
@@ -61,6 +66,7 @@ impl Fencing {
             revocations: BTreeMap::new(),
             release_times: BTreeMap::new(),
             revoked_digests: Vec::new(),
+            exempt_hosts: Default::default(),
         }
     }
 
@@ -82,6 +88,19 @@ impl Fencing {
         hosts
     }
 
+    /// Returns the late hosts that the next [`Self::handle_tick`] does not need, beyond a sample.
+    pub fn plan_deferral(&mut self, state: &State, has_unsampled_hosts: bool, now: Time) -> Option<Deferral> {
+        if has_unsampled_hosts && now >= self.exempt_hosts.1 {
+            let is_revoked = |(_, digest): &(_, SerialDigest)| self.revoked_digests.binary_search(digest).is_ok();
+            let mut hosts = HostSet::from_iter(self.fencer.list_silent_hosts(&state.leases, state.hosts.len()));
+            hosts.extend(self.fencer.list_stated_serials().filter(is_revoked).map(|(host, _)| host));
+            hosts.extend(state.list_revoked_hosts());
+            self.exempt_hosts = (Arc::new(hosts), now + EXEMPTION_INTERVAL);
+        }
+        let start = self.fencer.find_due_wait_start(&state.leases, now);
+        self.zones.are_all_connected().then(|| Deferral { start, exempt_hosts: self.exempt_hosts.0.clone() })
+    }
+
     pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
         self.update_revocations(state, now);
         self.update_revoked_digests(state, now);
@@ -95,12 +114,13 @@ impl Fencing {
             SetStatus::Replaced { revision } if state.is_blocked(revision) && !set.is_announced() => Some(revision - 1),
             _ => None,
         });
+        let disconnected_count = state.count_sessions().saturating_sub(progress.routes.connected_count);
         let input = FencerInput {
             late_hosts: &late_hosts,
             can_blame_hosts,
             session_count: state.count_sessions(),
-            disconnected_count: state.count_sessions().saturating_sub(progress.routes.connected_count),
-            ended_disconnection: progress.routes.ended_disconnection,
+            waiting_count: disconnected_count.max(progress.probes.count_long_waits()),
+            served_since: progress.routes.served_since.into_iter().chain(progress.probes.served_since).min(),
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
             stored_revision: self.stored_revision,

@@ -320,7 +320,10 @@ impl Leader {
             let revert = replica.revert_timer.plan_revert(replica, now);
             self.actions.extend(revert.filter(|_| self.revert_timer.claim_proposal(now)).map(StoreAction::Propose));
             let Self { probes, shards, fencing, .. } = self;
-            let lacks_answers = probes.handle_tick(replica, shards, || fencing.list_watched_hosts(replica, now), now);
+            let select_hosts = |has_unsampled_hosts| {
+                (fencing.list_watched_hosts(replica, now), fencing.plan_deferral(replica, has_unsampled_hosts, now))
+            };
+            let lacks_answers = probes.handle_tick(replica, shards, select_hosts, now);
             // The witnesses are managed, and silent hosts fenced, without a silent shard.
             if lacks_answers {
                 self.fence_late_hosts(replica, voters, now);
@@ -498,7 +501,7 @@ impl Leader {
         let progress = Progress { acknowledgements, probes, reports, routes };
         let can_blame_hosts = self.directory.can_blame_hosts(now) && !probes.is_round_slow();
         self.fencing.handle_tick(&replica.state, &progress, can_blame_hosts, voters, now);
-        self.routes.ended_disconnection = None;
+        (self.routes.served_since, self.probes.served_since) = (None, None);
         self.perform_fencer_actions(&replica.state);
         // A change would otherwise wait for up to a tick beyond the lease.
         if let Some(time) = self.fencing.fencer.find_next_fence_time(now) {

@@ -46,7 +46,7 @@ pub(super) struct Routes {
     pub connected_count: usize,
     /// Since when the longest-disconnected host had had no route, among those with a session that have reconnected since
     /// the fencer's last tick.
-    pub ended_disconnection: Option<Time>,
+    pub served_since: Option<Time>,
     /// The routes of each host that has never had a session.
     unknown_routes: BTreeMap<Id, Vec<Route>>,
 }
@@ -171,7 +171,7 @@ impl Routes {
         if self.get_candidates(host).is_empty() {
             self.connected_count += 1;
             let lost_at = state.get_session_id(host).map(|_| self.loss_times[host as usize]);
-            self.ended_disconnection = self.ended_disconnection.into_iter().chain(lost_at).min();
+            self.served_since = self.served_since.into_iter().chain(lost_at).min();
         }
         self.candidates[host as usize].attach_route(route, is_primary);
         shards.send_for_host(host, ShardCommand::Attach { host, route, is_primary });

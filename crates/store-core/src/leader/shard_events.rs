@@ -87,8 +87,8 @@ impl Leader {
                 self.states.catch_up_host(replica, &mut self.shards, host, received);
             }
             ShardEvent::StateReceived(host, revision) => self.states.large_states.record_received(host, revision),
-            ShardEvent::LateHosts(hosts) => {
-                if self.probes.record_answer(shard, hosts, now) {
+            ShardEvent::LateHosts(answer) => {
+                if self.probes.record_answer(shard, answer, now) {
                     self.fence_late_hosts(replica, voters, now);
                 }
             }

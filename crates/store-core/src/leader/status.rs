@@ -115,6 +115,11 @@ impl Leader {
         self.fencing.fencer.list_witnesses(&state.leases, now)
     }
 
+    /// Returns the number of hosts that the last search for late ones has examined.
+    pub fn count_examined_hosts(&self) -> usize {
+        self.probes.list_hosts().count()
+    }
+
     /// Returns the revisions that are not yet acknowledged, oldest first.
     pub fn list_pending_revisions(&self) -> impl ExactSizeIterator<Item = Revision> {
         self.acknowledgements.list_pending_revisions()

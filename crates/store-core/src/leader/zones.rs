@@ -57,6 +57,12 @@ impl Zones {
         state.find_zone_backlog(zone).is_some() && !self.watches.get(zone).is_some_and(has_stalled)
     }
 
+    /// Returns false while the state of a zone depends on the progress of each of its hosts.
+    pub fn are_all_connected(&self) -> bool {
+        let has_witnesses = |watch: &ZoneWatch| watch.witnesses_seen_at + CHECK_INTERVAL >= self.check_at;
+        self.watches.values().all(|watch| watch.phase == Phase::Connected && has_witnesses(watch))
+    }
+
     fn plan_entries(&mut self, state: &State, progress: &Progress, fencer: &Fencer, now: Time) -> Vec<Command> {
         if !state.leases.has_zones() || now < self.check_at {
             return Vec::new();

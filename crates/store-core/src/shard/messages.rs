@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwall_protocol::messages::{Confirmation, Effect, HostBatch, RelayTiming};
 use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
-use epochwall_state::Change;
+use epochwall_state::{Change, HostSet};
 
 use super::Partition;
 use crate::effect_log::{EntryEffects, RecentEntries};
@@ -130,8 +130,33 @@ pub(crate) struct Probe {
     pub watched_hosts: Vec<HostIndex>,
     /// The answer has this many of the late hosts that lack a change, and as many of the others, or all if there are fewer.
     pub sample_size: usize,
-    /// It also has every host that a change has awaited for this long.
+    /// It also has every host that a change has awaited for this long, if `deferral` does not omit that.
     pub sampling_timeout: Duration,
+    pub deferral: Option<Deferral>,
+    /// See [`get_long_wait`](epochwall_lease::get_long_wait).
+    pub long_wait: Duration,
+}
+
+/// Omits the late hosts that cannot get a floor soon. Describing a whole fleet, and asking each witness about it, would delay
+/// the confirmations until the whole fleet is late for every change.
+#[derive(Clone, Debug)]
+pub(crate) struct Deferral {
+    /// Applies to the waits that began at this time or later.
+    pub start: Time,
+    /// The hosts that are silent or revoked, whose floors do not depend on that time.
+    pub exempt_hosts: Arc<HostSet>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ProbeAnswer {
+    /// Sorted.
+    pub hosts: Vec<HostProgress>,
+    /// The number of hosts that a change has awaited for [`Probe::long_wait`], whether or not they are in `hosts`.
+    pub long_wait_count: usize,
+    /// The number of hosts beyond the sample that a change has awaited for [`Probe::sampling_timeout`].
+    pub unsampled_count: usize,
+    /// The earliest start of a wait that its host has ended since the last probe.
+    pub served_since: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -151,7 +176,7 @@ pub(crate) enum ShardEvent {
     },
     /// The host has confirmed a large whole state.
     StateReceived(HostIndex, Revision),
-    LateHosts(Vec<HostProgress>),
+    LateHosts(ProbeAnswer),
 }
 
 /// A host with a live session, as of a probe.

@@ -21,7 +21,8 @@ use self::delivery::Deliveries;
 pub(crate) use self::host_table::Partition;
 pub use self::host_table::{ShardCount, ShardIndex};
 use self::messages::{
-    AppliedEntry, Confirmations, Generation, HostProgress, Probe, Receipt, ShardCommand, ShardEvent, ShardStart,
+    AppliedEntry, Confirmations, Generation, HostProgress, Probe, ProbeAnswer, Receipt, ShardCommand, ShardEvent,
+    ShardStart,
 };
 pub use self::messages::{ToLeader, ToShard};
 use self::preparations::Preparations;
@@ -58,6 +59,8 @@ pub(crate) struct ActiveShard {
     deliveries: Deliveries,
     waits: Waits,
     preparations: Preparations,
+    /// For [`ProbeAnswer::served_since`].
+    served_since: Time,
 }
 
 impl Shard {
@@ -107,6 +110,7 @@ impl ActiveShard {
             deliveries: Deliveries::new(partition, hosts, entries),
             waits: Waits::new(partition),
             preparations: Preparations::default(),
+            served_since: Time::MAX,
         };
         shard.grow_hosts(host_count);
         shard
@@ -164,8 +168,8 @@ impl ActiveShard {
             ShardCommand::RetryAfter(host, timeout) => deliveries.retry_after(host, timeout, now),
             ShardCommand::Probe(probe) => {
                 self.preparations.expire_waits(deliveries, now);
-                let hosts = self.describe_hosts(probe, now);
-                self.deliveries.events.push_back(ShardEvent::LateHosts(hosts));
+                let answer = self.answer_probe(probe, now);
+                self.deliveries.events.push_back(ShardEvent::LateHosts(answer));
             }
         }
         self.deliveries.events.extend(self.preparations.take_completed().map(ShardEvent::Prepared));
@@ -189,7 +193,7 @@ impl ActiveShard {
 
     fn handle_receipt(&mut self, receipt: &Receipt, now: Time) {
         let &Receipt { host, route, session, received, .. } = receipt;
-        self.waits.confirm_changes(host, received, &receipt.lagging);
+        self.served_since = self.served_since.min(self.waits.confirm_changes(host, received, &receipt.lagging));
         self.preparations.confirm_host(host, received, &receipt.preparing);
         self.report_host_completions(host, self.deliveries.routes.get_link(route.relay), &receipt.timings);
         self.deliveries.record_received(host, received, now);
@@ -206,7 +210,7 @@ impl ActiveShard {
         for group in groups.iter().filter(|group| group.revision <= last_revision) {
             for &slot in &group.slots {
                 let Some(host) = self.deliveries.routes.find_host(relay, slot) else { continue };
-                self.waits.confirm_changes(host, group.revision, &[]);
+                self.served_since = self.served_since.min(self.waits.confirm_changes(host, group.revision, &[]));
                 self.preparations.confirm_host(host, group.revision, &[]);
                 self.report_host_completions(host, *link, timings);
                 self.deliveries.record_received(host, group.revision, now);
@@ -229,18 +233,22 @@ impl ActiveShard {
         }
     }
 
-    /// Returns the hosts that `probe` asks for, in order.
-    fn describe_hosts(&mut self, probe: Probe, now: Time) -> Vec<HostProgress> {
+    fn answer_probe(&mut self, probe: Probe, now: Time) -> ProbeAnswer {
         let mut hosts = now.checked_sub(LISTING_DELAY).map_or(Vec::new(), |it| self.waits.list_late_hosts(it).to_vec());
-        let mut sampled_counts = [0, 0];
+        let (mut sampled_counts, mut long_wait_count, mut unsampled_count) = ([0, 0], 0, 0);
         hosts.retain(|&host| {
             let Some((oldest, since)) = self.waits.find_oldest_wait(host) else { return false };
+            long_wait_count += usize::from(now >= since + probe.long_wait);
             let sampled_count = &mut sampled_counts[usize::from(self.get_received(host) < oldest)];
             if *sampled_count < probe.sample_size && probe.watched_hosts.binary_search(&host).is_err() {
                 *sampled_count += 1;
                 return true;
             }
-            now >= since + probe.sampling_timeout
+            let is_overdue = now >= since + probe.sampling_timeout;
+            let is_deferred =
+                probe.deferral.as_ref().is_some_and(|it| since >= it.start && !it.exempt_hosts.contains(host));
+            unsampled_count += usize::from(is_overdue);
+            is_overdue && !is_deferred
         });
         hosts.extend(probe.watched_hosts);
         hosts.sort_unstable();
@@ -249,7 +257,9 @@ impl ActiveShard {
             let (session, received) = (self.deliveries.get_session(host)?, self.get_received(host));
             Some(HostProgress { host, session, received, awaited: self.waits.describe_waits(host, received, now) })
         };
-        hosts.into_iter().filter_map(describe_host).collect()
+        let hosts = hosts.into_iter().filter_map(describe_host).collect();
+        let served_since = Some(std::mem::replace(&mut self.served_since, Time::MAX)).filter(|&time| time < Time::MAX);
+        ProbeAnswer { hosts, long_wait_count, unsampled_count, served_since }
     }
 
     fn grow_hosts(&mut self, host_count: usize) {
@@ -266,6 +276,7 @@ mod tests {
     use epochwall_protocol::SessionId;
     use epochwall_state::Change;
 
+    use super::messages::Deferral;
     use super::*;
 
     #[test]
@@ -280,13 +291,21 @@ mod tests {
         (0..100).for_each(|host| shard.deliveries.record_received(host, revision, Time::ZERO));
         let sampling_timeout = Duration::from_secs(1);
         let count_hosts = |shard: &mut ActiveShard, now| {
-            let hosts =
-                shard.describe_hosts(Probe { watched_hosts: vec![100], sample_size: 10, sampling_timeout }, now);
+            let (watched_hosts, long_wait) = (vec![100], sampling_timeout);
+            let probe = Probe { watched_hosts, sample_size: 10, sampling_timeout, deferral: None, long_wait };
+            let hosts = shard.answer_probe(probe, now).hosts;
             [true, false].map(|has_change| hosts.iter().filter(|it| (it.received == revision) == has_change).count())
         };
         assert_eq!(count_hosts(&mut shard, LISTING_DELAY / 2), [0, 1]);
         assert_eq!(count_hosts(&mut shard, LISTING_DELAY), [10, 11]);
         assert_eq!(count_hosts(&mut shard, sampling_timeout), [100, 900]);
+        for (start, expected_count) in [(Time::ZERO, 22), (Time::from_nanos(1), 1_000)] {
+            let deferral = Some(Deferral { start, exempt_hosts: Arc::new([50, 500].into_iter().collect()) });
+            let (watched_hosts, long_wait) = (Vec::new(), sampling_timeout);
+            let probe = Probe { watched_hosts, sample_size: 10, sampling_timeout, deferral, long_wait };
+            let answer = shard.answer_probe(probe, sampling_timeout);
+            assert_eq!((answer.hosts.len(), answer.long_wait_count), (expected_count, 1_000));
+        }
         (1..1_000).for_each(|host| shard.handle_command(ShardCommand::Fence(host, revision), sampling_timeout));
         assert_eq!(count_hosts(&mut shard, sampling_timeout), [1, 1]);
     }

@@ -122,11 +122,18 @@ impl Waits {
         self.pending.insert(revision, (index, change));
     }
 
-    /// Stops waiting for `host` in every change up to `through` that is in no range of `lagging`.
-    pub fn confirm_changes(&mut self, host: HostIndex, through: Revision, lagging: &[RangeInclusive<Revision>]) {
-        let indexes = &mut self.hosts[host].counts;
+    /// Stops waiting for `host` in every change up to `through` that is in no range of `lagging`. Returns when the first
+    /// of those waits began, or [`Time::MAX`].
+    pub fn confirm_changes(
+        &mut self,
+        host: HostIndex,
+        through: Revision,
+        lagging: &[RangeInclusive<Revision>],
+    ) -> Time {
+        let (indexes, mut since) = (&mut self.hosts[host].counts, Time::MAX);
         indexes.retain(|&mut index| {
-            let Count { revision, first_revision, has_dependents, is_cumulative, .. } = self.counts[index as usize];
+            let Count { revision, first_revision, tracked_at, has_dependents, is_cumulative, .. } =
+                self.counts[index as usize];
             // A range ends at a gate's version, which can precede the last item of its batch.
             let is_confirmed = revision <= through && !lagging.iter().any(|range| range.contains(&first_revision));
             let is_confirmed =
@@ -141,6 +148,7 @@ impl Waits {
                 }
             };
             if is_confirmed {
+                since = since.min(tracked_at);
                 count_down(index);
                 if has_dependents {
                     self.dependents.remove(&(revision, host)).into_iter().flatten().for_each(count_down);
@@ -151,6 +159,7 @@ impl Waits {
         if indexes.is_empty() && indexes.capacity() > RETAINED_CAPACITY {
             indexes.shrink_to_fit();
         }
+        since
     }
 
     /// Returns the hosts that a change has waited for since `cutoff` or longer. `cutoff` must never decrease. Each change's
