@@ -120,6 +120,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Making the agent the only path, and measuring it](real-ports.md)
 - [The kernel's flow cache](flow-cache.md)
 - [The state of ports](port-state.md)
+- [Plugging ports, OVN, and libvirt's bandwidth limits](plugging-ports.md)
 - [Enforcement times](enforcement-times.md)
 - [TCP inside a tunnel](tunnel-offloads.md)
 - [vhost-user ports](vhost-user.md)

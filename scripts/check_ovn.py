@@ -25,7 +25,12 @@ from testbed.traffic import EchoStream, RepeatingTask
 
 # The first three are in the guide.
 VM, GUEST_MAC, GUEST_ADDRESS = "web-1", "52:54:00:00:00:05", "10.0.0.5"
-ROUTER_MAC, ROUTER_ADDRESS, CLIENT_MAC, CLIENT_ADDRESS = "02:00:00:00:00:fe", "10.0.0.254", "02:00:00:00:00:01", "10.0.0.1"
+ROUTER_MAC, ROUTER_ADDRESS, CLIENT_MAC, CLIENT_ADDRESS = (
+    "02:00:00:00:00:fe",
+    "10.0.0.254",
+    "02:00:00:00:00:01",
+    "10.0.0.1",
+)
 ECHO_PORT, RENEWAL_PORT, DHCP_LOG_PORT, DENIED_PORT, OUTBOUND_PORT, MTU = 7, 10, 11, 23, 9000, 1442
 PROBE_MARKER = b"probe to a denied port"
 RULES = [
@@ -119,7 +124,9 @@ class Scenario:
         self.client.connect_namespace("eth0", chassis, "client")
         self.client.run_ip(f"link set eth0 address {CLIENT_MAC} mtu {MTU}", f"address add {CLIENT_ADDRESS}/24 dev eth0")
         self.client.run_command("ethtool", "--offload", "eth0", "tx", "off")
-        switch.configure("add-port", "br-int", "client", "--", "set", "Interface", "client", "external_ids:iface-id=client")
+        switch.configure(
+            "add-port", "br-int", "client", "--", "set", "Interface", "client", "external_ids:iface-id=client"
+        )
         self.configure_network("lsp-add public client")
         self.central.run_command("ovn-nbctl", "lsp-set-addresses", "client", f"{CLIENT_MAC} {CLIENT_ADDRESS}")
         self.configure_network("wait-until Logical_Switch_Port client up=true")
@@ -198,11 +205,15 @@ class Scenario:
         switch.process.kill()
         switch.process.wait()
         switch.start_daemon()
-        self.source.namespace.run_command(*switch.launcher, "ovs-vsctl", "--timeout=60", "set", "Bridge", "br-int", "stp_enable=false")
+        self.source.namespace.run_command(
+            *switch.launcher, "ovs-vsctl", "--timeout=60", "set", "Bridge", "br-int", "stp_enable=false"
+        )
         self.source.namespace.run_ip("link set br-underlay up")
         self.check_guest()
         [port] = self.source.run_local_command("port", "list")
-        filters = self.source.namespace.run_command("tc", "filter", "show", "dev", "ewo" + port["uplink"][3:], "ingress")
+        filters = self.source.namespace.run_command(
+            "tc", "filter", "show", "dev", "ewo" + port["uplink"][3:], "ingress"
+        )
         check_condition(HAS_KERNEL_DATAPATH or "bytecode" in filters, "the host's stack receives the guest's frames")
 
     def check_member_is_taken_over(self) -> None:
@@ -210,7 +221,7 @@ class Scenario:
         switch, host = self.switches[self.target.id], self.target.namespace
         host.run_ip("tuntap add old0 mode tap vnet_hdr multi_queue", "link set old0 up")
         switch.configure(*"add-port br-int old0 tag=7 -- set Interface old0 external_ids:iface-id=old".split())
-        command = [*switch.launcher, self.target.binary, "port", "plug", "old", "--tap", "old0"]
+        command: list[Argument] = [*switch.launcher, self.target.binary, "port", "plug", "old", "--tap", "old0"]
         command += ["--data-directory", self.target.data_directory]
         for options, message in (
             ("--bridge br-underlay", "belongs to br-int"),

@@ -10,17 +10,25 @@ import ipaddress
 import itertools
 import json
 import os
+import select
 import shutil
 import socket
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from testbed.cluster import Cluster, add_binary_option, create_rule
 from testbed.namespaces import Argument, JsonValue, Namespace, check_condition, open_testbed, wait_until
-from testbed.taps import can_guest_reach_host, connect_guest, open_tap_queue
+from testbed.taps import MAX_FRAME_SIZE, can_guest_reach_host, connect_guest, open_tap_queue
 from testbed.traffic import EchoStream, RepeatingTask
 
-BRIDGE_MTU, CLIENT_ADDRESS, ECHO_PORT = 9000, "10.0.0.1", 7
+BRIDGE_MTU, CLIENT_MAC, CLIENT_ADDRESS, ECHO_PORT = 9000, "02:00:00:00:00:01", "10.0.0.1", 7
+HOST_MARKER = b"from the host's own stack"
+# In bytes, and bytes per second.
+LIMIT_BURST, LIMIT_RATE, DATAGRAM_SIZE, DATAGRAM_COUNT = 16 << 10, 10_000, 1000, 200
+POLICER = f"police rate {LIMIT_RATE // 1000}kbps burst {LIMIT_BURST >> 10}kb mtu 64kb drop flowid :1"
+SHAPER = f"tbf rate {LIMIT_RATE}bps burst {LIMIT_BURST} limit 2000"
 ROUTER_ADVERTISEMENT = 134
 RULES = [create_rule("out", "egress", "any")]
 # Stands in for `ip` and `tc`. It kills its caller after the run that the file `countdown` names.
@@ -63,7 +71,8 @@ class Scenario:
         self.namespace.run_ip("link add br0 type bridge mcast_snooping 0")
         self.namespace.run_command("sysctl", "net.ipv6.conf.br0.disable_ipv6=1")
         self.client.connect_namespace("eth0", self.namespace, "client", bridge="br0")
-        self.client.run_ip(f"link set eth0 mtu {BRIDGE_MTU}", f"address add {CLIENT_ADDRESS}/24 dev eth0")
+        self.client.run_ip(f"link set eth0 address {CLIENT_MAC} mtu {BRIDGE_MTU}")
+        self.client.run_ip(f"address add {CLIENT_ADDRESS}/24 dev eth0")
         self.namespace.run_ip(f"link set client mtu {BRIDGE_MTU}", "link set br0 up")
 
     def create_vm(self) -> str:
@@ -204,6 +213,94 @@ class Scenario:
         is_exposed = can_guest_reach_host(self.namespace, vm, open_tap_queue(self.namespace, vm))
         check_condition(not is_exposed, "the TAP that unplug has left has no filter")
 
+    def check_outbound_limit(self) -> None:
+        """Runs libvirt's commands. On a kernel without `act_police`, a shaping `ifb` interface replaces the policer."""
+
+        def set_limit() -> None:
+            self.namespace.try_command("tc", "qdisc", "del", "dev", vm, "ingress")
+            self.namespace.run_command("tc", "qdisc", "add", "dev", vm, "ingress")
+            command = f"tc filter add dev {vm} parent ffff: protocol all u32 match u32 0 0".split()
+            if self.namespace.try_command(*command, *POLICER.split()).returncode != 0:
+                print("this kernel has no policer, so the limit is a token bucket on an ifb interface")
+                self.namespace.run_command("tc", "qdisc", "replace", "dev", "shaper", "root", *SHAPER.split())
+                self.namespace.run_command(*command, *"action mirred egress redirect dev shaper".split())
+
+        def measure_transfer() -> tuple[int, float]:
+            """Returns the received bytes, and those that the limit permits. Each datagram has time for its arrival."""
+            start_time, received_bytes = time.monotonic(), 0
+            for _ in range(DATAGRAM_COUNT):
+                sender.send(bytes(DATAGRAM_SIZE))
+                if select.select([receiver], [], [], 0.002)[0]:
+                    received_bytes += len(receiver.recv(DATAGRAM_SIZE))
+            return received_bytes, LIMIT_BURST + LIMIT_RATE * (time.monotonic() - start_time)
+
+        def expect_limit(is_limited: bool) -> None:
+            def is_as_expected() -> bool:
+                received_bytes, permitted_bytes = measure_transfer()
+                return 0 < received_bytes <= permitted_bytes if is_limited else received_bytes > 2 * permitted_bytes
+
+            wait_until(is_as_expected, f"the guest's rate is {'limited' if is_limited else 'unlimited'}", timeout_s=60)
+
+        vm = self.create_vm()
+        self.plug_port(vm)
+        self.namespace.run_ip("link add shaper up type ifb")
+        guest = self.start_guest(vm)
+        guest.run_ip(f"neighbor add {CLIENT_ADDRESS} lladdr {CLIENT_MAC} dev eth0")
+        sender, receiver = (item.create_socket(socket.AF_INET, socket.SOCK_DGRAM) for item in (guest, self.client))
+        receiver.bind((CLIENT_ADDRESS, ECHO_PORT))
+        sender.connect((CLIENT_ADDRESS, ECHO_PORT))
+        expect_limit(False)
+        set_limit()
+        expect_limit(True)
+        [port] = self.host.run_local_command("port", "list")
+        received_bytes, permitted_bytes = measure_transfer()
+        check_condition(received_bytes <= permitted_bytes, f"{received_bytes} bytes passed, not {permitted_bytes}")
+        cache = self.host.run_local_command("port", "list")[0]["flow_cache"]
+        has_hits = cache["forwarded"] > port["flow_cache"]["forwarded"]
+        check_condition(has_hits == (os.environ.get("EPOCHWALL_FLOW_CACHE") != "off"), f"the cache is {cache}")
+        self.host.run_local_command("local", "restart")
+        self.namespace.run_command("tc", "qdisc", "del", "dev", vm, "ingress")
+        expect_limit(False)
+        self.host.kill_agent()
+        set_limit()
+        self.restart_agent(vm)
+        expect_limit(True)
+        self.host.run_local_command("port", "detach", vm)
+        self.require_no_exposure(vm, "the detachment of a TAP with a limit")
+        self.namespace.run_command("tc", "qdisc", "del", "dev", vm, "ingress")
+        self.require_no_exposure(vm, "the deletion of its limit")
+        self.plug_port(vm)
+        expect_limit(False)
+        self.unplug_port(vm)
+        self.namespace.run_ip("link delete shaper")
+
+    def check_tap_is_isolated(self) -> None:
+        """After a detachment, the TAP has filters that `tc` can delete, and a new port frees its qdisc again."""
+        vm = self.create_vm()
+        self.plug_port(vm)
+        queue = open_tap_queue(self.namespace, vm)
+
+        def list_paths() -> list[bool]:
+            with self.namespace.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as sender, suppress(OSError):
+                sender.sendto(b"\xff" * 14 + HOST_MARKER, (vm, 0))
+            frames = []
+            with suppress(BlockingIOError):
+                while True:
+                    frames.append(os.read(queue, MAX_FRAME_SIZE))
+            return [can_guest_reach_host(self.namespace, vm, queue), any(HOST_MARKER in frame for frame in frames)]
+
+        for _ in range(2):
+            self.namespace.run_command("tc", "qdisc", "add", "dev", vm, "ingress")
+            self.namespace.run_command("tc", "qdisc", "del", "dev", vm, "ingress")
+            check_condition(list_paths() == [False, False], "a plugged TAP is joined to the host's stack")
+            self.host.run_local_command("port", "detach", vm)
+            check_condition(list_paths() == [False, False], "a detached TAP is joined to the host's stack")
+            self.plug_port(vm)
+        self.host.run_local_command("port", "detach", vm)
+        self.namespace.run_command("tc", "qdisc", "delete", "dev", vm, "clsact")
+        check_condition(list_paths() == [True, True], "a detached TAP has kept a program")
+        self.unplug_port(vm)
+
     def require_no_exposure(self, tap: str, step: str) -> None:
         """Opens `tap` if it exists, as a guest would."""
         links = self.read_links()
@@ -274,6 +371,8 @@ def main() -> None:
             scenario.check_several_nics,
             scenario.check_concurrent_commands,
             scenario.check_refusals_change_nothing,
+            scenario.check_tap_is_isolated,
+            scenario.check_outbound_limit,
             scenario.check_interruptions,
             scenario.check_running_guest_is_adopted,
         ):

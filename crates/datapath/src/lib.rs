@@ -6,6 +6,7 @@
 
 #[cfg(feature = "test-tools")]
 pub mod benchmark;
+mod bpf;
 mod clock;
 mod config;
 mod connections;
@@ -49,6 +50,7 @@ pub use flow_cache::simulation::SimulatedPort;
 pub use gate::{Gate, GateIndex, GateRecords, IndexReplacement, Tiers};
 pub use ports::backlog::{Backlog, BacklogPosition, PortBacklogs};
 pub use ports::device::{PortDevice, SavedDevice};
+pub use ports::isolation::IsolationProgram;
 pub use ports::kernel_device::{DeviceKind, KernelDevice};
 pub use ports::port_id::PortId;
 pub use ports::replay::{CaptureError, read_capture};

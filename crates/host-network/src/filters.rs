@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 use crate::Interface;
-use crate::program::run_program;
+use crate::program::{run_program, show_filters};
 
 /// Classic BPF in `tc`'s notation: return TC_ACT_SHOT. Packet sockets see a frame before the ingress filter does.
 const DROP_ALL_PROGRAM: &str = "1,6 0 0 2";
@@ -51,10 +51,23 @@ impl Interface {
         }))
     }
 
+    /// Deletes the qdisc of an earlier port's guest side, unless it also has another filter.
+    pub async fn delete_guest_filters(&self) -> Result<()> {
+        for (direction, program) in [("ingress", DROP_ALL_PROGRAM), ("egress", &build_mark_program())] {
+            let listing = show_filters(&["dev", &self.ifname, direction]).await?;
+            let filters =
+                Vec::from_iter(listing.lines().filter(|line| line.contains(" handle ") || line.contains(" fh ")));
+            if !filters.iter().all(|line| is_own_filter(line, program)) || direction == "ingress" && filters.is_empty()
+            {
+                return Ok(());
+            }
+        }
+        run_program("tc", &["qdisc", "delete", "dev", &self.ifname, "clsact"]).await.map(drop)
+    }
+
     async fn has_filter(&self, direction: &str, program: &str) -> Result<bool> {
-        let filters = run_program("tc", &["filter", "show", "dev", &self.ifname, direction, "pref", "1"]).await?;
-        let is_own_filter = |line: &str| line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"));
-        Ok(String::from_utf8_lossy(&filters).lines().any(is_own_filter))
+        let listing = show_filters(&["dev", &self.ifname, direction, "pref", "1"]).await?;
+        Ok(listing.lines().any(|line| is_own_filter(line, program)))
     }
 
     fn list_ingress_commands(&self) -> Vec<FilterCommand> {
@@ -66,6 +79,10 @@ impl Interface {
         let location = ["filter", "replace", "dev", &self.ifname, direction, "pref", "1", "handle", "1"];
         location.into_iter().chain(["bpf", "direct-action", "bytecode", program]).map(str::to_owned).collect()
     }
+}
+
+fn is_own_filter(line: &str, program: &str) -> bool {
+    line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"))
 }
 
 /// The program returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.

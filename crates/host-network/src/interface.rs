@@ -4,13 +4,15 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::program::run_program;
+use crate::program::{change_link, run_program};
 
 /// The fields of `ip -json -details address show` that matter here.
 #[derive(Clone, Deserialize)]
 pub struct Interface {
     pub ifname: String,
     pub ifindex: u32,
+    #[serde(default)]
+    pub altnames: Vec<String>,
     link_type: String,
     pub(crate) master: Option<String>,
     pub(crate) ifalias: Option<String>,
@@ -123,6 +125,11 @@ impl Interface {
     /// Whether the kernel has processed the carrier, which can take 1 s after the interface was set up.
     pub(crate) fn is_operational(&self) -> bool {
         self.operstate.as_deref() == Some("UP")
+    }
+
+    /// `operation` is `add` or `del`.
+    pub async fn change_alternative_name(&self, operation: &str, name: &str) -> Result<()> {
+        change_link(&["property", operation, "dev", &self.ifname, "altname", name]).await
     }
 
     /// Refuses an interface that the host itself uses.

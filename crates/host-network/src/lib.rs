@@ -6,9 +6,11 @@ mod interface;
 mod names;
 mod plug;
 mod program;
+mod rate_limits;
 mod spec;
 
 pub use filters::{FilterCommand, run_filter_batch, run_filter_command};
 pub use interface::{Interface, Link, is_deleted, list_links};
 pub use plug::{PlugRefusal, plug_port, unplug_port};
+pub use rate_limits::share_rate_limits;
 pub use spec::PlugSpec;

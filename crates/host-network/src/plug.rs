@@ -70,12 +70,13 @@ pub async fn plug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>, spec: &Pl
 /// Detaches the NIC's port, and deletes the interfaces that [`plug_port`] has created. Returns whether there was any.
 pub async fn unplug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>) -> Result<bool> {
     let (_lock, names) = lock_interfaces(agent, vm, nic).await?;
+    // The agent would otherwise change the filters of a TAP that is about to go.
+    let had_tap = delete_created_taps(&names).await?;
     let had_port = match agent.detach_port(vm, nic).await {
         Err(error) if error.get_problem().is_some_and(|problem| problem.status == 404) => false,
         result => result.map(|_| true)?,
     };
-    let had_uplink = delete_uplink(&names).await?;
-    Ok(delete_created_taps(&names).await? || had_uplink || had_port)
+    Ok(delete_uplink(&names).await? || had_tap || had_port)
 }
 
 /// The returned file excludes the other commands for this agent until it is closed.

@@ -21,3 +21,8 @@ pub(crate) async fn change_link(arguments: &[&str]) -> Result<()> {
     let result = run_program("ip", &[&["link"], arguments].concat()).await;
     result.map(drop).with_context(|| format!("`ip link {}` failed", arguments.join(" ")))
 }
+
+/// The JSON output of iproute2 6.1 repeats the name `match` in an object, so the callers read text.
+pub(crate) async fn show_filters(location: &[&str]) -> Result<String> {
+    Ok(String::from_utf8_lossy(&run_program("tc", &[&["filter", "show"], location].concat()).await?).into_owned())
+}

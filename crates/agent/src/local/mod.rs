@@ -3,10 +3,12 @@
 mod adoption;
 mod flow_caches;
 mod gates;
+mod isolation;
 mod port_sides;
 mod port_states;
 mod ports;
 mod problem;
+mod rate_limits;
 mod reattachment;
 mod statistics;
 

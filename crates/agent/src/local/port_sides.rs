@@ -7,8 +7,10 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::PortSpec;
 use epochwall_datapath::{AGENT_MARK, KernelDevice, PortDevice, PortDevices, VhostUserDevice};
-use epochwall_host_network::{FilterCommand, Interface, list_links, run_filter_command};
+use epochwall_host_network::{FilterCommand, Interface, list_links, run_filter_command, share_rate_limits};
 use socket2::SockRef;
+
+use super::isolation;
 
 /// As many as the kernel follows.
 const MAX_SYMBOLIC_LINKS: usize = 40;
@@ -90,7 +92,7 @@ impl PortSides {
     }
 
     pub async fn describe_exposure(&self) -> Result<Option<String>> {
-        match self.guest.get_interface() {
+        match self.guest.get_interface().filter(|tap| !isolation::has_program(tap)) {
             Some(tap) => tap.describe_exposure().await,
             None => Ok(None),
         }
@@ -110,20 +112,35 @@ impl PortSides {
         tokio::task::spawn_blocking(open_both).await?
     }
 
+    /// Returns the commands that renew the filters of a port that was attached.
     pub fn list_filter_commands(&self) -> impl Iterator<Item = FilterCommand> {
-        let guest_commands = self.guest.get_interface().map(Interface::list_guest_filter_commands);
+        let guest = self.guest.get_interface().filter(|guest| !isolation::has_program(guest));
         let uplink_commands = self.uplink.get_interface().map(Interface::list_uplink_filter_commands);
-        guest_commands.into_iter().chain(uplink_commands).flatten()
+        guest.map(Interface::list_guest_filter_commands).into_iter().chain(uplink_commands).flatten()
     }
 
+    /// A TAP admits a rate limit only if the uplink can apply it. With `tc` filters, the kernel refuses the limit's qdisc.
     pub async fn install_filters(&self) -> Result<()> {
-        for command in self.list_filter_commands() {
+        let (guest, uplink) = (self.guest.get_interface(), self.uplink.get_interface());
+        let mut commands = uplink.map(Interface::list_uplink_filter_commands).unwrap_or_default();
+        let mut limited_sides = guest.zip(uplink).filter(|(guest, uplink)| guest.is_tap() && !uplink.is_tap());
+        if let Some(guest) = guest
+            && (limited_sides.is_none() || !isolation::install_program(guest).await?)
+        {
+            limited_sides = None;
+            commands.splice(0..0, guest.list_guest_filter_commands());
+        }
+        for command in commands {
             run_filter_command(&command).await?;
         }
-        if let Some(uplink) = self.uplink.get_interface() {
+        if let Some(uplink) = uplink {
+            isolation::remove_programs(uplink).await?;
             uplink.delete_stale_filters().await?;
         }
-        Ok(())
+        match limited_sides {
+            Some((tap, uplink)) => share_rate_limits(&tap.ifname, &uplink.ifname).await,
+            None => Ok(()),
+        }
     }
 }
 

@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 use super::port_sides::{PortSides, is_same_socket};
 use super::port_states::PortFaults;
 use super::problem::{LocalError, Result};
-use super::{NodeState, adoption};
+use super::{NodeState, adoption, isolation};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
 
@@ -101,6 +101,7 @@ pub(crate) struct PortRegistry {
     published_file: parking_lot::Mutex<Arc<PortFile>>,
     /// Filled only on a host with a probe port, which does not stand in for these.
     detached_ports: parking_lot::Mutex<BTreeSet<PortId>>,
+    pub(super) is_watching_rate_limits: parking_lot::Mutex<bool>,
 }
 
 impl PortRegistry {
@@ -126,7 +127,13 @@ impl PortRegistry {
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
         let published_file = Arc::new(file.clone()).into();
-        Ok(Self { path: path.into(), file: Mutex::new(file), published_file, detached_ports: Default::default() })
+        Ok(Self {
+            path: path.into(),
+            file: Mutex::new(file),
+            published_file,
+            detached_ports: Default::default(),
+            is_watching_rate_limits: false.into(),
+        })
     }
 
     /// Renames the file, so that release 0.3 can or cannot read it. A crash leaves one of the two forms.
@@ -335,6 +342,9 @@ pub(super) async fn attach_port(
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
     let AgentNode { ports, datapath, .. } = &*node;
+    if spec.tap.is_some() {
+        node.watch_rate_limits().map_err(describe_refusal)?;
+    }
     let result = ports.attach_port(datapath, &id, spec.clone()).await;
     node.update_flow_cache(&*ports.file.lock().await, &id).await;
     let exposure = result.map_err(describe_refusal)?;
@@ -354,8 +364,14 @@ fn describe_recorded_port(node: &AgentNode, id: &PortId, file: &PortFile) -> Res
 pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
     let port = describe_recorded_port(&node, &id, &file)?;
+    let tap_index = file.ports[&id].interface_indexes[0].filter(|&index| !is_deleted(index));
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     node.update_flow_cache(&file, &id).await;
+    if let Some((name, index)) = port.spec.tap.as_ref().zip(tap_index)
+        && let Err(error) = isolation::replace_program_by_filters(name, index).await
+    {
+        tracing::warn!(port = %id, "{name} keeps its tcx program: {error:#}");
+    }
     tracing::info!(port = %id, "port detached");
     Ok(Json(port))
 }

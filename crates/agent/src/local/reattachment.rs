@@ -20,6 +20,11 @@ impl AgentNode {
     /// Returns once each port has had one attempt. A task retries those that failed.
     pub async fn reattach_ports(self: &Arc<Self>) {
         self.attach_missing_ports().await;
+        if self.ports.get_published_file().ports.values().any(|record| record.spec.tap.is_some())
+            && let Err(error) = self.watch_rate_limits()
+        {
+            tracing::warn!("changed rate limits are not applied until the next attachment: {error:#}");
+        }
         let node = self.clone();
         tokio::spawn(async move { node.update_flow_caches().await });
     }

@@ -13,7 +13,6 @@
 #![allow(unsafe_code)]
 
 pub(crate) mod bindings;
-mod bpf;
 mod btf;
 pub(crate) mod maintenance;
 pub(crate) mod program;

@@ -9,10 +9,13 @@ use epochwall_flow_cache_program::layout::{KernelLayout, Memory};
 use epochwall_flow_cache_program::{EGRESS, INGRESS, PROGRAM};
 use serde::{Deserialize, Serialize};
 
+use super::FlowCache;
 use super::btf::TypeInformation;
-use super::{FlowCache, bpf};
+use crate::bpf::{self, Hook, Position};
 use crate::compute_stable_hash;
 
+/// Of the map and of the program.
+const OBJECT_NAME: &bpf::ObjectName = b"epochwall_flows\0";
 const TYPE_INFORMATION_PATH: &str = "/sys/kernel/btf/vmlinux";
 const POSSIBLE_CPUS_PATH: &str = "/sys/devices/system/cpu/possible";
 /// The opcode of an instruction that loads a 64-bit value, and the source register that makes it an address in a map.
@@ -40,8 +43,9 @@ impl FlowCacheProgram {
     pub fn load(interface_indexes: [u32; 2]) -> Result<Self> {
         // The program orders its memory accesses without barriers.
         ensure!(cfg!(target_arch = "x86_64"), "the flow cache runs only on x86-64");
-        let map = bpf::create_array(size_of::<Memory>()).map_err(|error| describe_error("create a BPF map", error))?;
-        bpf::list_programs(interface_indexes[0]).map_err(|error| match error.raw_os_error() {
+        let map = bpf::create_array(size_of::<Memory>(), OBJECT_NAME)
+            .map_err(|error| describe_error("create a BPF map", error))?;
+        bpf::list_programs(interface_indexes[0], Hook::Ingress).map_err(|error| match error.raw_os_error() {
             Some(libc::EINVAL) => anyhow!("the kernel lacks tcx, which is in Linux 6.6 and later"),
             _ => describe_error("list the interface's tcx programs", error),
         })?;
@@ -66,7 +70,7 @@ impl FlowCacheProgram {
     /// error, it may be attached to one interface.
     pub fn attach(self) -> Result<FlowCache> {
         for interface_index in self.attachment.interface_indexes {
-            bpf::attach_program(interface_index, self.descriptor.as_fd())
+            bpf::attach_program(interface_index, Hook::Ingress, Position::First, self.descriptor.as_fd())
                 .map_err(|error| describe_error("attach the program", error))?;
         }
         Ok(self.cache)
@@ -95,13 +99,14 @@ impl FlowCacheAttachment {
 
     /// Whether both interfaces have the program.
     pub fn is_attached(&self) -> bool {
-        let has_program = |&index| bpf::list_programs(index).is_ok_and(|(ids, _)| ids.contains(&self.program_id));
+        let has_program =
+            |&index| bpf::list_programs(index, Hook::Ingress).is_ok_and(|(ids, _)| ids.contains(&self.program_id));
         self.interface_indexes.iter().all(has_program)
     }
 
     /// Blocks for an RCU grace period on each interface, after which the program no longer runs there.
     pub fn detach(&self) -> io::Result<()> {
-        self.interface_indexes.iter().try_for_each(|&index| bpf::detach_program(index, self.program_id))
+        self.interface_indexes.iter().try_for_each(|&index| bpf::detach_program(index, Hook::Ingress, self.program_id))
     }
 }
 
@@ -113,7 +118,7 @@ fn load_instructions(map: &OwnedFd) -> Result<OwnedFd> {
         }
     }
     // Without `CAP_PERFMON`, the verifier refuses the program.
-    bpf::load_program(&instructions, c"GPL")
+    bpf::load_program(&instructions, c"GPL", OBJECT_NAME)
         .map_err(|error| anyhow!("cannot load the program, which needs CAP_BPF and CAP_PERFMON: {error}"))
 }
 
@@ -166,11 +171,11 @@ mod tests {
         const LOOPBACK_INDEX: u32 = 1;
         let is_privileged = rustix::thread::capabilities(None)
             .is_ok_and(|sets| sets.effective.contains(rustix::thread::CapabilitySet::SYS_ADMIN));
-        let (true, Ok(map)) = (is_privileged, bpf::create_array(size_of::<Memory>())) else {
+        let (true, Ok(map)) = (is_privileged, bpf::create_array(size_of::<Memory>(), OBJECT_NAME)) else {
             return eprintln!("skipped: this process cannot use BPF");
         };
         load_instructions(&map).unwrap();
-        if bpf::list_programs(LOOPBACK_INDEX).is_err() || !fs::exists(TYPE_INFORMATION_PATH).unwrap() {
+        if bpf::list_programs(LOOPBACK_INDEX, Hook::Ingress).is_err() || !fs::exists(TYPE_INFORMATION_PATH).unwrap() {
             return eprintln!("{:#}", FlowCacheProgram::load([LOOPBACK_INDEX, 2]).err().unwrap());
         }
         let program = FlowCacheProgram::load([LOOPBACK_INDEX, 2]).unwrap();

@@ -4,6 +4,7 @@ pub(crate) mod backlog;
 mod deferred;
 pub(crate) mod device;
 mod held;
+pub(crate) mod isolation;
 pub(crate) mod kernel_device;
 mod offloads;
 pub(crate) mod port_id;

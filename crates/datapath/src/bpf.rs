@@ -1,4 +1,5 @@
-//! The commands of `bpf(2)` that the flow cache uses. Each structure is the start of a member of `union bpf_attr`.
+//! The commands of `bpf(2)` that ports use. Each structure is the start of a member of `union bpf_attr`.
+#![allow(unsafe_code)]
 
 use std::ffi::CStr;
 use std::io;
@@ -16,15 +17,29 @@ const PROG_QUERY: u32 = 16;
 
 const MAP_TYPE_ARRAY: u32 = 2;
 const PROG_TYPE_SCHED_CLS: u32 = 3;
-const TCX_INGRESS: u32 = 46;
 const F_BEFORE: u32 = 1 << 3;
 const F_AFTER: u32 = 1 << 4;
 const F_ID: u32 = 1 << 5;
 const F_MMAPABLE: u32 = 1 << 10;
 /// `BPF_MPROG_MAX`.
 const MAX_PROGRAM_COUNT: usize = 64;
-/// Of the map and of the program, as `bpftool` shows it.
-const OBJECT_NAME: [u8; 16] = *b"epochwall_flows\0";
+
+/// What `bpftool` shows for a map or a program.
+pub(crate) type ObjectName = [u8; 16];
+
+/// The tcx values of `enum bpf_attach_type`.
+#[derive(Clone, Copy)]
+pub(crate) enum Hook {
+    Ingress = 46,
+    Egress = 47,
+}
+
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub(crate) enum Position {
+    First = F_BEFORE,
+    Last = F_AFTER,
+}
 
 /// # Safety
 /// `attributes` must have the layout that `command` reads, and each address in it must be valid for the command's use.
@@ -42,23 +57,23 @@ unsafe fn open_object<T>(command: u32, attributes: &mut T) -> io::Result<OwnedFd
 }
 
 /// Creates an array of one zeroed value, which can be mapped.
-pub(super) fn create_array(value_size: usize) -> io::Result<OwnedFd> {
+pub(crate) fn create_array(value_size: usize, name: &ObjectName) -> io::Result<OwnedFd> {
     #[repr(C)]
     struct Attributes([u32; 7], [u8; 16]);
     // The type, the sizes of a key and a value, the number of values, and the flags.
     let fields = [MAP_TYPE_ARRAY, 4, value_size.az(), 1, F_MMAPABLE, 0, 0];
     // SAFETY: the attributes hold no address.
-    unsafe { open_object(MAP_CREATE, &mut Attributes(fields, OBJECT_NAME)) }
+    unsafe { open_object(MAP_CREATE, &mut Attributes(fields, *name)) }
 }
 
 /// Needs `CAP_SYS_ADMIN`.
-pub(super) fn open_map(map_id: u32) -> io::Result<OwnedFd> {
+pub(crate) fn open_map(map_id: u32) -> io::Result<OwnedFd> {
     // SAFETY: the attributes hold no address.
     unsafe { open_object(MAP_GET_FD_BY_ID, &mut [map_id]) }
 }
 
 /// The error of a program that the verifier refuses has the end of its log.
-pub(super) fn load_program(instructions: &[u8], license: &CStr) -> io::Result<OwnedFd> {
+pub(crate) fn load_program(instructions: &[u8], license: &CStr, name: &ObjectName) -> io::Result<OwnedFd> {
     #[repr(C)]
     struct Attributes {
         program_type: u32,
@@ -81,7 +96,7 @@ pub(super) fn load_program(instructions: &[u8], license: &CStr) -> io::Result<Ow
             log_size: log.len().az(),
             log: if log.is_empty() { 0 } else { log.as_mut_ptr() as u64 },
             kernel_version_and_flags: [0; 2],
-            name: OBJECT_NAME,
+            name: *name,
         };
         // SAFETY: the three buffers have the stated lengths, and outlive the call.
         unsafe { open_object(PROG_LOAD, &mut attributes) }
@@ -110,11 +125,11 @@ fn read_information(object: BorrowedFd<'_>) -> io::Result<[u32; 4]> {
 }
 
 /// Of a map or a program.
-pub(super) fn read_id(object: BorrowedFd<'_>) -> io::Result<u32> {
+pub(crate) fn read_id(object: BorrowedFd<'_>) -> io::Result<u32> {
     read_information(object).map(|[_, id, ..]| id)
 }
 
-pub(super) fn read_value_size(map: BorrowedFd<'_>) -> io::Result<usize> {
+pub(crate) fn read_value_size(map: BorrowedFd<'_>) -> io::Result<usize> {
     read_information(map).map(|[.., value_size]| value_size as usize)
 }
 
@@ -130,17 +145,22 @@ struct AttachAttributes {
     expected_revision: u64,
 }
 
-/// Makes `program` the first on the interface's ingress. Unlike a link, the attachment outlives the process.
-pub(super) fn attach_program(interface_index: u32, program: BorrowedFd<'_>) -> io::Result<()> {
-    let (program, attach_type) = (program.as_raw_fd(), TCX_INGRESS);
+/// Unlike a link, the attachment outlives the process.
+pub(crate) fn attach_program(
+    interface_index: u32,
+    hook: Hook,
+    position: Position,
+    program: BorrowedFd<'_>,
+) -> io::Result<()> {
+    let (program, attach_type) = (program.as_raw_fd(), hook as u32);
     let mut attributes =
-        AttachAttributes { interface_index, program, attach_type, flags: F_BEFORE, ..Default::default() };
+        AttachAttributes { interface_index, program, attach_type, flags: position as u32, ..Default::default() };
     // SAFETY: the attributes hold no address.
     unsafe { run_command(PROG_ATTACH, &mut attributes) }.map(drop)
 }
 
-/// Returns the ids of the programs on the interface's ingress, in order, and the revision of that list.
-pub(super) fn list_programs(interface_index: u32) -> io::Result<(Vec<u32>, u64)> {
+/// Returns the ids of the programs at `hook`, in order, and the revision of that list.
+pub(crate) fn list_programs(interface_index: u32, hook: Hook) -> io::Result<(Vec<u32>, u64)> {
     #[repr(C)]
     #[derive(Default)]
     struct Attributes {
@@ -156,7 +176,7 @@ pub(super) fn list_programs(interface_index: u32) -> io::Result<(Vec<u32>, u64)>
     let mut ids = vec![0u32; MAX_PROGRAM_COUNT];
     let (program_ids, count) = (ids.as_mut_ptr() as u64, ids.len().az());
     let mut attributes =
-        Attributes { interface_index, attach_type: TCX_INGRESS, program_ids, count, ..Default::default() };
+        Attributes { interface_index, attach_type: hook as u32, program_ids, count, ..Default::default() };
     // SAFETY: the kernel writes at most `count` ids to `ids`.
     unsafe { run_command(PROG_QUERY, &mut attributes) }?;
     ids.truncate(attributes.count as usize);
@@ -166,16 +186,16 @@ pub(super) fn list_programs(interface_index: u32) -> io::Result<(Vec<u32>, u64)>
 /// Returns when the program no longer runs on the interface, also if it or the interface is gone.
 ///
 /// Opening a program by its id needs `CAP_SYS_ADMIN`, so this names its position instead.
-pub(super) fn detach_program(interface_index: u32, program_id: u32) -> io::Result<()> {
+pub(crate) fn detach_program(interface_index: u32, hook: Hook, program_id: u32) -> io::Result<()> {
     loop {
-        let result = list_programs(interface_index).and_then(|(ids, expected_revision)| {
+        let result = list_programs(interface_index, hook).and_then(|(ids, expected_revision)| {
             let (flags, relative_id) = match ids.iter().position(|&id| id == program_id) {
                 None => return Ok(()),
                 Some(0) => (F_BEFORE, 0),
                 Some(position) => (F_AFTER | F_ID, ids[position - 1]),
             };
             let fields = AttachAttributes { flags, relative_id, expected_revision, ..Default::default() };
-            let mut attributes = AttachAttributes { interface_index, attach_type: TCX_INGRESS, ..fields };
+            let mut attributes = AttachAttributes { interface_index, attach_type: hook as u32, ..fields };
             // SAFETY: the attributes hold no address.
             unsafe { run_command(PROG_DETACH, &mut attributes) }.map(drop)
         });
