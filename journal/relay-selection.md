@@ -7,7 +7,7 @@ By rank, the best relays took turns for ever while they were full. By fewest ref
 
 | Known issue | What the one timer did |
 |---|---|
-| `fast_rolling_relay_restart_drops_traffic` | A restarted relay shared the attempts with ten unreachable ones, and had a backoff of up to 4.8 s |
+| `rolling_relay_restart_drops_partitioned_hosts --fast` | A restarted relay shared the attempts with ten unreachable ones, and had a backoff of up to 4.8 s |
 | `host_stays_on_store_nodes_behind_full_relays` | Two admitted links cleared the refusal counts, so the same full relays took turns |
 | `host_keeps_its_gate_if_its_relay_hangs_before_its_second_link_opens` | The second link waited 0.75 to 2.25 s, also on an idle relay |
 | `full_primary_role_denies_second_link` | Not the timer: the best relay was only ever asked for the primary role |

@@ -55,7 +55,7 @@ it judged each batch. A node that has just started knows only the expired revisi
   shortest merged interval is merged instead.
 - **Deleting the tracker repairs `staged_edits_stall_host`.** The other tenant's slowest edit still took 1.23, 1.20 and 0.62 s, against a limit of 1 s. By the profile, each edit gave each of the
   800 staged VMs a new rule version. With those edited in place, alternate runs took 0.31, 0.40 and 0.34 s. All used the development build. On a machine three times oversubscribed,
-  one of two runs still failed, and so did both of `staged_edits_delay_other_tenant`: each event still visits every staged VM.
+  one of two runs still failed, and so did both of `staged_edits_stall_host --more-vms`: each event still visits every staged VM.
 
 ## The record check
 

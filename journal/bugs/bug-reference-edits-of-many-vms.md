@@ -7,6 +7,6 @@
   That also covers edits of the VMs and whole states. A migration or a takeover never waits.
 - **What failed first.** The simulation, with every VM made to wait, broke P1 in one seed of 4,000: a VM's version advanced before its gate, and then it waited for its turn.
   Now only the code that changes the gate advances it. And while closed gates did not wait, 1,000 VMs still stopped the host.
-- **Tests.** `sizes::many_vms`. Case: `reference_edits_of_many_vms_expire_host_lease`.
+- **Tests.** `sizes::many_vms`. Case: `reference_edits_expire_host_lease --vms 300 --sets 4000 --rate 20`.
 - **Cost.** Later changes of that host still wait for the round of rebuilds.
 - **Open.** VMs that arrive or get their first sets in one effect still have their lists resolved in one event.

@@ -14,6 +14,6 @@ the follower's replies come after the append stream's timeout, so its matched in
 **Tests.** `an_announcement_outlasts_a_voter_that_takes_longer_than_a_lease_to_store_it`, `a_voter_confirms_a_durable_entry_outside_its_append_stream`,
 `the_wait_for_every_voter_ends_although_a_matched_index_stands_still`.
 
-**Cases.** `slower_follower_blocks_witness_replacement`, also with `--slowest`.
+**Cases.** `slow_follower_blocks_witness_replacement --slower`, also with `--slowest`.
 
 **Cost.** One new Raft request. The replacement takes a few of that follower's synchronizations longer.

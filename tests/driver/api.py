@@ -133,6 +133,13 @@ class ApiClient:
     def list_witness_sets(self):
         return self.get_status().get("lease", {}).get("witness_sets", [])
 
+    def has_dedicated_set(self):
+        return any((item["kind"], item["state"]) == ("dedicated", "current") for item in self.list_witness_sets())
+
+    def list_serials(self, node):
+        """`node` is ROLE/ID."""
+        return [item["serial"] for item in self.call_api("GET", "/v1/certificates")["items"] if item["node"] == node]
+
     def get_host(self, host):
         return self.call_api("GET", f"/v1/hosts/{host}")
 

@@ -264,6 +264,11 @@ class Cluster(Nodes, ApiClient, ProbeClient):
 
         require(wait_until(is_renewed, 2 * self.lease, 0.01) is not None, f"{host} did not renew its lease")
 
+    def list_linked_nodes(self, host):
+        command = ["ss", "-Htn", "state", "established", "src", get_address(host)]
+        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
+
     def fetch_monitoring(self, node, path):
         """Returns (status, text), as `fetch_page` does. Needs `has_metrics`."""
         require(self.has_metrics, f"the cluster lacks has_metrics, so {node} does not serve {path}")
@@ -334,3 +339,16 @@ class DefaultThreadsCluster(Cluster):
         command = super().build_command(node)
         position = command.index("--threads") if "--threads" in command else len(command)
         return command[:position] + command[position + 2 :]
+
+
+LOCAL_RELAYS = ["relay-0", "relay-1"]
+
+
+class ZonedCluster(Cluster):
+    """The hosts and LOCAL_RELAYS are in one zone, and the other relays in another."""
+
+    def build_command(self, node):
+        command = super().build_command(node)
+        if node in self.relays or node in self.hosts:
+            command += ["--zone", "local" if node in LOCAL_RELAYS or node in self.hosts else "remote"]
+        return command

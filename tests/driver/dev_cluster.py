@@ -15,6 +15,7 @@ from driver.addresses import get_index
 from driver.api import ApiClient
 from driver.environment import get_binary
 from driver.errors import require
+from driver.nodes import block_addresses
 from driver.probes import ProbeClient
 from driver.processes import has_exited, is_process_running
 from driver.waiting import poll_condition, wait_or_raise, wait_until
@@ -89,6 +90,11 @@ class DevCluster(ApiClient, ProbeClient):
                 process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
             node["pid"] = process.pid
             self.restarted_processes.append(process)
+
+    def isolate_node(self, node_id):
+        address = self.nodes[node_id]["machine"]
+        pairs = [(address, node["machine"]) for other_id, node in self.nodes.items() if other_id != node_id]
+        block_addresses(pairs + [pair[::-1] for pair in pairs])
 
     def restart_agent(self, host, signal_number=signal.SIGTERM):
         self.stop_nodes(host, signal_number=signal_number)

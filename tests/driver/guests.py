@@ -4,6 +4,7 @@ import array
 import fcntl
 import socket
 import struct
+import subprocess
 
 from driver.addresses import GUEST_ADDRESS, GUEST_MAC
 from driver.errors import require
@@ -52,3 +53,9 @@ def start_echo_guest(testbed, vm, host, mac="02:00:00:00:00:09", address="10.0.0
     start_echo_server(vm)
     require(is_guest_reachable(address=address), f"{vm} does not answer at the start")
     return address
+
+
+def run_port_command(cluster, *arguments):
+    """Returns the exit code of `epochwall port` on host-0."""
+    local_options = ["--data-directory", cluster.nodes["host-0"]["data_directory"]]
+    return subprocess.run([cluster.binary, "port", *arguments, *local_options]).returncode

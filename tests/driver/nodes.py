@@ -110,15 +110,7 @@ class Nodes:
 
     def block_links(self, links):
         """Drops the packets of each (source, destination) in `links`, and of no other pair."""
-        elements = ", ".join(
-            f"{get_address(source)} . {get_address(destination)}" for source, destination in set(links)
-        )
-        rule = f"ip saddr . ip daddr {{ {elements} }} drop;" if elements else ""
-        script = (
-            "table ip faults\ndelete table ip faults\n"
-            f"table ip faults {{\nchain input {{\ntype filter hook input priority 0;\n{rule}\n}}\n}}\n"
-        )
-        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        block_addresses((get_address(source), get_address(destination)) for source, destination in links)
 
     def block_both_directions(self, left_nodes, right_nodes):
         links = [(left, right) for left in left_nodes for right in right_nodes]
@@ -151,3 +143,14 @@ class Nodes:
         """Returns the JSON body of the agent's local status, or {} without a response."""
         content = self.request_agent(host, "GET", "/v1/status")[1]
         return json.loads(content) if content.startswith(b"{") else {}
+
+
+def block_addresses(pairs):
+    """Drops the packets of each (source address, destination address) in `pairs`, and of no other pair."""
+    elements = ", ".join(f"{source} . {destination}" for source, destination in set(pairs))
+    rule = f"ip saddr . ip daddr {{ {elements} }} drop;" if elements else ""
+    script = (
+        "table ip faults\ndelete table ip faults\n"
+        f"table ip faults {{\nchain input {{\ntype filter hook input priority 0;\n{rule}\n}}\n}}\n"
+    )
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)

@@ -1,5 +1,8 @@
 """Steps that several cases of restores share."""
 
+import shutil
+
+from driver.cluster import Cluster
 from driver.rules import ALLOWED_PORT
 from driver.waiting import wait_until
 
@@ -21,3 +24,27 @@ def list_violations_after_attestation(cluster, old_nodes):
         if cluster.measure_forwarding(host, "vm", ALLOWED_PORT, OBSERVATION_SECONDS) > 0:
             violations.append(f"{host} forwarded under the revoked rule after the attestation")
     return violations
+
+
+def restore_on_site(cluster, stores, backup_file, *flags):
+    cluster.stores = cluster.store_pool = stores
+    for store in stores:
+        cluster.replace_disk(store)
+    cluster.initialize_store("--from-backup", backup_file, *flags)
+    cluster.start_nodes(*stores)
+
+
+def run_reconcile(cluster):
+    result = cluster.run_reconciliation()
+    print(result.stderr, result.stdout, f"exit code {result.returncode}\n")
+    return result.returncode
+
+
+class ImagedCluster(Cluster):
+    """`image` is a copy of the first voter's directory from before its first start."""
+
+    def initialize_store(self, *flags, **options):
+        super().initialize_store(*flags, **options)
+        self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image", dirs_exist_ok=True)
+        # Without this mistaken confirmation, the image would not start.
+        (self.image / "confirm-first-start").touch()

@@ -1,8 +1,10 @@
 """A cluster for the cases of the replicated store."""
 
+import os
 import re
+import subprocess
 
-from driver.addresses import format_link_addresses, get_role
+from driver.addresses import LINK_PORT, format_link_addresses, get_address, get_role
 from driver.cluster import Cluster
 from driver.processes import replace_option
 
@@ -37,3 +39,36 @@ class StoreCluster(Cluster):
     def get_raft_metrics(self, store):
         text = self.fetch_bytes(store, "/metrics")[1].decode()
         return {name: int(float(value)) for name, value in re.findall(r"^epochwall_raft_(\w+) (\S+)$", text, re.M)}
+
+
+MOVED_STORES = ["store-1", "store-2"]
+
+
+class MovingCluster(StoreCluster):
+    """With `has_moved`, MOVED_STORES start with new link addresses."""
+
+    has_moved = False
+
+    def build_command(self, node):
+        command = super().build_command(node)
+        for store in MOVED_STORES if self.has_moved else []:
+            old_address = get_address(store)
+            new_address = old_address.replace("127.1.", "127.5.")
+            command = [part.replace(f"{old_address}:{LINK_PORT}", f"{new_address}:{LINK_PORT}") for part in command]
+        return command
+
+
+class TmpfsCluster(StoreCluster):
+    """Each data directory is a tmpfs. A subclass sets `disk_size`."""
+
+    def __enter__(self):
+        for directory in map(self.get_data_directory, self.stores):
+            directory.mkdir(parents=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={self.disk_size}", "tmpfs", directory], check=True)
+        return super().__enter__()
+
+    def __exit__(self, *arguments):
+        self.stop_nodes(*self.processes)
+        for directory in filter(os.path.ismount, map(self.get_data_directory, self.stores)):
+            subprocess.run(["umount", directory], check=True)
+        super().__exit__(*arguments)

@@ -97,6 +97,14 @@ class Testbed:
             self.start_process(self.cluster.nodes[host]["command"], stdout=log, stderr=log)
         wait_or_raise(lambda: self.is_agent_answering(host), f"the agent of {host} answers")
 
+    def trace_worker(self, process_id):
+        """Delays the worker's next interrupt by 2 s."""
+        tasks = Path(f"/proc/{process_id}/task").iterdir()
+        worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
+        injection = ["-e", "trace=io_submit", "-e", "inject=io_submit:delay_enter=2s:when=1"]
+        self.start_process(["strace", "-q", "-o", os.devnull, "-p", worker.name, *injection], stderr=subprocess.DEVNULL)
+        wait_or_raise(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
+
     def is_gate_open(self, host, vm):
         return has_open_gate(self.run_local_command(host, "local", "status"), vm)
 

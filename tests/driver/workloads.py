@@ -1,13 +1,14 @@
 """Policies, VMs and connections that several cases create and check."""
 
 import concurrent.futures
+import itertools
 import time
 
 from driver.addresses import EXTERNAL_ADDRESS, VM_ADDRESS
 from driver.errors import require
 from driver.frames import ACK, EGRESS, INGRESS, build_handshake, build_tcp_frame
 from driver.probes import is_forwarded_from
-from driver.rules import build_rule
+from driver.rules import ALLOW_RULE, build_rule
 from driver.waiting import read_clock
 
 GROUP_COUNT, POLICY_COUNT = 8192, 16
@@ -117,3 +118,10 @@ def count_lost_connections(cluster, host, vm, ports):
         set(verdicts) <= {"forwarded", "no_matching_rule"}, f"the segments on {host} got the verdicts {set(verdicts)}"
     )
     return verdicts.count("no_matching_rule")
+
+
+def run_changes(cluster, stop_event):
+    for port in itertools.count(2000):
+        if stop_event.wait(0.05):
+            return
+        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})

@@ -22,14 +22,6 @@ def rotate_certificate(cluster, validity, prefix=()):
     cluster.rotate_certificates("--validity", validity, "host-0", prefix=prefix)
 
 
-def list_serials(cluster):
-    return [
-        item["serial"]
-        for item in cluster.call_api("GET", "/v1/certificates")["items"]
-        if item["node"] == "agent/host-0"
-    ]
-
-
 def check_renewal():
     library = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")[0]
     with Cluster(
@@ -41,13 +33,13 @@ def check_renewal():
             cluster, "10s", prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME=+{0 if IS_CONTROL else 60}"]
         )
         old_serial = cluster.get_serial("host-0")
-        if wait_until(lambda: list_serials(cluster) == [old_serial], 20) is None:
+        if wait_until(lambda: cluster.list_serials("agent/host-0") == [old_serial], 20) is None:
             raise RuntimeError("host-0 did not report its certificate")
         rotate_certificate(cluster, f"{VALIDITY_SECONDS}s")
         cluster.run_client("cluster", "revoke-certificate", old_serial)
         time.sleep(VALIDITY_SECONDS + 2)
         print(
-            f"listed serials: {list_serials(cluster)}; overdue: {cluster.get_status()['certificates']['overdue_count']}"
+            f"listed serials: {cluster.list_serials('agent/host-0')}; overdue: {cluster.get_status()['certificates']['overdue_count']}"
         )
         print(*[line for line in cluster.read_log("host-0").splitlines() if "refused" in line][:1])
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)

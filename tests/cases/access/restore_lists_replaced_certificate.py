@@ -14,18 +14,10 @@ from driver.rules import build_rule
 from driver.waiting import wait_until
 
 
-def list_serials(cluster):
-    return [
-        item["serial"]
-        for item in cluster.call_api("GET", "/v1/certificates")["items"]
-        if item["node"] == "agent/host-0"
-    ]
-
-
 def rotate_certificate(cluster, validity):
     cluster.rotate_certificates("--validity", validity, "host-0")
     serial = cluster.get_serial("host-0")
-    if wait_until(lambda: list_serials(cluster) == [serial], 30) is None:
+    if wait_until(lambda: cluster.list_serials("agent/host-0") == [serial], 30) is None:
         raise RuntimeError("host-0 did not report its certificate within 30 s")
 
 
@@ -41,7 +33,7 @@ def check_revocation():
         cluster.restore_backup(cluster.take_backup("backup") if IS_CONTROL else backup_file)
         cluster.wait_until_ready()
         time.sleep(5)
-        [listed_serial] = list_serials(cluster)
+        [listed_serial] = cluster.list_serials("agent/host-0")
         print(f"listed: {listed_serial}; in use: {cluster.get_serial('host-0')}")
         cluster.run_client("cluster", "revoke-certificate", listed_serial)
         is_forwarding = cluster.measure_forwarding("host-0", "web", 1000, 4 * cluster.lease) == 4 * cluster.lease

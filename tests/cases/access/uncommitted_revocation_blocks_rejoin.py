@@ -7,7 +7,6 @@ Got: store-0 refuses store-1 until its first read barrier, which needs store-1. 
 `--control` makes store-2 the leader.
 """
 
-import threading
 import time
 
 from driver.case import IS_CONTROL, run_case
@@ -35,7 +34,7 @@ def check_case():
         cluster.stop_nodes(*cluster.stores)
         for tracer in tracers:
             tracer.wait()
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes("store-1", "store-2")
         if wait_until(lambda: cluster.is_ready("store-1") and cluster.is_ready("store-2"), 15) is None:
             raise RuntimeError("store-1 and store-2 elected no leader")

@@ -13,20 +13,10 @@ import signal
 import sys
 import time
 
-from driver.namespaces import run_shell
 from driver.sockets import is_guest_reachable
 from driver.testbed import run_testbed_case
 
 LEASE_MS = 20_000 if "--stall" in sys.argv else 5000
-
-
-def isolate_node(cluster, node_id):
-    address = cluster.nodes[node_id]["machine"]
-    others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    run_shell(f"""nft add table ip faults
-        nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
-        nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
-        nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
 
 
 def check_case(testbed, arguments):
@@ -41,7 +31,7 @@ def check_case(testbed, arguments):
         process_id = testbed.signal_agent("host-1", signal.SIGSTOP)
         testbed.cleanup.callback(os.kill, process_id, signal.SIGCONT)
     else:
-        isolate_node(testbed.cluster, "host-1")
+        testbed.cluster.isolate_node("host-1")
     if arguments.control:
         time.sleep(LEASE_MS / 1000 + 2)
     source.set_copy_rate(1 << 30)

@@ -8,20 +8,10 @@ and both copies stay paused until the partition ends. Neither a repeat nor `--ro
 `--control` gives the first command a timeout above the lease.
 """
 
-from driver.namespaces import run_shell
 from driver.sockets import is_guest_reachable
 from driver.testbed import run_testbed_case
 
 LEASE_MS = 10_000
-
-
-def isolate_node(cluster, node_id):
-    address = cluster.nodes[node_id]["machine"]
-    others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    run_shell(f"""nft add table ip faults
-        nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
-        nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
-        nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
 
 
 def check_case(testbed, arguments):
@@ -32,7 +22,7 @@ def check_case(testbed, arguments):
     source.set_copy_rate(1 << 20)
     client = testbed.start_client(*command, "--timeout-ms", 20_000 if arguments.control else 3000)
     source.wait_for_copy_start()
-    isolate_node(testbed.cluster, "host-0")
+    testbed.cluster.isolate_node("host-0")
     source.set_copy_rate(1 << 30)
     exit_codes = [testbed.finish_client(client)[0]]
     for options in ([], ["--roll-back"]):

@@ -7,7 +7,6 @@ Got: each round trip counts as a delay. The lease of a host on probation is shor
 --control: the round trip is 50 ms.
 """
 
-import itertools
 import threading
 import time
 
@@ -15,18 +14,12 @@ from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.delay import DelayNetwork
 from driver.probes import Prober
-from driver.rules import ALLOW_RULE, build_rule
+from driver.rules import ALLOW_RULE
 from driver.waiting import wait_until
+from driver.workloads import run_changes
 
 ROUND_TRIP, CONTROL_ROUND_TRIP = 0.5, 0.05
 PROBATION_TIMEOUT, PROBE_SECONDS = 45, 8
-
-
-def run_changes(cluster, stop_event):
-    for port in itertools.count(2000):
-        if stop_event.wait(0.05):
-            return
-        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
 def count_drops(cluster):

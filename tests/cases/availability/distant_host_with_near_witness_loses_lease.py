@@ -7,7 +7,6 @@ Got: the agent measures only the first reply to a renewal, and so states no roun
 --control: witness-0 is as distant as the other nodes.
 """
 
-import itertools
 import threading
 import time
 
@@ -15,18 +14,12 @@ from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.delay import DelayNetwork
 from driver.probes import Prober
-from driver.rules import ALLOW_RULE, build_rule
+from driver.rules import ALLOW_RULE
 from driver.waiting import wait_until
+from driver.workloads import run_changes
 
 ROUND_TRIP, NEAR_WITNESS = 0.5, "witness-0"
 PROBATION_TIMEOUT, PROBE_SECONDS = 25, 6
-
-
-def run_changes(cluster, stop_event):
-    for port in itertools.count(2000):
-        if stop_event.wait(0.05):
-            return
-        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
 def check_lease():

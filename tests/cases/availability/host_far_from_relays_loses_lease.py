@@ -7,7 +7,6 @@ Got: the agent measures only its round trip to the witnesses, so each change cou
 --control: the round trip is 50 ms.
 """
 
-import itertools
 import threading
 import time
 
@@ -15,17 +14,11 @@ from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.delay import DelayNetwork
 from driver.probes import Prober
-from driver.rules import ALLOW_RULE, build_rule
+from driver.rules import ALLOW_RULE
+from driver.workloads import run_changes
 
 ROUND_TRIP, CONTROL_ROUND_TRIP = 0.5, 0.05
 PROBE_SECONDS = 25
-
-
-def run_changes(cluster, stop_event):
-    for port in itertools.count(2000):
-        if stop_event.wait(0.05):
-            return
-        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
 def check_lease():

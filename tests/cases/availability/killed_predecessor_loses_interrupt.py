@@ -13,8 +13,6 @@ import os
 import select
 import signal
 import struct
-import subprocess
-from pathlib import Path
 
 from driver.errors import require
 from driver.processes import has_exited
@@ -25,15 +23,6 @@ from driver.waiting import poll_condition, wait_or_raise
 FRAME_COUNT = 32
 
 
-def trace_worker(testbed, process_id):
-    """Delays the worker's next interrupt by 2 s."""
-    tasks = Path(f"/proc/{process_id}/task").iterdir()
-    worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
-    injection = ["-e", "trace=io_submit", "-e", "inject=io_submit:delay_enter=2s:when=1"]
-    testbed.start_process(["strace", "-q", "-o", os.devnull, "-p", worker.name, *injection], stderr=subprocess.DEVNULL)
-    wait_or_raise(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
-
-
 def check_case(testbed, arguments):
     guest, switch, _ = attach_ring_port(testbed)
     call = os.eventfd(0)
@@ -41,7 +30,7 @@ def check_case(testbed, arguments):
     wait_for_delivery(guest, switch)
     os.eventfd_read(call)
     predecessor_id = testbed.signal_agent("host-0", 0)
-    trace_worker(testbed, predecessor_id)
+    testbed.trace_worker(predecessor_id)
     trace_file, log_file = testbed.directory / "successor.trace", testbed.directory / "successor.log"
     trace_file.touch()
     tracer = [

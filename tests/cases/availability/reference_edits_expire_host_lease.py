@@ -9,6 +9,7 @@ Got: each edit makes the agent resolve all dependencies of all its VMs again on 
 probation, and drops every VM's traffic with `lease_expired` until well after the last edit.
 --control: the edited rule names a set that the policy already names, so the list of references does not change.
 Options: --sets N, --vms N, --rate N.
+With --vms 300 --sets 4000 --rate 20, one edit occupied the agent's event thread for over a second.
 """
 
 import argparse

@@ -6,38 +6,25 @@ zone and the dedicated witnesses. One relay is stopped for 4 s, and the other 10
 Expected (P6, docs/operations.md): no drop, as in 895b4a73, because the first relay has been serving for 10 s.
 Got: the hosts have not returned to it, and try the unreachable relays first. They drop traffic for about 5 s.
 --control: the first relay is not restarted.
+--fast: the first relay is stopped for 7 s, and the other 3 s after its return, with six hosts. The result depends on jitter.
 """
 
 import concurrent.futures
 import signal
-import subprocess
+import sys
 import time
 
-from driver.addresses import LINK_PORT, get_address
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
+from driver.cluster import LOCAL_RELAYS, ZonedCluster
 from driver.probes import Prober
 from driver.rules import ALLOW_RULE, build_rule
 from driver.waiting import wait_until
 
-LOCAL_RELAYS, RESTART_SECONDS, RECOVERY_SECONDS = ["relay-0", "relay-1"], 4, 10
-
-
-class ZonedCluster(Cluster):
-    def build_command(self, node):
-        command = super().build_command(node)
-        if node in self.relays or node in self.hosts:
-            command += ["--zone", "local" if node in LOCAL_RELAYS or node in self.hosts else "remote"]
-        return command
-
-    def list_linked_nodes(self, host):
-        command = ["ss", "-Htn", "state", "established", "src", get_address(host)]
-        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
+HOST_COUNT, RESTART_SECONDS, RECOVERY_SECONDS = (6, 7, 3) if "--fast" in sys.argv else (3, 4, 10)
 
 
 def restart_local_relay():
-    with ZonedCluster(relay_count=12, host_count=3, witness_count=3, settle_seconds=6) as cluster:
+    with ZonedCluster(relay_count=12, host_count=HOST_COUNT, witness_count=3, settle_seconds=6) as cluster:
         for host in cluster.hosts:
             cluster.create_vm(f"vm-{host}", host, [ALLOW_RULE])
         list_links = lambda: {host: cluster.list_linked_nodes(host) for host in cluster.hosts}

@@ -5,17 +5,20 @@ Trigger: 800 VMs with one policy of 900 rules are staged on host-1. Their tenant
 Expected (P6, docs/architecture.md): another VM on host-1 keeps forwarding, and an edit of its policy takes under 1 s.
 Got: that edit takes seconds, and the VM can lose traffic, because each edit is saved for each staged VM.
 --control: the VMs run on host-1, and are not staged.
+--more-vms: 1,100 VMs. The agent fell behind, and each report then sorted every pending version of every VM.
 """
 
 import concurrent.futures
 import itertools
+import sys
 import time
 
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.rules import ALLOW_RULE, build_rule
 
-VM_COUNT, RULE_COUNT, WRITER_COUNT, DURATION_SECONDS = 800, 900, 4, 15
+VM_COUNT = 1100 if "--more-vms" in sys.argv else 800
+RULE_COUNT, WRITER_COUNT, DURATION_SECONDS = 900, 4, 15
 
 
 def check_case():

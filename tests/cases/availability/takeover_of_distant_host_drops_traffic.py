@@ -8,7 +8,6 @@ Got: the first takeover leads to probation, and each later one drops all traffic
 --control: no takeover.
 """
 
-import itertools
 import threading
 import time
 
@@ -16,18 +15,12 @@ from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.delay import DelayNetwork
 from driver.probes import Prober
-from driver.rules import ALLOW_RULE, build_rule
+from driver.rules import ALLOW_RULE
 from driver.waiting import read_clock
+from driver.workloads import run_changes
 
 ROUND_TRIP = 0.5
 WARMUP_SECONDS, TAKEOVER_INTERVAL_SECONDS, TAKEOVER_COUNT = 10, 9, 3
-
-
-def run_changes(cluster, stop_event):
-    for port in itertools.count(2000):
-        if stop_event.wait(0.05):
-            return
-        cluster.send_request("PUT", "/v1/policies/acme.vm", {"rules": [ALLOW_RULE, build_rule("other", port)]})
 
 
 def check_takeovers():

@@ -7,13 +7,11 @@ Got: it is dropped as `connection_revoked`, while `vm explain` says forward.
 `--control` sends fewer SYNs than the table has free entries.
 """
 
-import time
-
 from driver.addresses import VM_ADDRESS
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
-from driver.errors import require
-from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
+from driver.floods import open_streams, send_syns
+from driver.frames import EGRESS, INGRESS, build_udp_frame
 from driver.probes import PROBE_CLIENT
 from driver.rules import EGRESS_RULE, build_rule
 
@@ -22,30 +20,10 @@ CLIENTS = [f"198.18.{index // 250}.{index % 250 + 1}" for index in range(STREAM_
 SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
-class SmallTableCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--max-connections", str(MAX_CONNECTIONS)] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
-def count_forwarded(packets):
-    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
-    require("no_reply" not in verdicts, "host-0 did not answer a probe")
-    return verdicts.count("forwarded")
-
-
-def open_streams(requests, replies):
-    for delay in (3, 0):
-        require(count_forwarded(requests + replies) == 2 * len(requests), "a permitted exchange was dropped")
-        time.sleep(delay)
-
-
-def send_syns(count):
-    count_forwarded((build_tcp_frame("203.0.113.9", VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
-
-
 def check_case():
-    with SmallTableCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, node_flags={"host": ["--max-connections", str(MAX_CONNECTIONS)]}
+    ) as cluster:
         rule = build_rule("quic", 443, source="198.18.0.0/16")
         cluster.create_vm("vm", "host-0", [rule, SSH_RULE, EGRESS_RULE])
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, 443), INGRESS) for client in CLIENTS]

@@ -9,51 +9,24 @@ Got: some are dropped as `connection_revoked`.
 --control: the VM has 100 flows, which fit one chunk.
 """
 
-import collections
-import random
-import socket
-import struct
-
-from driver.addresses import CLIENT_PORT, get_address
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
+from driver.floods import FLOOD_PORT, send_random_flows
 from driver.frames import EGRESS, INGRESS
-from driver.probes import FORWARDED, VERDICT_NAMES, build_probe
+from driver.probes import FORWARDED
 from driver.rules import EGRESS_RULE, build_rule
 from driver.waiting import wait_until
 
-VM_PORT, FLOOD_COUNT, WINDOW_SIZE = 5000, 1_000_000, 100
-GENERATOR = random.Random(1)
-
-
-class SmallTableCluster(Cluster):
-    def build_command(self, node):
-        return super().build_command(node) + (["--max-connections", "4096"] if node.startswith("host") else [])
-
-
-def count_verdicts(host, direction, first_octets, count):
-    probe, verdicts = bytearray(build_probe(1, "vm", direction, VM_PORT, 0)), collections.Counter()
-    address_offset, port_offset = (-16, -8) if direction == INGRESS else (-12, -6)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe_socket:
-        probe_socket.connect((get_address(host), CLIENT_PORT))
-        probe_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 5, 0))
-        for window in range(count // WINDOW_SIZE):
-            prefix = first_octets[window % len(first_octets)] << 24
-            for _ in range(WINDOW_SIZE):
-                struct.pack_into("!I", probe, address_offset, prefix | GENERATOR.getrandbits(24))
-                struct.pack_into("!H", probe, port_offset, 32768 + GENERATOR.getrandbits(14))
-                probe_socket.send(probe)
-            verdicts.update(VERDICT_NAMES[probe_socket.recv(64)[8]] for _ in range(WINDOW_SIZE))
-    return verdicts
+FLOOD_COUNT = 1_000_000
 
 
 def check_case():
-    with SmallTableCluster(relay_count=0) as cluster:
-        rules = [{**build_rule(f"clients-{octet}", VM_PORT), "source": f"{octet}.0.0.0/8"} for octet in (11, 99)]
+    with Cluster(relay_count=0, node_flags={"host": ["--max-connections", "4096"]}) as cluster:
+        rules = [{**build_rule(f"clients-{octet}", FLOOD_PORT), "source": f"{octet}.0.0.0/8"} for octet in (11, 99)]
         cluster.create_vm("vm", "host-0", [*rules, EGRESS_RULE])
         host, flow_count = "host-0", 100 if IS_CONTROL else 3000
-        require(set(count_verdicts(host, INGRESS, [11], flow_count)) == {"forwarded"}, "no flow opened")
+        require(set(send_random_flows(host, INGRESS, [11], flow_count)) == {"forwarded"}, "no flow opened")
         body = {"epoch": cluster.call_api("POST", "/v1/vms/vm/migration", {"target": "host-1"})["epoch"]}
         require(cluster.call_agent(host, "POST", "/v1/vms/vm/release", body) == 200, "the release failed")
         require(
@@ -62,8 +35,8 @@ def check_case():
         )
         cluster.call_api("POST", "/v1/vms/vm/migration/abort", body)
         cluster.wait_until_ready(timeout=40)
-        require(set(count_verdicts(host, INGRESS, [11, 99], FLOOD_COUNT)) == {"forwarded"}, "the flood was dropped")
-        verdicts = count_verdicts(host, EGRESS, [50], 200)
+        require(set(send_random_flows(host, INGRESS, [11, 99], FLOOD_COUNT)) == {"forwarded"}, "the flood was dropped")
+        verdicts = send_random_flows(host, EGRESS, [50], 200)
         return verdicts["forwarded"] < 200, f"the verdicts on 200 new outbound flows are {dict(verdicts)}"
 
 

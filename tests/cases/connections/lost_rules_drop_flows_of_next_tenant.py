@@ -23,16 +23,13 @@ from driver.waiting import wait_until
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
 
 
-class RuntimeDirectoryCluster(Cluster):
-    def build_command(self, node):
-        return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
-
-
 def check_case():
     is_inbound, has_reload = "--inbound" in sys.argv, "--reload" in sys.argv
     old_rule = EGRESS_RULE if is_inbound else build_rule("all-udp", "1-65535")
     new_rule = build_rule("service", 5000) if is_inbound else EGRESS_RULE
-    with RuntimeDirectoryCluster(relay_count=0, host_count=1, lease_ms=2000) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, lease_ms=2000, node_flags={"host-0": ["--runtime-directory", RUNTIME_DIRECTORY]}
+    ) as cluster:
         cluster.create_vm("other", "host-0", [build_rule("service", 5000)])
         cluster.create_vm("vm", "host-0", [old_rule])
         cluster.wait_until_ready(timeout=40)

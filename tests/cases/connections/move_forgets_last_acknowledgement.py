@@ -21,19 +21,17 @@ from driver.rules import EGRESS_RULE
 CLOSED_TIMEOUT_SECONDS = 2
 
 
-class ShortTimeoutCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--tcp-handshake-timeout-seconds", str(CLOSED_TIMEOUT_SECONDS)] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
 def build_remote_segment(flags, data_length=0):
     segment = build_tcp_segment(EXTERNAL_ADDRESS, VM_ADDRESS, 443, 40000, flags, 5001, 1001) + bytes(data_length)
     return build_frame(EXTERNAL_ADDRESS, VM_ADDRESS, TCP, segment), INGRESS
 
 
 def check_case():
-    with ShortTimeoutCluster(relay_count=0, host_count=2) as cluster:
+    with Cluster(
+        relay_count=0,
+        host_count=2,
+        node_flags={"host": ["--tcp-handshake-timeout-seconds", str(CLOSED_TIMEOUT_SECONDS)]},
+    ) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
         packets = [*build_handshake(VM_ADDRESS, EXTERNAL_ADDRESS, 40000, 443, EGRESS), build_remote_segment(ACK, 100)]
         require(

@@ -15,26 +15,14 @@ import time
 
 from driver.case import IS_CONTROL, run_case
 from driver.rules import build_rules
-from driver.store_cluster import StoreCluster
+from driver.store_cluster import TmpfsCluster
 
 POLICY_COUNT, ROUND_COUNT, ROUND_WRITE_COUNT = 100, 4, 68
 FREE_BYTES, MIN_FREE_BYTES = 110 << 20, 8 << 20
 
 
-class SmallDiskCluster(StoreCluster):
-    def __enter__(self):
-        for store in self.stores:
-            self.get_data_directory(store).mkdir(parents=True)
-            subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", "size=700M", "tmpfs", self.get_data_directory(store)], check=True
-            )
-        return super().__enter__()
-
-    def __exit__(self, *arguments):
-        self.stop_nodes(*self.processes)
-        for store in self.stores:
-            subprocess.run(["umount", self.get_data_directory(store)], check=True)
-        super().__exit__(*arguments)
+class SmallDiskCluster(TmpfsCluster):
+    disk_size = "700M"
 
     def get_free_bytes(self, store):
         return shutil.disk_usage(self.get_data_directory(store)).free

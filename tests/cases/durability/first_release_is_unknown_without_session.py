@@ -19,15 +19,9 @@ REFUSED_EXIT_CODE = 4
 HAS_CONNECTION = "--no-connection" not in sys.argv
 
 
-class RuntimeDirectoryCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--runtime-directory", f"/dev/shm/{node}"] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
 def check_promise():
-    with RuntimeDirectoryCluster(
-        store_count=1, relay_count=0, host_count=2, witness_count=3, settle_seconds=1
+    with Cluster(
+        store_count=1, relay_count=0, host_count=2, witness_count=3, settle_seconds=1, has_runtime_directories=True
     ) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         if HAS_CONNECTION:

@@ -12,7 +12,6 @@ With `--no-partition`, its replica diverges too, and it logs `history-stopped` o
 """
 
 import sys
-import threading
 import time
 
 from driver.case import IS_CONTROL, run_case
@@ -43,7 +42,7 @@ def check_case():
             store_lists[FIRST] = [FIRST, SECOND, THIRD]
             cluster.stop_nodes(FIRST)
             cluster.start_nodes(FIRST)
-            cluster.connections = threading.local()
+            cluster.forget_connections()
             cluster.wait_until_ready(timeout=40)
         for store in (SECOND, THIRD):
             cluster.call_api("PUT", f"/v1/cluster/voters/{store}")

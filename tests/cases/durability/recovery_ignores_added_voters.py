@@ -9,7 +9,6 @@ Got: they recover as the old cluster of three, and serve the policy without the 
 `--control` stops store-0 after the growth instead of before it.
 """
 
-import threading
 import time
 
 from driver.case import IS_CONTROL, run_case
@@ -45,7 +44,7 @@ def check_case():
         cluster.clear_runtime_directories(*stores)
         cluster.replace_disk("store-1")
         cluster.replace_disk("store-2")
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes(*stores[:3])
         wait_until(lambda: read_rule_count() is not None, RECOVERY_TIMEOUT_SECONDS)
         count_before = read_rule_count()

@@ -9,7 +9,6 @@ Expected (Durability, docs/store.md): A and B wait for C, and the write survives
 """
 
 import subprocess
-import threading
 import time
 
 from driver.addresses import CLIENT_PORT, LINK_PORT, get_address
@@ -67,7 +66,7 @@ def run_removal(is_control, passed_count):
         cluster.clear_runtime_directories(node_b)
         cluster.replace_disk(node_b)
         cluster.block_links([])
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes(node_a, node_b)
         wait_until(lambda: read_rule_count(node_a) is not None, RECOVERY_TIMEOUT_SECONDS)
         count_without_c = read_rule_count(node_a)

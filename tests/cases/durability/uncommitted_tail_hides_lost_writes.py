@@ -13,7 +13,6 @@ and keeps forwarding new connections under the lost rule.
 """
 
 import http.client
-import threading
 import time
 
 from driver.addresses import CLIENT_PORT, get_address
@@ -51,7 +50,7 @@ def check_case():
         print(f"{node_a} holds {get_last_index() - committed_index} uncommitted entries after index {committed_index}")
         cluster.stop_nodes(node_a)
 
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes(*others)
         reply = cluster.call_api("PUT", POLICY_PATH, {"rules": [build_rule("allow", PORT)]}, others[0])
         if wait_until(lambda: cluster.is_forwarded("host-0", "vm", PORT), 10) is None:
@@ -62,7 +61,7 @@ def check_case():
         cluster.clear_runtime_directories(*others)
         for store in others:
             cluster.replace_disk(store)
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores)
         is_stopped = lambda: "has stopped" in (cluster.get_status().get("suspension") or "")
         can_read = lambda: cluster.send_request("GET", POLICY_PATH + "?timeout_ms=1000")[0] == 200

@@ -10,20 +10,10 @@ Got: the driver quits the target without looking at the source again, and then f
 import json
 
 from driver.errors import require
-from driver.namespaces import run_shell
 from driver.testbed import run_testbed_case
 from driver.waiting import wait_or_raise
 
 LEASE_MS, TIMEOUT_MS = 10_000, 7000
-
-
-def isolate_node(cluster, node_id):
-    address = cluster.nodes[node_id]["machine"]
-    others = ",".join(node["machine"] for other_id, node in cluster.nodes.items() if other_id != node_id)
-    run_shell(f"""nft add table ip faults
-        nft 'add chain ip faults input {{ type filter hook input priority 0; }}'
-        nft 'add rule ip faults input ip saddr {address} ip daddr {{ {others} }} drop'
-        nft 'add rule ip faults input ip daddr {address} ip saddr {{ {others} }} drop'""")
 
 
 def get_role(copy):
@@ -39,7 +29,7 @@ def check_case(testbed, arguments):
     source.set_copy_rate(1 << 20)
     client = testbed.start_client(*command, "--timeout-ms", TIMEOUT_MS)
     source.wait_for_copy_start()
-    isolate_node(testbed.cluster, "host-1")
+    testbed.cluster.isolate_node("host-1")
     source.set_copy_rate(1 << 30)
     wait_or_raise(lambda: client.poll() is not None or get_role(source) == "reverting", "the revert has begun")
     if not arguments.control:

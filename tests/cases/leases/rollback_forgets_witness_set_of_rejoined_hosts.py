@@ -21,11 +21,6 @@ OBSERVATION_SECONDS = 8
 INSTALLATION_TIMEOUT_SECONDS = 10
 
 
-def has_dedicated_set(cluster):
-    sets = cluster.get_status().get("lease", {}).get("witness_sets", [])
-    return any((item["kind"], item["state"]) == ("dedicated", "current") for item in sets)
-
-
 def list_violations():
     with Cluster(relay_count=1, host_count=3, spare_store_count=0, lease_ms=2000, has_witness_slots=True) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
@@ -48,7 +43,7 @@ def list_violations():
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": later_hosts[0], "expected_epoch": epoch})
         cluster.add_witnesses()
-        is_installed = wait_until(lambda: has_dedicated_set(cluster), INSTALLATION_TIMEOUT_SECONDS) is not None
+        is_installed = wait_until(lambda: cluster.has_dedicated_set(), INSTALLATION_TIMEOUT_SECONDS) is not None
         print("the set is installed:", is_installed)
         time.sleep(2)
 

@@ -22,11 +22,6 @@ OBSERVATION_SECONDS = 10
 INSTALLATION_TIMEOUT_SECONDS = 10
 
 
-def has_dedicated_set(cluster):
-    sets = cluster.get_status().get("lease", {}).get("witness_sets", [])
-    return any((item["kind"], item["state"]) == ("dedicated", "current") for item in sets)
-
-
 def list_violations():
     third_hosts = ["host-2"] * ("--third-host" in sys.argv)
     with Cluster(
@@ -40,7 +35,7 @@ def list_violations():
         later_hosts = [cluster.add_host()] if "--later-host" in sys.argv else []
         wait_until(lambda: all(cluster.send_request("GET", f"/v1/hosts/{host}")[0] == 200 for host in later_hosts), 10)
         cluster.add_witnesses()
-        is_installed = wait_until(lambda: has_dedicated_set(cluster), INSTALLATION_TIMEOUT_SECONDS) is not None
+        is_installed = wait_until(lambda: cluster.has_dedicated_set(), INSTALLATION_TIMEOUT_SECONDS) is not None
         print("the set is installed:", is_installed)
         if is_installed or third_hosts:
             cluster.wait_until_ready(live_host_count=len(cluster.hosts) - 1)

@@ -7,12 +7,12 @@ Got: exit code 0, and the host is unreachable, also after `port detach`.
 """
 
 import socket
-import subprocess
 
 from driver.addresses import PEER_MAC
 from driver.case import IS_CONTROL, run_case
 from driver.dev_cluster import DevCluster
 from driver.errors import require
+from driver.guests import run_port_command
 from driver.namespaces import create_namespace, run_shell
 from driver.sockets import open_connection
 
@@ -21,11 +21,6 @@ HOST_ADDRESS, ROUTER_ADDRESS = "192.0.2.10", "192.0.2.1"
 
 def is_host_reachable(listener):
     return open_connection("router", listener, timeout_s=1.5) is not None
-
-
-def run_port_command(cluster, *arguments):
-    local_options = ["--data-directory", cluster.nodes["host-0"]["data_directory"]]
-    return subprocess.run([cluster.binary, "port", *arguments, *local_options]).returncode
 
 
 def check_attachment():

@@ -13,21 +13,11 @@ import signal
 import struct
 import subprocess
 import time
-from pathlib import Path
 
 from driver.processes import has_exited
 from driver.testbed import run_testbed_case
 from driver.vhost_user import attach_ring_port, wait_for_delivery
 from driver.waiting import poll_condition, wait_or_raise
-
-
-def trace_worker(testbed, process_id):
-    """Delays the worker's next interrupt by 2 s."""
-    tasks = Path(f"/proc/{process_id}/task").iterdir()
-    worker = next(task for task in tasks if (task / "comm").read_text().strip() == "worker-0")
-    injection = ["-e", "trace=io_submit", "-e", "inject=io_submit:delay_enter=2s:when=1"]
-    testbed.start_process(["strace", "-q", "-o", os.devnull, "-p", worker.name, *injection], stderr=subprocess.DEVNULL)
-    wait_or_raise(lambda: "TracerPid:\t0" not in (worker / "status").read_text(), "strace has attached")
 
 
 def list_port_states(testbed):
@@ -47,7 +37,7 @@ def check_case(testbed, arguments):
     guest.send_request(guest.SET_VRING_CALL, struct.pack("=Q", guest.TRANSMIT_QUEUE), [os.eventfd(0)])
     wait_for_delivery(guest, switch)
     predecessor_id, healthy_states = testbed.signal_agent("host-0", 0), list_port_states(testbed)
-    trace_worker(testbed, predecessor_id)
+    testbed.trace_worker(predecessor_id)
     trace_file, log_file = testbed.directory / "successor.trace", testbed.directory / "successor.log"
     trace_file.touch()
     tracer = [

@@ -9,7 +9,6 @@ Got: it has one link, and its change is not enforced for as long as relay-1 hang
 """
 
 import signal
-import subprocess
 import time
 
 from driver.addresses import LINK_PORT, get_address
@@ -37,11 +36,6 @@ class ZonedCluster(Cluster):
         if node in self.hosts:
             command[command.index("--relays") + 1] = f"{get_address('relay-1')}:{LINK_PORT}"
         return command
-
-    def list_linked_nodes(self, host):
-        command = ["ss", "-Htn", "state", "established", "src", get_address(host)]
-        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
 def hang_remote_relay():

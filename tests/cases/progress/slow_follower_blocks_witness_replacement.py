@@ -6,8 +6,10 @@ Expected (docs/leases.md): the spare replaces the first witness once every voter
 of the set survives the second failure, and traffic survives the store's outage.
 Got: no set is installed while the writes last, and the host drops all traffic.
 `--control` leaves the disk fast.
+--slower, --slowest: each `fdatasync` takes 2 s, or 4 s.
 """
 
+import sys
 import threading
 import time
 
@@ -16,7 +18,7 @@ from driver.cluster import WITNESSES, Cluster
 from driver.rules import ALLOW_RULE, build_rule
 from driver.waiting import wait_until
 
-SYNC_DELAY_MS = 400
+SYNC_DELAY_MS = 4000 if "--slowest" in sys.argv else 2000 if "--slower" in sys.argv else 400
 REPLACEMENT_TIMEOUT_SECONDS = 30
 SPARE = "witness-3"
 

@@ -6,25 +6,12 @@ Expected (docs/operations.md; docs/promises.md: "wall clocks may step"): the sec
 --control: the clock does not step.
 """
 
-import glob
 import time
 
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
+from driver.clocks import ClockCluster
 from driver.errors import require
 from driver.rules import build_rule
-
-
-class ClockCluster(Cluster):
-    def set_clock_offset(self, offset_seconds):
-        (self.directory / "offset.new").write_text(f"{offset_seconds:+}\n")
-        (self.directory / "offset.new").rename(self.directory / "offset")
-
-    def build_command(self, node):
-        [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-        variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={self.directory / 'offset'}"]
-        variables += ["FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
-        return ["env", *variables] * (node == "host-0") + super().build_command(node)
 
 
 def restore_and_reconcile(cluster, backup_file):

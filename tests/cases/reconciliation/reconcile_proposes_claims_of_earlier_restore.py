@@ -12,13 +12,8 @@ import json
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
+from driver.restores import run_reconcile
 from driver.rules import build_rule
-
-
-def run_reconcile(cluster):
-    result = cluster.run_reconciliation()
-    print(result.stderr, result.stdout, f"exit code {result.returncode}\n")
-    return result.returncode
 
 
 def list_violations():

@@ -14,6 +14,7 @@ import time
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
+from driver.restores import run_reconcile
 from driver.rules import build_rule
 
 VMS = ["changed", "created"]
@@ -22,12 +23,6 @@ VMS = ["changed", "created"]
 def fetch_differences(cluster):
     plan = json.loads(cluster.run_client("cluster", "reconcile", "--dry-run", "--json").stdout)
     return {difference["vm"]: difference for difference in plan["differences"]}
-
-
-def run_reconcile(cluster):
-    result = cluster.run_reconciliation()
-    print(result.stderr, result.stdout, f"exit code {result.returncode}\n")
-    return result.returncode
 
 
 def list_violations():

@@ -9,10 +9,8 @@ Got: two admitted links clear the refusal counts, so the full relays take turns,
 """
 
 import signal
-import subprocess
 import time
 
-from driver.addresses import LINK_PORT, get_address
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.waiting import wait_until
@@ -28,11 +26,6 @@ class ZonedCluster(Cluster):
         elif node in self.relays:
             command += ["--zone", "remote"] if node == "relay-0" else ["--zone", "local", "--max-hosts", "0"]
         return command
-
-    def list_linked_nodes(self, host):
-        command = ["ss", "-Htn", "state", "established", "src", get_address(host)]
-        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
 
 
 def restart_relay_with_room():

@@ -8,7 +8,6 @@ store-1 and store-2 and says "start them", although all three run and are regist
 `--control` keeps the addresses.
 """
 
-import threading
 import time
 
 from driver.addresses import SUBNETS, get_address
@@ -31,7 +30,7 @@ def check_case():
                 for extension in ("pem", "key"):
                     (cluster.certificates / f"{store}.{extension}").unlink()
                 cluster.issue_certificates("store", "--name", get_address(store), store)
-        cluster.connections = threading.local()
+        cluster.forget_connections()
         cluster.start_nodes(*cluster.stores)
         can_write = lambda: (
             cluster.send_request("PUT", "/v1/policies/acme.after?timeout_ms=1000", {"rules": []})[0] == 200

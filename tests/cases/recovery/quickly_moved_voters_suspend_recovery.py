@@ -9,28 +9,14 @@ Got: every write gets 503 `history-unverified`. The store waits for witnesses th
 
 import time
 
-from driver.addresses import LINK_PORT, get_address
 from driver.case import IS_CONTROL, run_case
-from driver.store_cluster import StoreCluster
+from driver.store_cluster import MOVED_STORES, MovingCluster
 from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 30
-MOVED_STORES = ["store-1", "store-2"]
 # The leader reports as such for a part of this time after its followers have stopped.
 STORE_FLAGS = ["--election-timeout-ms", "2000"]
 CONTROL_DELAY_SECONDS = 5
-
-
-class MovingCluster(StoreCluster):
-    has_moved = False
-
-    def build_command(self, node):
-        command = super().build_command(node)
-        for store in MOVED_STORES if self.has_moved else []:
-            old_address = get_address(store)
-            new_address = old_address.replace("127.1.", "127.5.")
-            command = [part.replace(f"{old_address}:{LINK_PORT}", f"{new_address}:{LINK_PORT}") for part in command]
-        return command
 
 
 def check_case():

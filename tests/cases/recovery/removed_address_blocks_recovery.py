@@ -8,7 +8,6 @@ Got: store-1 kept running with its earlier `--stores`, so all three wait for the
 """
 
 import signal
-import threading
 import time
 
 from driver.case import IS_CONTROL, run_case
@@ -31,7 +30,7 @@ def check_case():
         if IS_CONTROL:
             cluster.stop_nodes("store-1", signal_number=signal.SIGTERM)
             cluster.start_nodes("store-1")
-            cluster.connections = threading.local()
+            cluster.forget_connections()
         cluster.wait_until_ready(timeout=40)
         cluster.call_api("PUT", "/v1/policies/acme.before", {"rules": []})
         time.sleep(3)

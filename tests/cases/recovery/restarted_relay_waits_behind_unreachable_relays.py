@@ -11,30 +11,15 @@ Got: each host has one link for about 30 s, and the changes wait until the hosts
 
 import concurrent.futures
 import signal
-import subprocess
 import time
 
-from driver.addresses import LINK_PORT, get_address
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
+from driver.cluster import LOCAL_RELAYS, ZonedCluster
 from driver.probes import Prober
 from driver.rules import ALLOW_RULE, build_rule
 from driver.waiting import wait_until
 
-LOCAL_RELAYS, RESTART_SECONDS, RECOVERY_SECONDS, DELAY_LIMIT_SECONDS = ["relay-0", "relay-1"], 4, 10, 0.5
-
-
-class ZonedCluster(Cluster):
-    def build_command(self, node):
-        command = super().build_command(node)
-        if node in self.relays or node in self.hosts:
-            command += ["--zone", "local" if node in LOCAL_RELAYS or node in self.hosts else "remote"]
-        return command
-
-    def list_linked_nodes(self, host):
-        command = ["ss", "-Htn", "state", "established", "src", get_address(host)]
-        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        return [node for node in self.relays + self.stores if f" {get_address(node)}:{LINK_PORT}" in output]
+RESTART_SECONDS, RECOVERY_SECONDS, DELAY_LIMIT_SECONDS = 4, 10, 0.5
 
 
 def restart_local_relay():

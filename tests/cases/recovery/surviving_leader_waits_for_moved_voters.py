@@ -7,28 +7,13 @@ Got: every node is ready, and every write gets 503 `history-unverified`. The sto
 `--control` reboots store-0 too.
 """
 
-import threading
 import time
 
-from driver.addresses import LINK_PORT, get_address
 from driver.case import IS_CONTROL, run_case
-from driver.store_cluster import StoreCluster
+from driver.store_cluster import MOVED_STORES, MovingCluster
 from driver.waiting import wait_until
 
 SERVICE_TIMEOUT_SECONDS = 30
-MOVED_STORES = ["store-1", "store-2"]
-
-
-class MovingCluster(StoreCluster):
-    has_moved = False
-
-    def build_command(self, node):
-        command = super().build_command(node)
-        for store in MOVED_STORES if self.has_moved else []:
-            old_address = get_address(store)
-            new_address = old_address.replace("127.1.", "127.5.")
-            command = [part.replace(f"{old_address}:{LINK_PORT}", f"{new_address}:{LINK_PORT}") for part in command]
-        return command
 
 
 def check_case():
@@ -43,7 +28,7 @@ def check_case():
         cluster.has_moved = True
         if IS_CONTROL:
             cluster.reboot_nodes("store-0")
-            cluster.connections = threading.local()
+            cluster.forget_connections()
         cluster.start_nodes(*MOVED_STORES)
         seconds = wait_until(lambda: send_write() == 200, SERVICE_TIMEOUT_SECONDS)
         status = cluster.get_status()

@@ -15,7 +15,7 @@ import time
 from driver.addresses import get_address
 from driver.case import IS_CONTROL, run_case
 from driver.rules import build_rules
-from driver.store_cluster import StoreCluster
+from driver.store_cluster import TmpfsCluster
 
 DISK_BYTES = 1100 * 10**6
 WRITTEN_BYTES = 1500 * 10**6
@@ -23,21 +23,8 @@ RULE_COUNT, DESCRIPTION_BYTES = 1000, 1000
 WRITE_TIMEOUT_SECONDS = 110
 
 
-class SmallDiskCluster(StoreCluster):
-    def __enter__(self):
-        for store in self.stores:
-            self.get_data_directory(store).mkdir(parents=True)
-            subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", self.get_data_directory(store)],
-                check=True,
-            )
-        return super().__enter__()
-
-    def __exit__(self, *arguments):
-        self.stop_nodes(*self.processes)
-        for store in self.stores:
-            subprocess.run(["umount", self.get_data_directory(store)], check=True)
-        super().__exit__(*arguments)
+class SmallDiskCluster(TmpfsCluster):
+    disk_size = DISK_BYTES
 
     def measure_disk_megabytes(self, store):
         return int(

@@ -8,11 +8,11 @@ Got: the recovery has moved the revision 12 to 25 days ahead of the wall clock, 
 `--control` boots the store nodes with the correct time.
 """
 
-import glob
 import signal
 import time
 
 from driver.case import IS_CONTROL, run_case
+from driver.clocks import build_faketime_prefix
 from driver.cluster import Cluster
 from driver.errors import require
 from driver.waiting import wait_until
@@ -30,7 +30,6 @@ class ClockCluster(Cluster):
 
 
 def check_promise():
-    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     with ClockCluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("web", "host-0", [])
         backup_file = cluster.directory / "backup"
@@ -42,7 +41,7 @@ def check_promise():
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
         offset = "+0" if IS_CONTROL else "-2m"
-        cluster.store_prefix = ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
+        cluster.store_prefix = build_faketime_prefix(offset)
         cluster.start_nodes(*cluster.stores)
         cluster.store_prefix = ()
         revision = cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": []})["revision"]

@@ -7,10 +7,10 @@ Got: both get 410.
 `--control` runs `store init` with the correct time.
 """
 
-import glob
 import json
 
 from driver.case import IS_CONTROL, run_case
+from driver.clocks import build_faketime_prefix
 from driver.cluster import Cluster
 from driver.rules import build_rule
 
@@ -23,12 +23,11 @@ class ClockCluster(Cluster):
 
 
 def check_promise():
-    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     cluster = ClockCluster(
         relay_count=0, host_count=1, lease_ms=2000, settle_seconds=1, store_flags=["--witnesses", "0"]
     )
     if not IS_CONTROL:
-        cluster.init_prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=@1970-01-02 00:00:00", "DONT_FAKE_MONOTONIC=1"]
+        cluster.init_prefix = build_faketime_prefix("@1970-01-02 00:00:00")
     with cluster:
         rules, rule_file = [build_rule("service", 1000)], cluster.directory / "rules.json"
         rule_file.write_text(json.dumps({"rules": rules}))

@@ -8,26 +8,17 @@ Got: host-0 drops its VM and joins, and the store reports nothing. --control: th
 --placed: a new host also gets a VM before the leadership moves.
 """
 
-import shutil
 import signal
 import sys
 
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
 from driver.errors import require
+from driver.restores import ImagedCluster
 from driver.rules import ALLOW_RULE
 from driver.waiting import read_clock, wait_until
 
 BELIEF_SECONDS = 30
 IS_PLACED = "--placed" in sys.argv
-
-
-class ImagedCluster(Cluster):
-    def initialize_store(self, *flags, **options):
-        super().initialize_store(*flags, **options)
-        self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image")
-        # Without this mistaken confirmation, the image would not start.
-        (self.image / "confirm-first-start").touch()
 
 
 def list_violations():

@@ -9,13 +9,13 @@ Got: the store stops, and the operator has to restore a third time.
 It has then issued the host's epochs again, so it must stop, offer no attestation, and acknowledge no write.
 """
 
-import glob
 import re
 import signal
 import sys
 import time
 
 from driver.case import IS_CONTROL, run_case
+from driver.clocks import build_faketime_prefix
 from driver.cluster import Cluster
 from driver.errors import require
 from driver.waiting import wait_until
@@ -25,12 +25,11 @@ HAS_SERVED = "--served" in sys.argv
 
 
 def check_promise():
-    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     with Cluster(relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("web", "host-0", [])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
-        prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=+1h", "DONT_FAKE_MONOTONIC=1"]
+        prefix = build_faketime_prefix("+1h")
         cluster.restore_backup(backup_file, "--confirm-stopped", prefix=prefix, restarted_nodes=cluster.relays)
         cluster.wait_until_ready(timeout=40)
         cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": []})

@@ -8,21 +8,12 @@ Got: the store is ready and reports nothing, while no host ever joins.
 --keep-relay: the relay keeps running too. --init: `store init` runs again, in place of the image. --control: the agents restart.
 """
 
-import shutil
 import sys
 
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
+from driver.restores import ImagedCluster
 from driver.rules import ALLOW_RULE
 from driver.waiting import wait_until
-
-
-class ImagedCluster(Cluster):
-    def initialize_store(self, *flags, **options):
-        super().initialize_store(*flags, **options)
-        self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image", dirs_exist_ok=True)
-        # Without this mistaken confirmation, the image would not start.
-        (self.image / "confirm-first-start").touch()
 
 
 def list_violations():

@@ -7,25 +7,16 @@ Got: the store is ready and reports nothing, while host-0 does not join.
 `--control` places no VM on host-1. With `--late`, host-0 is paused for another 31 s, after which the store does not believe it.
 """
 
-import shutil
 import signal
 import sys
 import time
 
 from driver.case import IS_CONTROL, run_case
-from driver.cluster import Cluster
+from driver.restores import ImagedCluster
 from driver.rules import ALLOW_RULE
 from driver.waiting import wait_until
 
 JOIN_TIMEOUT_SECONDS = 20
-
-
-class ImagedCluster(Cluster):
-    def initialize_store(self, *flags, **options):
-        super().initialize_store(*flags, **options)
-        self.image = shutil.copytree(self.get_data_directory("store-0"), self.directory / "image")
-        # Without this mistaken confirmation, the image would not start.
-        (self.image / "confirm-first-start").touch()
 
 
 def list_violations():

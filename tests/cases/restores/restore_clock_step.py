@@ -5,17 +5,16 @@ One backup is restored twice. The first `store init` runs with its clock one hou
 or with the correct clock given `--control`.
 """
 
-import glob
 import sys
 
 from driver.case import run_case
+from driver.clocks import build_faketime_prefix
 from driver.cluster import Cluster
 from driver.rules import build_rule
 from driver.waiting import wait_until
 
 TIMEOUT_SECONDS = 40
 
-[library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 offset = "+0" if "--control" in sys.argv else "+1h"
 
 
@@ -26,7 +25,7 @@ def check_case():
         cluster.run_client("cluster", "backup", backup_file)
         cluster.restore_backup(
             backup_file,
-            prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"],
+            prefix=build_faketime_prefix(offset),
             restarted_nodes=cluster.relays,
         )
         cluster.wait_until_ready(timeout=40)

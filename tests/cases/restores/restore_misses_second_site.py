@@ -13,20 +13,12 @@ Got: 200 `enforced`, and host-1 keeps forwarding. No node of the first site has 
 from driver.addresses import get_address
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
-from driver.restores import list_violations_after_attestation
+from driver.restores import list_violations_after_attestation, restore_on_site
 from driver.rules import ALLOW_RULE, ALLOWED_PORT
 from driver.waiting import wait_until
 
 FIRST_SITE, SECOND_SITE = [[f"store-{index}" for index in indexes] for indexes in (range(3), range(3, 6))]
 OBSERVATION_SECONDS = 15
-
-
-def restore_on_site(cluster, stores, backup_file, *flags):
-    cluster.stores = cluster.store_pool = stores
-    for store in stores:
-        cluster.replace_disk(store)
-    cluster.initialize_store("--from-backup", backup_file, *flags)
-    cluster.start_nodes(*stores)
 
 
 def list_violations():

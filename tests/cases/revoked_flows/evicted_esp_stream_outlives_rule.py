@@ -6,14 +6,12 @@ Got: the guest's packets reopen the evicted streams as outbound flows, which the
 `--control` sends fewer SYNs than the table has free entries.
 """
 
-import time
-
 from driver.addresses import VM_ADDRESS
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
-from driver.frames import EGRESS, INGRESS, build_frame, build_tcp_frame
-from driver.probes import PROBE_CLIENT
+from driver.floods import count_forwarded, open_streams, send_syns
+from driver.frames import EGRESS, INGRESS, build_frame
 from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, STREAM_COUNT = 4096, 4000
@@ -21,30 +19,10 @@ CLIENTS = [f"198.18.{index // 250}.{index % 250 + 1}" for index in range(STREAM_
 SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
-class SmallTableCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--max-connections", str(MAX_CONNECTIONS)] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
-def count_forwarded(packets):
-    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
-    require("no_reply" not in verdicts, "host-0 did not answer a probe")
-    return verdicts.count("forwarded")
-
-
-def open_streams(requests, replies):
-    for delay in (3, 0):
-        require(count_forwarded(requests + replies) == 2 * len(requests), "a permitted exchange was dropped")
-        time.sleep(delay)
-
-
-def send_syns(count):
-    count_forwarded((build_tcp_frame("203.0.113.9", VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
-
-
 def check_case():
-    with SmallTableCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, node_flags={"host": ["--max-connections", str(MAX_CONNECTIONS)]}
+    ) as cluster:
         rule = {"id": "esp", "priority": 10, "direction": "ingress", "action": "allow", "protocol": 50}
         cluster.create_vm("vm", "host-0", [rule, SSH_RULE, EGRESS_RULE])
         requests = [(build_frame(client, VM_ADDRESS, 50, bytes(range(32))), INGRESS) for client in CLIENTS]

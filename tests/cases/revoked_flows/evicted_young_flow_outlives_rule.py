@@ -17,25 +17,13 @@ from driver.addresses import VM_ADDRESS
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
+from driver.floods import count_forwarded
 from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
-from driver.probes import PROBE_CLIENT
 from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS = 4096
 CLIENTS = [f"198.18.0.{index + 1}" for index in range(100)]
 IS_ANSWERED = "--answered" in sys.argv
-
-
-class SmallTableCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--max-connections", str(MAX_CONNECTIONS)] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
-def count_forwarded(packets):
-    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
-    require("no_reply" not in verdicts, "host-0 did not answer a probe")
-    return verdicts.count("forwarded")
 
 
 def build_flood(flow_count):
@@ -48,7 +36,9 @@ def build_flood(flow_count):
 
 
 def check_case():
-    with SmallTableCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, node_flags={"host": ["--max-connections", str(MAX_CONNECTIONS)]}
+    ) as cluster:
         rules = [build_rule("quic", 443), build_rule("ssh", 22, protocol="tcp"), EGRESS_RULE]
         cluster.create_vm("vm", "host-0", rules)
         requests = [(build_udp_frame(client, VM_ADDRESS, 10000, 443), INGRESS) for client in CLIENTS]

@@ -30,12 +30,6 @@ MOUNT_POINT = "/dev/shm/run"
 IS_PARTIAL = "--partial-table" in sys.argv
 
 
-class RuntimeDirectoryCluster(Cluster):
-    def build_command(self, node):
-        flags = ["--runtime-directory", f"{MOUNT_POINT}/agent"] if node == "host-0" else []
-        return super().build_command(node) + flags
-
-
 def fill_file_system():
     with contextlib.suppress(OSError):
         for index in itertools.count():
@@ -47,7 +41,9 @@ def fill_file_system():
 def check_case():
     os.mkdir(MOUNT_POINT)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,nr_inodes=100", "tmpfs", MOUNT_POINT], check=True)
-    with RuntimeDirectoryCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, node_flags={"host-0": ["--runtime-directory", f"{MOUNT_POINT}/agent"]}
+    ) as cluster:
 
         def send_reply(vm_port):
             return cluster.send_probe("host-0", "vm", vm_port, EGRESS)[0] == FORWARDED

@@ -26,18 +26,14 @@ IS_ABORT = "--abort" in sys.argv
 CLOSED_PORT, OPEN_PORT, HANDSHAKE_TIMEOUT_SECONDS = 40001, 40002, 4
 
 
-class ShortTimeoutCluster(Cluster):
-    def build_command(self, node):
-        flags = [f"--tcp-handshake-timeout-seconds={HANDSHAKE_TIMEOUT_SECONDS}"] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
 def are_forwarded(host, packets):
     return set(PROBE_CLIENT.get_verdicts(host, "vm", packets, window_size=1)) == {"forwarded"}
 
 
 def check_case():
-    with ShortTimeoutCluster(relay_count=0) as cluster:
+    with Cluster(
+        relay_count=0, node_flags={"host": [f"--tcp-handshake-timeout-seconds={HANDSHAKE_TIMEOUT_SECONDS}"]}
+    ) as cluster:
         decide_migration = lambda step: cluster.call_api("POST", f"/v1/vms/vm/migration/{step}", {"epoch": epoch})
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
         first, second = (

@@ -24,13 +24,8 @@ VM_PORT = 5000
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
 
 
-class RuntimeDirectoryCluster(Cluster):
-    def build_command(self, node):
-        return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
-
-
 def check_case():
-    with RuntimeDirectoryCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, node_flags={"host-0": ["--runtime-directory", RUNTIME_DIRECTORY]}) as cluster:
 
         def send_reply(vm_port):
             return cluster.send_probe(host, "vm", vm_port, EGRESS)[0] == FORWARDED

@@ -14,8 +14,8 @@ from driver.addresses import VM_ADDRESS
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
+from driver.floods import count_forwarded, open_streams
 from driver.frames import EGRESS, INGRESS, build_tcp_frame, build_udp_frame
-from driver.probes import PROBE_CLIENT
 from driver.rules import EGRESS_RULE, build_rule
 
 MAX_CONNECTIONS, STREAM_COUNT = 4096, 4000
@@ -25,30 +25,12 @@ AGENT_FLAGS = ["--max-connections", str(MAX_CONNECTIONS), "--udp-answered-timeou
 SSH_RULE = build_rule("ssh", 22, protocol="tcp")
 
 
-class SmallTableCluster(Cluster):
-    def build_command(self, node):
-        flags = AGENT_FLAGS if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
-def count_forwarded(packets):
-    verdicts = PROBE_CLIENT.get_verdicts("host-0", "vm", packets, window_size=32)
-    require("no_reply" not in verdicts, "host-0 did not answer a probe")
-    return verdicts.count("forwarded")
-
-
-def open_streams(requests, replies):
-    for delay in (3, 0):
-        require(count_forwarded(requests + replies) == 2 * len(requests), "a permitted exchange was dropped")
-        time.sleep(delay)
-
-
 def send_syns(count, source):
     count_forwarded((build_tcp_frame(source, VM_ADDRESS, 10000 + index, 22), INGRESS) for index in range(count))
 
 
 def check_case():
-    with SmallTableCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(relay_count=0, host_count=1, node_flags={"host": AGENT_FLAGS}) as cluster:
         rule = build_rule("media", "20000-29999")
         cluster.create_vm("vm", "host-0", [rule, SSH_RULE, EGRESS_RULE])
         flows = [(client, 20000 + index) for index, client in enumerate(CLIENTS)]

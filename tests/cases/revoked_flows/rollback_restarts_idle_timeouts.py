@@ -20,14 +20,8 @@ from driver.waiting import read_clock
 VM_PORT, UDP_TIMEOUT_SECONDS, ROUND_COUNT, ROUND_SECONDS = 5000, 4, 3, 2.5
 
 
-class ShortTimeoutCluster(Cluster):
-    def build_command(self, node):
-        flags = [f"--udp-timeout-seconds={UDP_TIMEOUT_SECONDS}"] if node.startswith("host") else []
-        return super().build_command(node) + flags
-
-
 def check_case():
-    with ShortTimeoutCluster(relay_count=0) as cluster:
+    with Cluster(relay_count=0, node_flags={"host": [f"--udp-timeout-seconds={UDP_TIMEOUT_SECONDS}"]}) as cluster:
         cluster.create_vm("vm", "host-0", [EGRESS_RULE])
         require(cluster.send_probe("host-0", "vm", VM_PORT, EGRESS)[0] == FORWARDED, "host-0 dropped the first packet")
         start = read_clock()

@@ -19,13 +19,10 @@ VM_PORT = 5000
 RUNTIME_DIRECTORY = "/dev/shm/host-0"
 
 
-class RuntimeDirectoryCluster(Cluster):
-    def build_command(self, node):
-        return super().build_command(node) + (["--runtime-directory", RUNTIME_DIRECTORY] if node == "host-0" else [])
-
-
 def list_violations():
-    with RuntimeDirectoryCluster(relay_count=0, host_count=1) as cluster:
+    with Cluster(
+        relay_count=0, host_count=1, node_flags={"host-0": ["--runtime-directory", RUNTIME_DIRECTORY]}
+    ) as cluster:
 
         def send_reply(vm_port):
             return cluster.send_probe("host-0", "vm", vm_port, EGRESS)[0] == FORWARDED
