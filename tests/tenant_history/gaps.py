@@ -10,7 +10,8 @@ import re
 import time
 from typing import NamedTuple
 
-INFINITY = float("inf")
+from tenant_history.objects import INFINITY
+
 UDP_STREAM_TIMEOUT = 180
 # An agent logs a session after the actions that open its gates.
 LOG_DELAY = 0.1
