@@ -18,7 +18,7 @@ from driver.frames import ACK, EGRESS, build_handshake, build_tcp_frame
 from driver.rules import EGRESS_RULE
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         cluster.create_vm("web", "host-0", [EGRESS_RULE])
         verdicts = cluster.get_verdicts(
@@ -43,4 +43,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

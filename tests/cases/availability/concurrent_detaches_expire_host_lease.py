@@ -33,7 +33,7 @@ def detach_port(socket_path, vm):
         require(connection.recv(4096).startswith(b"HTTP/1.1 200"), f"the port of {vm} was not detached")
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell(f"ip neighbor add {GUEST_ADDRESS} lladdr {GUEST_MAC} dev eth0", "peer")
@@ -81,4 +81,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

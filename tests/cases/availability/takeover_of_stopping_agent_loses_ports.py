@@ -52,7 +52,7 @@ def restart_with_takeover(cluster):
     require(poll_condition(lambda: cluster.get_local_status(HOST)), "no agent is running")
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", HOST, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -73,4 +73,4 @@ def check():
         return False, f"the port forwarded after each of {attempt} restarts"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

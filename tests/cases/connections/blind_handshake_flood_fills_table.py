@@ -38,7 +38,7 @@ def build_frames(address_number, flags):
         yield headers + tcp_start + (checksum if flags == SYN else bytes([checksum[0] ^ 0x55, checksum[1]])) + b"\0\0"
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(
@@ -80,4 +80,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

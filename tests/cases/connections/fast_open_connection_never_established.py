@@ -51,7 +51,7 @@ def accept_client(listener):
     return server
 
 
-def check():
+def check_case():
     with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         rule = build_rule("web", SERVICE_PORT, protocol="tcp") if IS_INBOUND else EGRESS_RULE
@@ -96,4 +96,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

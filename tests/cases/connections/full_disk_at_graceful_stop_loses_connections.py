@@ -25,7 +25,7 @@ from driver.sockets import create_listener, is_data_delivered, open_connection
 HOST = "host-0"
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         directory, lost_signals = cluster.nodes[HOST]["data_directory"], []
         cluster.stop_nodes(HOST, signal_number=signal.SIGTERM)
@@ -53,4 +53,4 @@ def check():
         return bool(lost_signals), f"stops that lost the connection, of SIGKILL and SIGTERM: {lost_signals}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

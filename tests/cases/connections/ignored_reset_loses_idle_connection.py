@@ -49,7 +49,7 @@ def send_reset(peer, sequence, checksum_error):
         raw_socket.send(ethernet_header + ip_header + header + struct.pack("!HH", -total % 0xFFFF, 0))
 
 
-def check():
+def check_case():
     with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -68,4 +68,4 @@ def check():
         return is_lost, f"the peer's data after the idle period is {'dropped' if is_lost else 'delivered'}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -48,7 +48,7 @@ def is_tracked(cluster, origin, guest_port, peer_port):
     return cluster.get_verdict("host-0", "guest", frame, EGRESS if origin == "peer" else INGRESS) == "forwarded"
 
 
-def check():
+def check_case():
     with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         rules = [
@@ -89,4 +89,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

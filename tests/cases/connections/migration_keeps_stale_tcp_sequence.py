@@ -31,7 +31,7 @@ def receive_data(connections):
     time.sleep(0.5)
 
 
-def check():
+def check_case():
     with DevCluster(f"--agent-argument=--max-connections={CONNECTION_COUNT}") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_mobile_guest(cluster, "guest", ["host-0", "host-1"], [EGRESS_RULE])
@@ -62,4 +62,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -21,7 +21,7 @@ from driver.rules import EGRESS_RULE
 MAX_CONNECTIONS, TIMEOUT_S, INTERVAL_S = 64, 17, 0.04
 
 
-def check():
+def check_case():
     arguments = [
         f"--agent-argument=--max-connections={MAX_CONNECTIONS}",
         f"--agent-argument=--tcp-established-timeout-seconds={TIMEOUT_S}",
@@ -61,4 +61,4 @@ def check():
         return lost_count > 0, f"the migration lost {lost_count} of {len(new_ports)} connections"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -32,7 +32,7 @@ def reconnect_during_download(listener, source_port):
     return pair
 
 
-def check():
+def check_case():
     with DevCluster("--agent-argument=--tcp-handshake-timeout-seconds=2", host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -47,4 +47,4 @@ def check():
         return lost_count > 0, f"{lost_count} of {len(pairs)} idle connections are cut"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -42,7 +42,7 @@ def run_exchange(guest, peer):
     guest.close()
 
 
-def check():
+def check_case():
     with DevCluster(f"--agent-argument=--max-connections={MAX_CONNECTIONS}") as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -66,4 +66,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -25,7 +25,7 @@ def replace_target_agent(cluster):
     (cluster.take_over_agent if IS_TAKEOVER else cluster.restart_agent)("host-1")
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         if IS_TAKEOVER:
             cluster.nodes["host-1"]["command"][0] = os.environ["EPOCHWALL_0_3_BINARY"]
@@ -50,4 +50,4 @@ def check():
         return verdict != "forwarded", f"the guest's own flow is {verdict} after the removal of an ingress rule"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -30,7 +30,7 @@ def signal_stores(cluster, signal_number):
         cluster.signal_nodes(signal_number, store)
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", HOST, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -58,4 +58,4 @@ def check():
         return bool(lost_kinds), f"second restarts that lost the connection: {lost_kinds}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -62,7 +62,7 @@ def count_lost_connections(cluster, listener, case):
     return lost_count
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", SOURCE, [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -73,4 +73,4 @@ def check():
         return any(lost_counts.values()), f"lost connections, of {CONNECTION_COUNT} in each case: {lost_counts}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

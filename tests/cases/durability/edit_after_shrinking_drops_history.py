@@ -31,7 +31,7 @@ def build_rules(prefix, rule_count):
     ]
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         token = cluster.call_api("POST", "/v1/tokens", {"id": "alice", "role": "tenant", "tenant": "acme"})["secret"]
 
@@ -58,4 +58,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

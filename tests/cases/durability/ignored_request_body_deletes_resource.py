@@ -19,7 +19,7 @@ REQUESTS = [
 ]
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [])
         cluster.call_api("PUT", "/v1/address-sets/acme.office", {"addresses": ["192.0.2.1", "192.0.2.2"]})
@@ -39,4 +39,4 @@ def check():
         ), f"the statuses are {statuses}, and the deleted resources are {deleted_paths}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

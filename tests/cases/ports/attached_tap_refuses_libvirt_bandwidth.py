@@ -14,7 +14,7 @@ from driver.namespaces import run_shell
 from driver.tap_guest import TapGuest
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         TapGuest(cluster)
         run_shell("ip tuntap add tap1 mode tap")
@@ -24,4 +24,4 @@ def check():
         return result.returncode != 0, f"`tc qdisc add` exited with {result.returncode}: {result.stderr.strip()}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

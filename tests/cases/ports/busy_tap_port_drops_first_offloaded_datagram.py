@@ -13,7 +13,7 @@ from driver.dev_cluster import DevCluster
 from driver.tap_guest import GSO_NONE, GSO_UDP, TapGuest
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         guest = TapGuest(cluster)
         datagrams = [(b"small", GSO_NONE)] + [(os.urandom(4000), GSO_UDP) for _ in range(3)]
@@ -25,4 +25,4 @@ def check():
         return count < len(datagrams), f"{count} of {len(datagrams)} datagrams arrived; receive_errors: {error_count}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

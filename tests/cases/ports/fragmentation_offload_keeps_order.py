@@ -37,7 +37,7 @@ def is_burst_delivered(guest):
     return received == expected
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         guest = TapGuest(cluster)
         results = [is_burst_delivered(guest)]
@@ -46,4 +46,4 @@ def check():
         return not all(results), f"the bursts before and after a takeover arrive whole and in order: {results}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -40,7 +40,7 @@ def receive_client_macs(server):
         return macs
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [], GUEST_MAC, [f"{GUEST_ADDRESS}/24"], dhcp_servers=[PEER_ADDRESS])
@@ -81,4 +81,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -19,7 +19,7 @@ from driver.waiting import poll_condition
 DATAGRAM_COUNT = 100
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         guest, trace_file = TapGuest(cluster), cluster.directory / "worker.trace"
         tasks = Path(f"/proc/{cluster.run_local_command('host-0', 'local', 'status')['process_id']}/task").iterdir()
@@ -43,4 +43,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

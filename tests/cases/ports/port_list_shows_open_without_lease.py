@@ -20,7 +20,7 @@ from driver.sockets import create_listener, open_connection
 from driver.waiting import poll_condition
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(
@@ -45,4 +45,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

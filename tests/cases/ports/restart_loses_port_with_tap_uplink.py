@@ -26,7 +26,7 @@ def count_attached_ports(cluster):
     return sum(not port.get("disconnections") for port in cluster.run_local_command("host-0", "port", "list"))
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         node = cluster.nodes["host-0"]
         for index in range(PORT_COUNT):
@@ -60,4 +60,4 @@ def check():
         return False, f"{RESTART_LIMIT} restarts kept all {PORT_COUNT} ports"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

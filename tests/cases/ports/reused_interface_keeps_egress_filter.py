@@ -18,7 +18,7 @@ from driver.sockets import create_listener, open_connection
 INTERFACES = ("guest-tap", "guest-up")
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "guest", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -36,4 +36,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

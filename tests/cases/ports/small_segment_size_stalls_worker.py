@@ -47,7 +47,7 @@ def create_tap_vm(cluster, name, mac, address):
     return descriptor
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         create_guest(cluster, "neighbor", "host-0", [EGRESS_RULE], GUEST_MAC, [f"{GUEST_ADDRESS}/24"])
@@ -100,4 +100,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -49,7 +49,7 @@ def is_datagram_delivered(tap_descriptor, receiver, payload, gso_type=GSO_NONE, 
         return False
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell("""ip link add uplink up type veth peer name uplink-br; ip link set uplink-br up master br0
@@ -75,4 +75,4 @@ def check():
         return lost_count > 0, f"{lost_count} of {DATAGRAM_COUNT} permitted datagrams with UFO were lost"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -81,7 +81,7 @@ def is_received(receiver, payload):
         return False
 
 
-def check():
+def check_case():
     with DevCluster() as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell("ip link add uplink up type veth peer name uplink-br; ip link set uplink-br up master br0")
@@ -112,4 +112,4 @@ def check():
         return bool(reached_ports), f"denied UDP ports that received the guest's datagram: {reached_ports}"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -50,7 +50,7 @@ def attach_ports(cluster):
             cluster.run_local_command("host-0", "port", "attach", vm, *nic_options, "--tap", tap, "--uplink", uplink)
 
 
-def check():
+def check_case():
     with DevCluster(host_count=1) as cluster:
         create_peer("peer", PEER_MAC, [f"{PEER_ADDRESS}/24"])
         run_shell(f"ip neighbor add {GUEST_ADDRESS} lladdr {GUEST_MAC} dev eth0", "peer")
@@ -87,4 +87,4 @@ def check():
         return outage_s > MAX_OUTAGE_S, f"the restart stopped permitted traffic for {outage_s:.2f} s"
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -23,7 +23,7 @@ from driver.rules import EGRESS_RULE
 UDP_TIMEOUT_S, IDLE_S = 8, 12
 
 
-def check():
+def check_case():
     with DevCluster(f"--agent-argument=--udp-timeout-seconds={UDP_TIMEOUT_S}") as cluster:
         host, verdicts = "host-0", {}
         cluster.create_vm("web", host, [EGRESS_RULE])
@@ -47,4 +47,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)

@@ -23,7 +23,7 @@ HANDSHAKE_TIMEOUT_S = 2
 OBSERVATION_S = 20
 
 
-def check():
+def check_case():
     with DevCluster(f"--agent-argument=--tcp-handshake-timeout-seconds={HANDSHAKE_TIMEOUT_S}") as cluster:
         host = "host-0"
         cluster.create_vm("web", host, [build_rule("inbound", 179, protocol="tcp")])
@@ -51,4 +51,4 @@ def check():
         )
 
 
-run_case(check, has_bridge=True)
+run_case(check_case, has_bridge=True)
