@@ -148,6 +148,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [Simulating the protocol](simulation.md)
 - [Removing each protocol rule](protocol-mutations.md)
+- [One driver for the cases](case-driver.md)
 - [The history check](history-check.md)
 - [History checks of release 0.1](history-check-0.1.md)
 - [The long check, and the check of separate machines on one](checks-on-one-machine.md)
