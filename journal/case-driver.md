@@ -4,7 +4,7 @@
 
 Each round of bug hunting brought its own driver. There were 19, with 3,656 lines, beside 528 scripts in one directory. They had eleven cluster classes, ten entry points with four forms of result,
 three `wait_until` with three return types, and three `build_rule` with different defaults. A script's meaning depended on the module from which it imported a name.
-CI ran 159 of 641 fixed cases, and a whole run costs about 240 CPU-minutes, so a rewrite could not be checked by running everything after each step.
+CI ran 152 fixed cases, and a run of all, over 600, costs about 240 CPU-minutes, so a rewrite could not be checked by running everything after each step.
 
 ## Options
 
