@@ -97,6 +97,9 @@ pub enum Operation {
         host: Id,
         expected_epoch: Option<u64>,
     },
+    Unplace {
+        expected_epoch: u64,
+    },
     Prepare {
         target: Id,
     },

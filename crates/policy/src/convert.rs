@@ -6,6 +6,7 @@ mod aws;
 mod classbench;
 mod group;
 mod neutron;
+mod neutron_ports;
 mod openstack_cli;
 mod owners;
 
@@ -18,6 +19,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 pub use group::Members;
+pub use neutron_ports::ConvertedVm;
 use serde::Serialize;
 
 use crate::{Action, AddressSet, Id, IdError, Reference, Rule, RuleSet, files};
@@ -74,6 +76,9 @@ pub struct ConvertArgs {
     /// Neutron: how to read protocol 0 or ip, which is any for the iptables driver, and zero for OVN and OVS
     #[arg(long, value_name = "READING")]
     ambiguous_protocol: Option<Reading>,
+    /// Neutron: give the VM of each bound port the host of its binding
+    #[arg(long)]
+    place: bool,
     /// Set `log` on every rule that decides a flow
     #[arg(long)]
     log: bool,
@@ -92,6 +97,8 @@ pub struct Options {
     pub owner: Option<String>,
     pub members: Members,
     pub is_stateless: bool,
+    /// Whether the VM of a port gets the host of its binding.
+    pub places_vms: bool,
     pub ambiguous_icmp: Option<Reading>,
     pub ambiguous_protocol: Option<Reading>,
 }
@@ -105,6 +112,7 @@ impl Options {
             owner: None,
             members: Members::default(),
             is_stateless: false,
+            places_vms: false,
             ambiguous_icmp: None,
             ambiguous_protocol: None,
         }
@@ -149,6 +157,7 @@ impl Options {
 pub struct Conversion {
     pub policies: BTreeMap<Id, RuleSet>,
     pub address_sets: BTreeMap<Id, AddressSet>,
+    pub vms: Vec<ConvertedVm>,
     /// Each way in which the policies may differ from the export.
     pub warnings: Vec<String>,
 }
@@ -161,7 +170,7 @@ pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Con
         warnings,
         ..Conversion::default()
     };
-    let Conversion { policies, address_sets, warnings } = match source {
+    let Conversion { policies, address_sets, vms, warnings } = match source {
         Source::Aws => aws::convert_export(text, options)?,
         Source::Neutron => neutron::convert_export(text, options)?,
         Source::Classbench => name_policy(classbench::convert_filters(text)?),
@@ -176,8 +185,10 @@ pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Con
     let mut conversion = Conversion {
         policies: options.qualify_keys(policies)?,
         address_sets: options.qualify_keys(address_sets)?,
+        vms,
         warnings,
     };
+    ensure!(!options.places_vms || !conversion.vms.is_empty(), "--place applies only to an export with Neutron ports");
     conversion.warn_about_absent_references();
     Ok(conversion)
 }
@@ -215,9 +226,22 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         policies: Vec<Policy>,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         address_sets: Vec<NamedSet>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        vms: Vec<ConvertedVm>,
     }
-    let ConvertArgs { from, file, id, tenant, owner, members, stateless, ambiguous_icmp, ambiguous_protocol, log } =
-        arguments;
+    let ConvertArgs {
+        from,
+        file,
+        id,
+        tenant,
+        owner,
+        members,
+        stateless,
+        ambiguous_icmp,
+        ambiguous_protocol,
+        place,
+        log,
+    } = arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
     let derived_id = derive_id(&file);
@@ -228,6 +252,7 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         default_id: id.or(derived_id.clone()).unwrap_or_else(|| Id::from_validated("imported")),
         members: members.map(read_members).transpose()?.unwrap_or_default(),
         is_stateless: stateless,
+        places_vms: place,
         ambiguous_icmp,
         ambiguous_protocol,
     };
@@ -261,6 +286,7 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     let document = Document {
         policies: conversion.policies.into_iter().map(|(id, rules)| Policy { id, rules }).collect(),
         address_sets: conversion.address_sets.into_iter().map(|(id, addresses)| NamedSet { id, addresses }).collect(),
+        vms: conversion.vms,
     };
     let warnings: String = conversion.warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
     io::stderr().write_all(warnings.as_bytes())?;

@@ -62,3 +62,9 @@ pub const MAX_POLICIES_PER_VM: usize = 16;
 pub const MAX_NIC_POLICIES_PER_VM: usize = 128;
 /// The largest number of NICs of one VM, besides its primary one.
 pub const MAX_ADDITIONAL_NICS_PER_VM: usize = 15;
+/// The greatest number of `addresses` of one NIC.
+pub const MAX_ADDRESSES_PER_NIC: usize = 256;
+/// The greatest number of `additional_macs` of one NIC.
+pub const MAX_ADDITIONAL_MACS_PER_NIC: usize = 32;
+/// The greatest number of `dhcp_servers` of one NIC.
+pub const MAX_DHCP_SERVERS_PER_NIC: usize = 16;

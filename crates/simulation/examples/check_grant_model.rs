@@ -10,7 +10,7 @@ use epochwall_simulation::grant_model::{Bounds, search_states};
 struct Arguments {
     #[arg(long, default_value_t = 2)]
     hosts: usize,
-    /// Number of stagings, cutovers, aborts, cold moves, deletions and creations.
+    /// Number of stagings, cutovers, aborts, cold moves, unplacements, deletions and creations.
     #[arg(long, default_value_t = 2)]
     placements: u8,
     /// Number of policy edits and detachments.

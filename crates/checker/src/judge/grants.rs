@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use epochwall_policy::Id;
 
-use super::model::{Grant, LostSource, Staging, VmModel, WriteResult};
+use super::model::{Grant, LostSource, Staging, Unplacement, VmModel, WriteResult};
 use crate::history::{Commit, NEVER, Operation, Promise, Time, Write};
 
 impl Grant {
@@ -65,7 +65,9 @@ impl VmModel {
         release_times: &HashMap<u64, Time>,
     ) -> WriteResult {
         let incarnation = self.get_incarnation().ok_or((Promise::Linearizability, "the VM did not exist"))?;
-        let latest_epoch = self.get_latest_grant().map(|(epoch, _)| epoch);
+        let unplacement = self.unplacements.last().filter(|last| last.incarnation == incarnation);
+        let latest_epoch = self.get_latest_grant().map(|(epoch, _)| epoch).max(unplacement.map(|last| last.epoch));
+        let is_unplaced = unplacement.is_some_and(|last| Some(last.epoch) == latest_epoch);
         let new_epoch = commit.epoch.filter(|epoch| self.grants.range(epoch..).next().is_none());
         let new_epoch = new_epoch.ok_or((Promise::P3, "the new epoch is not greater than every earlier one"));
         let create_grant = |host: &Id, table_epoch| Grant {
@@ -79,7 +81,12 @@ impl VmModel {
                 self.revoke_grants(write, commit, epoch);
                 self.grants.insert(epoch, create_grant(host, epoch));
             }
-            (Operation::Prepare { target }, staging) => {
+            (Operation::Unplace { expected_epoch }, None) if Some(*expected_epoch) == latest_epoch => {
+                let epoch = new_epoch?;
+                self.revoke_grants(write, commit, epoch);
+                self.unplacements.push(Unplacement { incarnation, epoch, revision: commit.revision, sent: write.sent });
+            }
+            (Operation::Prepare { target }, staging) if !is_unplaced => {
                 // A second migration implies a recovery of the source, whether or not anything showed it.
                 if let Some(staging) = staging.filter(|staging| !staging.is_recovered()) {
                     let source = self.grants[&staging.source_epoch].host.clone();

@@ -82,8 +82,20 @@ pub struct Staging {
 pub struct VmModel {
     pub states: Vec<VmState>,
     pub grants: BTreeMap<u64, Grant>,
+    /// Oldest first.
+    pub unplacements: Vec<Unplacement>,
     pub lost_sources: Vec<LostSource>,
     pub restores: Vec<RestoredTables>,
+}
+
+/// From `revision` on, the VM has no host, and the latest epoch `epoch`.
+#[derive(Clone, Copy)]
+pub struct Unplacement {
+    pub incarnation: u64,
+    /// Differs from `revision` after a restore.
+    pub epoch: u64,
+    pub revision: u64,
+    pub sent: Time,
 }
 
 /// The store treated a migration's source as having lost its session between these times.

@@ -158,6 +158,12 @@ fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
     validity.end_at(vm.states.get(index + 1).map(|state| state.revision));
     let mut later_grants = vm.grants.range(value.latest_epoch.checked_add(1)?..).map(|(_, grant)| grant);
     validity.end_at(later_grants.find(|grant| grant.incarnation >= incarnation).map(|grant| grant.revision));
+    let mut unplacements = vm.unplacements.iter().filter(|unplacement| unplacement.incarnation == incarnation);
+    validity.end_at(unplacements.clone().find(|later| later.epoch > value.latest_epoch).map(|later| later.revision));
+    if let Some(unplacement) = unplacements.find(|unplacement| unplacement.epoch == value.latest_epoch) {
+        validity.start_at(unplacement.revision, unplacement.sent);
+        return (value.host.is_none() && value.staged_epoch.is_none()).then_some(validity);
+    }
     if value.latest_epoch == 0 {
         return (value.host.is_none() && value.staged_epoch.is_none()).then_some(validity);
     }

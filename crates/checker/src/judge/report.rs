@@ -160,6 +160,7 @@ fn get_operation_name(operation: &Operation) -> &'static str {
         Operation::PutVm(_) => "put_vm",
         Operation::DeleteVm => "delete_vm",
         Operation::Place { .. } => "place",
+        Operation::Unplace { .. } => "unplace",
         Operation::Prepare { .. } => "prepare",
         Operation::Cutover { .. } => "cutover",
         Operation::Abort { .. } => "abort",

@@ -100,12 +100,15 @@ pub fn is_dropped_by_restore(vm: &VmModel, probe: &Probe, reply: Reply, faults: 
         return false;
     };
     let rules = &vm.states[state_index].rules;
+    // The host of an unplaced VM drops its table.
+    let has_unplacement_gap = vm.unplacements.iter().any(|unplacement| unplacement.revision < reply.epoch);
     // A gap moves with the table, even in a cold move.
     let mut grants = vm.grants.range(tables.revision..=reply.epoch).map(|(_, grant)| grant);
     rules.is_permitted(&packet)
         && !rules.is_permitted(&packet.to_reverse_flow())
-        && grants.any(|grant| {
-            grant.incarnation == own.incarnation
-                && tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)
-        })
+        && (has_unplacement_gap
+            || grants.any(|grant| {
+                grant.incarnation == own.incarnation
+                    && tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)
+            }))
 }

@@ -1,6 +1,6 @@
 //! Replays a restore: each object returns to its state at the source's revision, under a new version and epoch.
 
-use super::model::{Content, Grant, Model, ObjectState, Staging, VmModel, VmState};
+use super::model::{Content, Grant, Model, ObjectState, Staging, Unplacement, VmModel, VmState};
 use super::restore_gaps::RestoredTables;
 use crate::history::{Commit, History, NEVER, Operation, Restore, Time, VmSpecification, Write};
 use crate::rules::VmRules;
@@ -63,6 +63,13 @@ impl VmModel {
             obsolete_from: NEVER,
         });
         let latest = self.grants.values().rfind(|grant| grant.revision <= source_revision);
+        let unplacement = self.unplacements.iter().rfind(|unplacement| unplacement.revision <= source_revision);
+        if let Some(&unplacement) = unplacement
+            && Some(unplacement.incarnation) == source_incarnation
+            && latest.is_none_or(|grant| grant.revision < unplacement.revision)
+        {
+            return self.unplacements.push(Unplacement { incarnation: revision, revision, sent, ..unplacement });
+        }
         let Some(latest) = latest.filter(|grant| Some(grant.incarnation) == source_incarnation) else { return };
         let mut grant = Grant::new(&latest.host, revision, revision, sent);
         let is_open = |staging: &Staging| {

@@ -9,6 +9,7 @@ mod probation;
 mod probes;
 mod reads;
 mod sets;
+mod source_revisions;
 mod steps;
 mod traffic;
 mod vms;
@@ -217,6 +218,7 @@ impl Load {
             }
             writers.spawn(vms::start_bursts(self.clone()));
             writers.spawn(late_attempts::send_late_attempts(self.clone()));
+            writers.spawn(source_revisions::send_numbered_writes(self.clone()));
             observers.spawn(listings::list_continuously(self.clone()));
             observers.spawn(probation::record_probations(self.clone()));
             observers.spawn(self.clone().record_timer_delays());
@@ -269,6 +271,7 @@ impl Load {
             .await?;
         call_for_each(&self.policies, async |policy| self.client.delete_policy(&policy.id, &options).await).await?;
         call_for_each(&self.sets, async |id| self.client.delete_address_set(id, &options).await).await?;
+        source_revisions::delete_numbered_set(self).await?;
         match self.client.delete_address_set(late_attempts::get_set_id(self), &options).await {
             Err(error) if error.get_status() != Some(404) => Err(error.into()),
             _ => Ok(()),

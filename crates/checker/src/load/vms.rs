@@ -137,6 +137,11 @@ impl Driver<'_> {
             0..40 if !is_open => self.place_vm(&[host], Some(vm.latest_epoch)).await,
             0..55 => self.migrate_vm(host).await,
             55..78 => self.put_vm().await,
+            78..83 if self.may_be_unplaced() => {
+                self.move_gate(Operation::Unplace { expected_epoch: vm.latest_epoch }).await;
+                // A late call, which must be refused once the unplacement has taken effect.
+                self.place_vm(&[host], Some(vm.latest_epoch)).await;
+            }
             78..88 => self.place_vm(&[host], Some(vm.latest_epoch)).await,
             // A late call, which must be refused.
             88..92 => self.place_vm(&[host], Some(vm.latest_epoch - 1)).await,
@@ -152,6 +157,11 @@ impl Driver<'_> {
             specification.policies.iter().chain(nic_policies).filter_map(find_index).collect();
         self.specification = Some(specification.clone());
         self.change_rules(Operation::PutVm(specification)).await;
+    }
+
+    /// An unplacement causes a gap, so the other VMs keep showing the gaps that a restore causes without need.
+    fn may_be_unplaced(&self) -> bool {
+        self.index % 5 == 4
     }
 
     fn may_be_observed(&self) -> bool {

@@ -156,6 +156,7 @@ impl Load {
             Operation::Place { host, expected_epoch } => {
                 client.place_vm(id, &Placement { host: host.clone(), expected_epoch: *expected_epoch }, options).await
             }
+            Operation::Unplace { expected_epoch } => client.unplace_vm(id, *expected_epoch, options).await,
             Operation::Prepare { target } => client.prepare_migration(id, target, options).await,
             Operation::Cutover { epoch } => client.cut_over_migration(id, *epoch, options).await,
             Operation::Abort { epoch } => client.abort_migration(id, *epoch, options).await,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use epochwall_client::types::{Change, ChangeState};
+use epochwall_client::types::{BulkLoad, Change, ChangeState};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 use epochwall_state::HISTORY_LIMIT;
@@ -84,6 +84,14 @@ struct Report<P> {
     plan: P,
     /// 0 if the policy or set did not exist.
     previous_version: u64,
+    /// Absent in a dry run.
+    #[serde(flatten)]
+    change: Option<Change>,
+}
+
+#[derive(Serialize)]
+struct VmReport {
+    vm_count: usize,
     /// Absent in a dry run.
     #[serde(flatten)]
     change: Option<Change>,
@@ -174,6 +182,18 @@ impl ApplyArgs {
             content.write(&context.client, plan, can_patch, &options).await
         };
         self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await.map(drop)
+    }
+
+    pub async fn load_vms(&self, context: &Context, load: &BulkLoad) -> Result<()> {
+        let mut change = None;
+        if !self.dry_run {
+            let write = async |options: &WriteOptions| context.client.load_bulk(load, options).await;
+            change = Some(self.wait.submit(context, None, write).await?);
+        }
+        context.print(&VmReport { vm_count: load.vms.len(), change }, |report| {
+            let result = report.change.as_ref().map_or("dry run, nothing changed".to_owned(), format_change);
+            format!("{}: {result}", format_quantity(report.vm_count, "VM"))
+        })
     }
 
     pub fn print_plan<C: Content>(&self, context: &Context, id: &Id, plan: &C::Plan) -> Result<()> {

@@ -1,10 +1,10 @@
-//! `epochwall policy import`: applies the address sets and policies of one file.
+//! `epochwall policy import`: applies the address sets, policies and VMs of one file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use epochwall_client::types::{BulkAddressSet, BulkPolicy};
+use epochwall_client::types::{BulkAddressSet, BulkLoad, BulkPolicy, BulkVm, Role};
 use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Action, AddressSet, Id, Reference, RuleSet, files};
 use serde::Deserialize;
@@ -14,23 +14,34 @@ use super::apply::{ApplyArgs, Content, Snapshot, fetch_current};
 use super::output::format_quantity;
 use super::progress::{describe_partial_failure, describe_skipped_writes, retry_while_limited};
 
+/// Other writes wait while a load is applied.
+const VMS_PER_LOAD: usize = 2_000;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
     policies: Vec<BulkPolicy>,
     #[serde(default)]
     address_sets: Vec<BulkAddressSet>,
+    #[serde(default)]
+    vms: Vec<BulkVm>,
 }
 
 /// The content that the file gives each id, and the version that it replaces.
 type Replacements<C> = BTreeMap<Id, (C, Snapshot<C>)>;
 
-/// Validates the whole file, then applies its sets and its policies one by one.
+/// Validates the whole file, then applies its sets and its policies one by one, and its VMs in bulk.
 pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) -> Result<()> {
     let name = file.display();
-    let Document { policies, address_sets } = files::parse_json_document(&files::read_text(file)?)
+    let Document { policies, address_sets, vms } = files::parse_json_document(&files::read_text(file)?)
         .with_context(|| format!("{name} is not valid output of `policy convert`"))?;
     ensure!(!policies.is_empty() || !address_sets.is_empty(), "{name}: the file holds no policy");
+    let has_source_revision = policies.iter().any(|policy| policy.source_revision.is_some())
+        || address_sets.iter().any(|set| set.source_revision.is_some());
+    ensure!(!has_source_revision, "{name}: an import takes no source_revision; send the file to POST /v1/bulk");
+    let is_permitted = vms.is_empty() || context.client.get_identity().await?.role == Role::Operator;
+    ensure!(is_permitted, "{name}: only an operator token can import both policies and VMs");
+    let loads = plan_vm_loads(&vms);
     let order: Vec<Id> = policies.iter().map(|policy| policy.id.clone()).collect();
     // Reading everything first finds a name that the token cannot reach before anything changes.
     let mut policies =
@@ -38,7 +49,7 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
     let missing_references = find_missing_references(context, &policies, &sets).await?;
 
-    let (mut write_count, planned_count) = (0, sets.len() + missing_references.len() + order.len());
+    let (mut write_count, planned_count) = (0, sets.len() + missing_references.len() + order.len() + loads.len());
     let apply_all = async {
         for (id, (addresses, current)) in sets {
             replace_content(context, apply, &id, current, &addresses).await?;
@@ -65,6 +76,10 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
             replace_content(context, apply, &id, current, &rules).await?;
             write_count += 1;
         }
+        for load in &loads {
+            apply.load_vms(context, load).await?;
+            write_count += 1;
+        }
         Ok(())
     };
     let Err(mut error) = apply_all.await else { return Ok(()) };
@@ -79,6 +94,17 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
         ),
         false => error,
     })
+}
+
+/// Places no VM before all exist, because each later load would edit the groups on every host that has a VM by then.
+fn plan_vm_loads(vms: &[BulkVm]) -> Vec<BulkLoad> {
+    let unplaced = Vec::from_iter(vms.iter().map(|vm| BulkVm { host: None, ..vm.clone() }));
+    let placed = Vec::from_iter(vms.iter().filter(|vm| vm.host.is_some()).cloned());
+    let chunks = match vms.len() <= VMS_PER_LOAD {
+        true => Vec::from_iter(vms.chunks(VMS_PER_LOAD)),
+        false => unplaced.chunks(VMS_PER_LOAD).chain(placed.chunks(VMS_PER_LOAD)).collect(),
+    };
+    chunks.into_iter().map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() }).collect()
 }
 
 /// Another import may have created `id` empty since `current` was read, which is no conflicting write.

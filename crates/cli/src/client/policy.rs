@@ -42,7 +42,7 @@ pub enum RemoteCommand {
         #[command(flatten)]
         preview: PreviewArgs,
     },
-    /// Apply each address set and policy in the output of `policy convert`
+    /// Apply each address set, policy and VM in the output of `policy convert`
     Import {
         /// A JSON file, or - for standard input
         file: PathBuf,

@@ -2,13 +2,15 @@
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Id, MAX_POLICIES_PER_VM, MAX_RULES_PER_POLICY, MacAddress, Rule, RuleSet, rule_array};
+use epochwall_policy::{
+    Id, MAX_ADDITIONAL_MACS_PER_NIC, MAX_DHCP_SERVERS_PER_NIC, MAX_POLICIES_PER_VM, MAX_RULES_PER_POLICY, MacAddress,
+    Rule, RuleSet, rule_array,
+};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::bounded::{deserialize_list, deserialize_optional_list};
-use super::vms::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM};
 
 use super::{BulkAddressSet, VmPatch, VmSpec};
 use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
@@ -198,11 +200,11 @@ pub struct BulkVm {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_check: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_NIC>")]
     #[schema(max_items = 32)]
     pub additional_macs: Option<Vec<MacAddress>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_NIC>")]
     #[schema(value_type = Option<Vec<String>>, max_items = 16)]
     pub dhcp_servers: Option<Vec<IpAddr>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -4,7 +4,10 @@ pub(super) mod nics;
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Direction, Id, MAX_POLICIES_PER_VM, MacAddress, Rule, Tier, parse_prefix};
+use epochwall_policy::{
+    Direction, Id, MAX_ADDITIONAL_MACS_PER_NIC, MAX_ADDRESSES_PER_NIC, MAX_DHCP_SERVERS_PER_NIC, MAX_POLICIES_PER_VM,
+    MacAddress, Rule, Tier, parse_prefix,
+};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,10 +15,6 @@ use utoipa::{IntoParams, ToSchema};
 pub use self::nics::{Nic, NicPatch, PolicyLists};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 use super::{MatchedMember, PassedTier, PortState};
-
-const MAX_ADDRESSES_PER_VM: usize = 256;
-pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
-pub(super) const MAX_DHCP_SERVERS_PER_VM: usize = 16;
 
 /// How a VM's filter treats a packet that the tenant's tier drops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -65,12 +64,12 @@ pub struct VmSpec {
     pub source_check: Option<bool>,
     /// MAC addresses that the VM may use besides `mac`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_NIC>")]
     #[schema(max_items = 32)]
     pub additional_macs: Option<Vec<MacAddress>>,
     /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_NIC>")]
     #[schema(value_type = Option<Vec<String>>, max_items = 16)]
     pub dhcp_servers: Option<Vec<IpAddr>>,
     /// True lets the VM send DHCP replies. Defaults to false.
@@ -152,12 +151,12 @@ pub struct VmPatch {
     pub source_check: Option<bool>,
     /// MAC addresses that the VM may use besides `mac`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_ADDITIONAL_MACS_PER_NIC>")]
     #[schema(nullable = false, max_items = 32)]
     pub additional_macs: Option<Vec<MacAddress>>,
     /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[serde(deserialize_with = "deserialize_patch_list::<_, _, MAX_DHCP_SERVERS_PER_NIC>")]
     #[schema(value_type = Option<Vec<String>>, nullable = false, max_items = 16)]
     pub dhcp_servers: Option<Vec<IpAddr>>,
     /// True lets the VM send DHCP replies.
@@ -243,7 +242,7 @@ fn deserialize_patch_nics<'de, D: Deserializer<'de>>(input: D) -> Result<Option<
 }
 
 pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {
-    let texts = deserialize_optional_list::<_, String, MAX_ADDRESSES_PER_VM>(input)?;
+    let texts = deserialize_optional_list::<_, String, MAX_ADDRESSES_PER_NIC>(input)?;
     let parse_address = |text: &String| parse_prefix(text).map_err(|reason| format!("address {text:.80?}: {reason}"));
     let addresses = texts.map(|texts| texts.iter().map(parse_address).collect::<Result<_, _>>());
     addresses.transpose().map_err(serde::de::Error::custom)

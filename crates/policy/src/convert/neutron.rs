@@ -11,6 +11,7 @@ use super::{
         GroupConverter, Template, convert_description, convert_icmp_value, convert_port, create_rule, get_whole_family,
         parse_network,
     },
+    neutron_ports::{Port, Subnet, add_ports},
     openstack_cli,
     owners::Owners,
 };
@@ -93,6 +94,12 @@ struct Export {
     security_groups_links: Vec<PageLink>,
     #[serde(default)]
     security_group_rules_links: Vec<PageLink>,
+    ports: Option<Vec<Port>>,
+    subnets: Option<Vec<Subnet>>,
+    #[serde(default)]
+    ports_links: Vec<PageLink>,
+    #[serde(default)]
+    subnets_links: Vec<PageLink>,
 }
 
 #[derive(Deserialize)]
@@ -155,8 +162,12 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
     let mut address_groups = BTreeMap::new();
     let is_api_response = text.trim_start().starts_with('{');
     let mut owners = Owners::default();
+    let (mut ports, mut subnets) = (None, None);
     let mut rules = if is_api_response {
-        read_api_response(text, &mut is_group_stateful, &mut address_groups, &mut owners)?
+        let mut export: Export =
+            parse_json_document(text).context("expected a Neutron API response with all fields")?;
+        (ports, subnets) = (export.ports.take(), export.subnets.take());
+        read_api_response(export, &mut is_group_stateful, &mut address_groups, &mut owners)?
     } else {
         openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
     };
@@ -212,7 +223,9 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
         let entry = format!("group {policy}: rule {}", rule.id);
         rule.add_rules(&mut converter, policy, &entry, action, options).context(entry)?;
     }
-    Ok(Conversion { address_sets, ..converter.finish()? })
+    let mut conversion = Conversion { address_sets, ..converter.finish()? };
+    add_ports(&mut conversion, &ports.unwrap_or_default(), subnets.as_deref(), options)?;
+    Ok(conversion)
 }
 
 fn convert_addresses(entry: &str, addresses: &[String], warnings: &mut Vec<String>) -> Result<AddressSet> {
@@ -224,16 +237,17 @@ fn convert_addresses(entry: &str, addresses: &[String], warnings: &mut Vec<Strin
 }
 
 fn read_api_response(
-    text: &str,
+    export: Export,
     is_group_stateful: &mut HashMap<Id, Option<bool>>,
     address_groups: &mut BTreeMap<Id, Vec<String>>,
     owners: &mut Owners,
 ) -> Result<Vec<NeutronRule>> {
-    let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
     for (field, links) in [
         ("address_groups_links", &export.address_groups_links),
         ("security_groups_links", &export.security_groups_links),
         ("security_group_rules_links", &export.security_group_rules_links),
+        ("ports_links", &export.ports_links),
+        ("subnets_links", &export.subnets_links),
     ] {
         ensure!(links.iter().all(|link| link.rel != "next"), "{field}: the export is truncated; export all pages");
     }

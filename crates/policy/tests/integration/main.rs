@@ -4,6 +4,7 @@ mod files;
 mod limits;
 mod owners;
 mod partial_input;
+mod ports;
 mod references;
 mod revocations;
 mod rule_set;

@@ -35,12 +35,14 @@ fn set_request_clock(fixture: &mut Fixture, time_ms: u64) {
 fn deleted_id_keeps_its_source_revision_through_a_snapshot_until_the_retention_ends() {
     let mut fixture = Fixture::new();
     set_request_clock(&mut fixture, 0);
+    let deletion_time_ms = 1000;
+    set_request_clock(&mut fixture, deletion_time_ms);
     fixture.accept(put_numbered_policy("acme.kept", 5));
     fixture.accept(delete_numbered_policy("acme.gone", 5));
     fixture.state = Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap().into();
-    set_request_clock(&mut fixture, SOURCE_RETENTION_MS);
+    set_request_clock(&mut fixture, deletion_time_ms + SOURCE_RETENTION_MS);
     assert!(matches!(fixture.refuse(put_numbered_policy("acme.gone", 5)), Refusal::StaleSourceRevision { .. }));
-    set_request_clock(&mut fixture, SOURCE_RETENTION_MS + 1);
+    set_request_clock(&mut fixture, deletion_time_ms + SOURCE_RETENTION_MS + 1);
     fixture.accept(put_numbered_policy("acme.gone", 1));
     assert!(matches!(fixture.refuse(put_numbered_policy("acme.kept", 4)), Refusal::StaleSourceRevision { .. }));
 }
@@ -91,4 +93,31 @@ fn only_the_placement_after_an_unplacement_assumes_connections() {
     fixture.accept(put_vm("new", &[]));
     let epoch = unplace(&mut fixture, "new", Epoch::ZERO);
     assert_eq!(place(&mut fixture, "new", epoch).1, Arrival::Placement);
+}
+
+#[test]
+fn write_follows_the_stored_source_revision_and_history() {
+    let mut fixture = Fixture::new();
+    let put = |priority, value| {
+        add_revision(put_policy("acme.web", [priority]), Resource::Policy(parse_id("acme.web")), value)
+    };
+    let edit_source = |mut request: Request, edit: &dyn Fn(&mut SourceWrites)| {
+        edit(request.source.as_mut().unwrap());
+        request
+    };
+    let version = fixture.accept(put(2, 5)).revision;
+    assert!(matches!(fixture.refuse(put(2, 4)), Refusal::StaleSourceRevision { .. }));
+    assert!(matches!(fixture.refuse(put(3, 5)), Refusal::SourceRevisionConflict { .. }));
+    assert!(matches!(fixture.refuse(put_policy("acme.web", [3])), Refusal::SourceRevisionRequired { .. }));
+    let skipping_patch =
+        edit_source(put(3, 7), &|source| source.revisions.values_mut().for_each(|it| it.base = Some(6)));
+    assert!(matches!(fixture.refuse(skipping_patch), Refusal::SourceBaseMismatch { .. }));
+    let (history, era) = fixture.state.get_source_history();
+    for stated in [(history + 1, era), (history, era + 1)] {
+        let request = edit_source(put(3, 6), &|source| source.history = Some(stated));
+        assert!(matches!(fixture.refuse(request), Refusal::SourceHistoryMismatch { .. }));
+    }
+    assert_eq!(fixture.accept(put(2, 5)).revision, version);
+    let revision = fixture.accept(put(2, 6)).revision;
+    assert_eq!(fixture.state.unacknowledged[&revision].prerequisites, [version]);
 }

@@ -212,6 +212,10 @@ impl Cluster {
                 self.count("address set writes");
                 vec![acknowledged]
             }
+            (Command::UnplaceVm { .. }, _) => {
+                self.count("unplacements");
+                vec![acknowledged]
+            }
             (Command::EditNics { .. }, _) => {
                 self.count("NIC edits");
                 vec![acknowledged]

@@ -19,7 +19,7 @@ use crate::workload::Edit;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Bounds {
     pub host_count: usize,
-    /// Stagings, cutovers, aborts, cold moves, deletions and creations.
+    /// Stagings, cutovers, aborts, cold moves, unplacements, deletions and creations.
     pub placement_count: u8,
     /// Policy edits and detachments.
     pub change_count: u8,
@@ -46,6 +46,7 @@ pub enum Step {
     Place {
         host: usize,
     },
+    Unplace,
     Delete,
     /// Reuses the deleted VM's id.
     Create {

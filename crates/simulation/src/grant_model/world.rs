@@ -187,6 +187,8 @@ impl World {
                     steps.extend(hosts.clone().map(|host| Step::Place { host }).chain([Step::Delete]));
                     if vm.get_undecided_migration().is_some() {
                         steps.extend([Decision::Cutover, Decision::Abort].map(Step::Finish));
+                    } else if vm.placement.is_some() {
+                        steps.push(Step::Unplace);
                     }
                     if is_settled && !is_staged {
                         steps.extend(hosts.clone().filter(|host| !is_source(host)).map(|host| Step::Prepare { host }));
@@ -227,6 +229,7 @@ impl World {
             Step::Place { host } => {
                 self.change_placement(Command::PlaceVm { id, host: get_id(host), expected_epoch: epoch })
             }
+            Step::Unplace => self.change_placement(Command::UnplaceVm { id, expected_epoch: epoch }),
             Step::Delete => self.change_placement(Command::DeleteVm { id }),
             Step::Create { host } => self.change_placement(load_bulk([put_vm(VM, &[POLICY])], Some(&get_id(host)))),
             Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial.0)),

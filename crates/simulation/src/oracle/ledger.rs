@@ -30,7 +30,9 @@ pub struct VmRecord {
     pub staged: Option<(Epoch, Id)>,
     /// An undecided migration whose staged grant a recovery has revoked.
     interrupted: Option<(Epoch, Id)>,
-    /// The host of each placement, or `None` for a deletion.
+    /// The epoch of the last unplacement since the VM was created, or 0.
+    unplaced_epoch: Epoch,
+    /// The host of each placement, or `None` for a deletion or an unplacement.
     pub moves: BTreeMap<Revision, Option<Id>>,
     /// The revision that decided each migration.
     decisions: BTreeMap<Epoch, Revision>,
@@ -38,7 +40,7 @@ pub struct VmRecord {
 
 impl VmRecord {
     pub fn get_latest_epoch(&self) -> Epoch {
-        self.staged.as_ref().or(self.placement.as_ref()).map_or(Epoch::ZERO, |(epoch, _)| *epoch)
+        self.staged.as_ref().or(self.placement.as_ref()).map_or(self.unplaced_epoch, |(epoch, _)| *epoch)
     }
 
     /// Returns the epoch that was staged, and the target.
@@ -211,6 +213,7 @@ impl Ledger {
                 vm.placement = None;
                 vm.staged = None;
                 vm.interrupted = None;
+                vm.unplaced_epoch = Epoch::ZERO;
                 vm.moves.insert(revision, None);
                 self.record_member_obligations(revision, old.as_ref(), None);
             }
@@ -241,6 +244,18 @@ impl Ledger {
                     ));
                 }
                 return self.place_vm(revision, id, host.clone(), outcome);
+            }
+            Command::UnplaceVm { id, expected_epoch } => {
+                let vm = self.get_vm(id);
+                if vm.get_latest_epoch() != *expected_epoch || vm.get_undecided_migration().is_some() {
+                    return Err(format!(
+                        "an unplacement of {id} with the stale expected_epoch {expected_epoch} was accepted"
+                    ));
+                }
+                (vm.placement, vm.unplaced_epoch) = (None, Epoch::from_revision(revision));
+                vm.moves.insert(revision, None);
+                self.record_obligation(revision, Subject::VmEpoch(id.clone()), revision.0);
+                return Ok(());
             }
             Command::ReconcileVm { id, write: LostWrite::Place { host } } => {
                 return self.place_vm(revision, id, host.clone(), outcome);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::Decision;
 use epochwall_state::command::{Command, Idempotency, Request};
@@ -199,6 +200,13 @@ impl Run {
                 Some(Command::PrepareMigrationAtEpoch { id, target: host, expected_epoch: record.get_latest_epoch() })
             }
             (Some(_), None, 4..8) => Some(Command::PrepareMigration { id, target: host }),
+            (_, _, choice)
+                if choice >= 8
+                    && self.operation_count.is_multiple_of(4)
+                    && cluster.get_state().feature_level >= LEVEL_4 =>
+            {
+                Some(Command::UnplaceVm { id, expected_epoch: record.get_latest_epoch() })
+            }
             _ => Some(Command::PlaceVm { id, host, expected_epoch: record.get_latest_epoch() }),
         }
     }

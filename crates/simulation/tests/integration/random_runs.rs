@@ -45,6 +45,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "stagings at an epoch",
         "supplements",
         "transactions",
+        "unplacements",
         "witness retirements",
     ];
     for path in paths {

@@ -191,3 +191,23 @@ fn a_release_opens_the_target_within_a_lease_without_a_cutover() {
         });
     }
 }
+
+#[test]
+fn an_unplacement_fences_the_host_and_only_its_epoch_places_the_vm_again() {
+    let unplace = |history: &mut crate::history::History| {
+        history.writes.pop();
+        history.add_write(6000, 8, Operation::Unplace { expected_epoch: 5 });
+    };
+    for (sent, expected) in [(6040, &[][..]), (6060, &[P3])] {
+        assert_doctored(expected, |history| {
+            unplace(history);
+            history.add_probe(sent, "b", create_packet(81), FORWARDED, (5, 7));
+        });
+    }
+    for (expected_epoch, expected) in [(8, &[][..]), (5, &[P3])] {
+        assert_doctored(expected, |history| {
+            unplace(history);
+            history.add_write(7000, 9, create_placement("a", Some(expected_epoch)));
+        });
+    }
+}

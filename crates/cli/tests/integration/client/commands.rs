@@ -186,3 +186,30 @@ fn operator_adds_changes_and_removes_additional_nics() {
     update_vm("--remove-nics transit").expect(1, "no such additional NIC");
     assert_eq!(operator.get("/v1/vms/nics-vm")["additional_nics"], json!([nics[0]]));
 }
+
+#[test]
+fn imported_neutron_port_is_a_placed_vm_that_enforces_its_group() {
+    let rule = json!({"id": "https", "direction": "ingress", "ethertype": "IPv4", "protocol": "tcp", "port_range_min": 443,
+        "port_range_max": 443, "remote_ip_prefix": "0.0.0.0/0", "remote_group_id": null});
+    let port = json!({"id": "imported-port", "project_id": "p", "device_owner": "compute:nova", "admin_state_up": true,
+        "mac_address": "fa:16:3e:00:00:01", "fixed_ips": [{"subnet_id": "net", "ip_address": "10.0.0.5"}],
+        "security_groups": ["web"], "binding:host_id": "host-2"});
+    let export = json!({"ports": [port], "security_groups": [{"id": "web", "security_group_rules": [rule]}]});
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("imported"));
+    let conversion =
+        operator.run_with_input("policy convert --from neutron --tenant imported --place -", &export.to_string());
+    let document = conversion.expect_json().to_string();
+    tenant.run_with_input("policy import -", &document).expect(1, "operator token");
+    operator.run_with_input("policy import - --dry-run", &document).expect(0, "1 VM: dry run");
+    operator.send("GET /v1/policies/imported.web", serde_json::Value::Null).expect(404);
+    for _ in 0..2 {
+        operator.run_with_input("policy import -", &document).expect(0, "1 VM: ");
+    }
+    let vm = tenant.get("/v1/vms/imported-port");
+    assert_eq!([&vm["host"], &vm["policies"]], [&json!("host-2"), &json!(["imported.web"])]);
+    let explain = |port| {
+        let packet = format!("--source 192.0.2.1 --destination 10.0.0.5 --destination-port {port}");
+        tenant.run(&format!("vm explain imported-port {packet} --json")).expect_json()["policy"].take()
+    };
+    assert_eq!([explain(443), explain(22)], [json!("imported.web"), json!(null)]);
+}

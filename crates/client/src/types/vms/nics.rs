@@ -2,13 +2,16 @@
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, MAX_POLICIES_PER_VM, MacAddress, NicIdentity};
+use epochwall_policy::{
+    Id, MAX_ADDITIONAL_MACS_PER_NIC, MAX_ADDITIONAL_NICS_PER_VM, MAX_DHCP_SERVERS_PER_NIC, MAX_POLICIES_PER_VM,
+    MacAddress, NicIdentity,
+};
 use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use super::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM, VmPatch, deserialize_addresses, deserialize_present};
+use super::{VmPatch, deserialize_addresses, deserialize_present};
 use crate::types::bounded::{deserialize_list, deserialize_optional_list};
 
 /// A NIC with a port of its own. Each field means what the VM's field of the same name means for the primary NIC.
@@ -24,10 +27,10 @@ pub struct Nic {
     pub addresses: Vec<IpNet>,
     #[serde(default = "get_default_source_check")]
     pub source_check: bool,
-    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_ADDITIONAL_MACS_PER_NIC>")]
     #[schema(max_items = 32)]
     pub additional_macs: Vec<MacAddress>,
-    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_DHCP_SERVERS_PER_NIC>")]
     #[schema(value_type = Vec<String>, max_items = 16)]
     pub dhcp_servers: Vec<IpAddr>,
     #[serde(default)]
