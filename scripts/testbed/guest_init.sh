@@ -10,8 +10,9 @@ ip link set lo up
 ip link set eth0 up
 ip address add "$ipv4" dev eth0
 ip address add "$ipv6" dev eth0
-ip link set eth1 up
-ip address add "$second_ipv4" dev eth1
+configure_second_nic() { ip link set eth1 up && ip address add "$second_ipv4" dev eth1; }
+# It may be hot-plugged later.
+configure_second_nic || { until [ -e /sys/class/net/eth1 ]; do sleep 1; done && configure_second_nic & }
 nc -ll -p "$statistics_port" -e cat /proc/net/snmp &
 for port in $(echo "$echo_ports" | tr , ' '); do nc -ll -p "$port" -e cat & done
 echo "guest is ready"

@@ -19,6 +19,7 @@ mod hosted_vms;
 mod inventory;
 mod lookup_map;
 mod lost_tables;
+mod migration_outcomes;
 mod predecessors;
 mod relay_ranking;
 mod report;
@@ -222,6 +223,7 @@ pub struct Agent<I> {
     unreleased_orphans: Vec<(Id, Epoch)>,
     inherited_sources: staged_sources::InheritedSources,
     completed_releases: CompletedReleases,
+    recent_outcomes: migration_outcomes::RecentOutcomes,
     /// The guests of the grants through this revision have ended with the host's previous boot.
     previous_boot_revision: Revision,
     table_loss: Option<lost_tables::TableLoss>,
@@ -274,6 +276,7 @@ impl<I: RuleIndex> Agent<I> {
             unreleased_orphans: Vec::new(),
             inherited_sources: Default::default(),
             completed_releases: CompletedReleases::default(),
+            recent_outcomes: Default::default(),
             previous_boot_revision: Revision::ZERO,
             table_loss: None,
             previous_session: None,

@@ -162,10 +162,12 @@ impl<I: RuleIndex> Agent<I> {
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
         let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis().saturating_as::<u64>()));
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
+        let migration_outcomes = self.recent_outcomes.list_unexpired(now);
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
             && (&old.lagging, &old.preparing) == (&lagging, &preparing)
             && old.description == self.reported_description
+            && old.migration_outcomes == migration_outcomes
             && new_statuses.as_ref().is_none_or(|statuses| *statuses == old.statuses)
             && (dropped_vm_ms == old.dropped_vm_ms
                 || !old.statuses.is_empty()
@@ -188,6 +190,7 @@ impl<I: RuleIndex> Agent<I> {
             preparing,
             statuses,
             dropped_vm_ms,
+            migration_outcomes,
         });
         true
     }

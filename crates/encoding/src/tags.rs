@@ -96,4 +96,6 @@ define_tags! {
     SOURCE_REVISIONS = 360,
     AUDIT_USER = 361,
     VM_DETACHED_EPOCH = 362,
+    // Hypervisors, from 380.
+    MIGRATION_OUTCOMES = 380,
 }

@@ -123,6 +123,7 @@ impl Benchmark {
                 dropped_vm_ms,
                 feature_level,
                 description,
+                migration_outcomes: Default::default(),
             };
             *report.feature_level = Some(LEVEL_3);
             for (relay, is_primary) in rand::seq::index::sample(random, batches.len(), 2).into_iter().zip([true, false])

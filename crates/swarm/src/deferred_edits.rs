@@ -159,6 +159,7 @@ mod tests {
             dropped_vm_ms: Default::default(),
             feature_level: Default::default(),
             description: Default::default(),
+            migration_outcomes: Default::default(),
         };
         let mut edits = DeferredEdits::default();
         edits.record_report(&report);

@@ -21,7 +21,7 @@ use crate::{AgentNode, Index};
 const TARGET_VERSION_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl AgentNode {
-    fn list_gates(&self, agent: &Agent<Index>, now: Time) -> impl Iterator<Item = GateStatus> {
+    pub(super) fn list_gates(&self, agent: &Agent<Index>, now: Time) -> impl Iterator<Item = GateStatus> {
         agent.list_vm_statuses(now).filter_map(|status| {
             let grant = match agent.get_grant_state(&status.vm)? {
                 messages::GrantState::Staged => GrantState::Staged,

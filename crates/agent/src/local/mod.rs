@@ -3,6 +3,7 @@
 mod adoption;
 mod flow_caches;
 mod gates;
+mod grants;
 mod isolation;
 mod port_sides;
 mod port_states;
@@ -68,6 +69,8 @@ fn create_router() -> Router<Arc<AgentNode>> {
         .route("/v1/vms/{vm}", get(gates::get_gate))
         .route("/v1/vms/{vm}/open", get(gates::wait_until_open))
         .route("/v1/vms/{vm}/release", post(gates::release_vm))
+        .route("/v1/vms/{vm}/migration", post(grants::report_migration))
+        .route("/v1/grants", get(grants::list_grants))
         .route("/v1/vms/{vm}/counters", get(statistics::get_counters))
         .route("/v1/vms/{vm}/drops", get(statistics::list_drops))
         .route("/v1/vms/{vm}/replay", post(statistics::replay_capture))

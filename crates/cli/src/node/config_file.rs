@@ -10,7 +10,7 @@ use toml::{Table, Value};
 pub fn expand_config_file(mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
     let is_node = arguments
         .get(1)
-        .is_some_and(|command| ["store", "relay", "witness", "agent"].map(OsStr::new).contains(&&**command));
+        .is_some_and(|command| ["store", "relay", "witness", "agent", "libvirt"].map(OsStr::new).contains(&&**command));
     let path =
         find_value(&arguments, "config").filter(|_| is_node && arguments.get(2).is_none_or(|word| word != "init"));
     let Some(path) = path.map(PathBuf::from) else { return Ok(arguments) };

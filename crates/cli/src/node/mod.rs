@@ -2,6 +2,7 @@
 
 mod agent;
 mod config_file;
+mod libvirt;
 mod log_output;
 mod monitoring;
 mod relay;
@@ -37,6 +38,8 @@ pub enum NodeCommand {
     Witness(Box<witness::WitnessArgs>),
     /// Run a host's agent, which filters the traffic of its VMs
     Agent(Box<agent::AgentArgs>),
+    /// Run a host's service for libvirt, which plugs the ports of its domains and follows their migrations
+    Libvirt(Box<libvirt::LibvirtArgs>),
 }
 
 impl NodeCommand {
@@ -47,6 +50,7 @@ impl NodeCommand {
             Self::Relay(arguments) => relay::run_relay(*arguments),
             Self::Witness(arguments) => witness::run_witness(*arguments),
             Self::Agent(arguments) => agent::run_agent(*arguments),
+            Self::Libvirt(arguments) => libvirt::run_libvirt(*arguments),
         };
         // The caller prints the error.
         result.inspect_err(|_| log_output::start_exit_timer(|| std::process::exit(1)))
@@ -149,14 +153,17 @@ impl CommonArgs {
     }
 
     fn start_logging(&self) {
-        let library_level = if self.log_level > LevelFilter::DEBUG { self.log_level } else { LevelFilter::OFF };
-        let filter = Targets::new().with_target("epochwall", self.log_level).with_default(library_level);
-        let output = std::sync::Arc::new(log_output::LogOutput::new(self.log_format));
-        let layer = tracing_subscriber::fmt::layer().with_writer(output).with_target(false);
-        let layer =
-            if self.log_format == LogFormat::Json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
-        let _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter));
+        start_logging(self.log_format, self.log_level);
     }
+}
+
+fn start_logging(log_format: LogFormat, log_level: LevelFilter) {
+    let library_level = if log_level > LevelFilter::DEBUG { log_level } else { LevelFilter::OFF };
+    let filter = Targets::new().with_target("epochwall", log_level).with_default(library_level);
+    let output = std::sync::Arc::new(log_output::LogOutput::new(log_format));
+    let layer = tracing_subscriber::fmt::layer().with_writer(output).with_target(false);
+    let layer = if log_format == LogFormat::Json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
+    let _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter));
 }
 
 impl ServerArgs {

@@ -67,6 +67,16 @@ impl AgentClient {
         self.send_request(Method::POST, &format!("/v1/vms/{vm}/release"), body, Duration::ZERO).await
     }
 
+    /// Lists the VMs that are placed or staged on the host, or only `vm`.
+    pub async fn list_grants(&self, vm: Option<&Id>) -> Result<HostGrants> {
+        self.get_json(&vm.map_or_else(|| "/v1/grants".to_owned(), |vm| format!("/v1/grants?vm={vm}"))).await
+    }
+
+    /// Returns before the store has decided. Repeat it until [`Self::list_grants`] shows the decision.
+    pub async fn report_migration(&self, vm: &Id, report: MigrationReport) -> Result<MigrationReport> {
+        self.send_request(Method::POST, &format!("/v1/vms/{vm}/migration"), encode_json(&report), Duration::ZERO).await
+    }
+
     pub async fn list_ports(&self) -> Result<Vec<Port>> {
         self.send_request(Method::GET, "/v1/ports", Vec::new(), LONG_OPERATION_TIMEOUT).await
     }

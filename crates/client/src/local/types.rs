@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use epochwall_policy::{Direction, Id, PacketHeader};
+use epochwall_policy::{Direction, Id, MacAddress, PacketHeader};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -32,13 +32,53 @@ pub struct GateStatus {
     pub version: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GrantState {
     Staged,
     Pending,
     Active,
     Revoked,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GrantQuery {
+    /// Lists only this VM.
+    pub vm: Option<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostGrants {
+    /// Without a session, the agent does not know its VMs, and `grants` is empty.
+    pub has_session: bool,
+    pub grants: Vec<VmGrant>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VmGrant {
+    #[serde(flatten)]
+    pub gate: GateStatus,
+    /// The epoch that is staged or pending on another host.
+    pub successor_epoch: Option<u64>,
+    pub nics: Vec<GuestNic>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GuestNic {
+    /// Null for the primary NIC.
+    pub id: Option<Id>,
+    pub mac: Option<MacAddress>,
+    pub network: Option<Id>,
+}
+
+/// How the hypervisor's part of the migration with the staged `epoch` has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MigrationReport {
+    pub epoch: u64,
+    /// True asks for the cutover, and counts only on the target. False asks for the abort.
+    pub has_arrived: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -148,6 +148,7 @@ impl LeaderFixture {
             dropped_vm_ms,
             feature_level: Default::default(),
             description: Default::default(),
+            migration_outcomes: Default::default(),
         }
     }
 

@@ -157,6 +157,7 @@ impl World {
             dropped_vm_ms,
             feature_level: Default::default(),
             description: Default::default(),
+            migration_outcomes: Default::default(),
         };
         self.send_event(host, HostEvent::Report(report));
     }

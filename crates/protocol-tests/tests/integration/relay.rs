@@ -99,6 +99,7 @@ impl RelayFixture {
             dropped_vm_ms,
             feature_level: Default::default(),
             description: Default::default(),
+            migration_outcomes: Default::default(),
         };
         edit_report(&mut report);
         self.receive_from_agent(link, AgentToRelay::Report { update_count, report: Some(report) });

@@ -70,6 +70,7 @@ fn build_report() -> Report {
         dropped_vm_ms: DropTimes([13, 14, 15, 16]),
         feature_level: Default::default(),
         description: Default::default(),
+        migration_outcomes: Default::default(),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_encoding::Encoded;
+use epochwall_encoding::{Encoded, Extension, tags};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,22 @@ pub struct Report {
     pub feature_level: AgentLevel,
     /// Set after a takeover, because the session's request described the predecessor.
     pub description: DescriptionField,
+    /// What the host's hypervisor has recently said of its migrations.
+    pub migration_outcomes: MigrationOutcomes,
+}
+
+/// The most outcomes in one report.
+pub const MIGRATION_OUTCOME_LIMIT: usize = 256;
+
+pub type MigrationOutcomes = Extension<Arc<[MigrationOutcome]>, { tags::MIGRATION_OUTCOMES }>;
+
+/// How the hypervisor's part of the migration with the staged `epoch` has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationOutcome {
+    pub vm: Id,
+    pub epoch: Epoch,
+    /// The guest is on the target. Otherwise it will never run there.
+    pub has_arrived: bool,
 }
 
 /// Why a running VM was not forwarded.

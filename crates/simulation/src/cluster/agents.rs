@@ -9,7 +9,7 @@ use epochwall_agent_core::{
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, SessionSecret};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, MigrationOutcome, RelayToAgent, SessionSecret};
 use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
 
@@ -194,6 +194,16 @@ impl Cluster {
         }
         self.drive_agent(node, |_, _| {});
         Some(result)
+    }
+
+    /// The hypervisor's local call after a migration.
+    pub fn report_migration_outcome(&mut self, node: NodeId, vm: &Id, epoch: Epoch, has_arrived: bool) {
+        if self.is_responsive(node) {
+            self.trace(node, format_args!("OUTCOME of {vm} at epoch {epoch}: has_arrived={has_arrived}"));
+            self.count("hypervisor outcomes");
+            let outcome = MigrationOutcome { vm: vm.clone(), epoch, has_arrived };
+            self.drive_agent(node, |agent, now| agent.report_migration_outcome(outcome, now));
+        }
     }
 
     /// The source keeps the last version that a target could send it.

@@ -187,6 +187,13 @@ impl Run {
         match (&record.placement, record.get_undecided_migration(), cluster.random.random_range(0..10)) {
             (_, Some((epoch, _)), 0..4) => {
                 (hosts.start..cluster.list_nodes().end).for_each(|node| _ = cluster.release_vm(node, &id, *epoch));
+                // Some hypervisors also decide the migration. Any host may report either outcome.
+                if epoch.0 % 4 < 2 {
+                    let reporters = hosts.filter(|node| !(*node as u64 + self.operation_count).is_multiple_of(3));
+                    reporters.for_each(|node| {
+                        cluster.report_migration_outcome(node, &id, *epoch, epoch.0.is_multiple_of(2))
+                    });
+                }
                 None
             }
             (_, Some(&(epoch, _)), 4 | 5) => {

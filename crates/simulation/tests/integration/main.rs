@@ -15,6 +15,7 @@ mod lease_model;
 mod leases;
 mod link_cuts;
 mod lost_entries;
+mod migration_outcomes;
 mod migrations;
 mod new_epochs;
 mod one_way_links;

@@ -29,6 +29,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "fleet rollouts",
         "forgotten positions",
         "handovers",
+        "hypervisor outcomes",
         "late attempts at refused requests",
         "NIC edits",
         "outdated cutovers",

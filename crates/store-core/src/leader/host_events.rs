@@ -163,6 +163,7 @@ impl Leader {
             self.verification.record_return(host);
         }
         self.host_levels.record_report(state, host, &report);
+        self.outcomes.record_report(host, &report);
         self.routes.record_session(host, route, report.session.id);
         let receipt = Receipt {
             host,

@@ -12,6 +12,7 @@ mod host_events;
 mod host_levels;
 mod large_states;
 mod liveness;
+mod migration_outcomes;
 mod placements;
 mod probes;
 mod proposals;
@@ -44,6 +45,7 @@ use self::host_levels::HostLevels;
 pub(crate) use self::large_states::estimate_transfer_time;
 pub use self::liveness::Liveness;
 use self::liveness::Observations;
+use self::migration_outcomes::ReportedOutcomes;
 use self::placements::Placements;
 use self::probes::{Probes, Waits};
 use self::proposals::{ProposalTimer, ProposalTimers};
@@ -113,6 +115,7 @@ pub struct Leader {
     watches: Watches,
     placements: Placements,
     recoveries: Recoveries,
+    outcomes: ReportedOutcomes,
     directory: DirectoryPublisher,
     fencing: Fencing,
     host_levels: HostLevels,
@@ -153,6 +156,7 @@ impl Leader {
             watches: Watches::default(),
             placements: Placements::new(state),
             recoveries: Recoveries::default(),
+            outcomes: ReportedOutcomes::default(),
             directory: DirectoryPublisher::new(now),
             host_levels: HostLevels::default(),
             fencing: Fencing::new(config.fencer, now),
@@ -469,7 +473,8 @@ impl Leader {
         state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
         if self.get_suspension().is_none() {
             let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
-            self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+            let decisions = self.outcomes.plan_decisions(state, &self.reports, now);
+            self.actions.extend(decisions.into_iter().chain(recoveries).map(StoreAction::Propose));
             self.actions.extend(self.host_levels.plan_log_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.host_levels.plan_description_entry(state, now).map(StoreAction::Propose));
             self.actions.extend(self.placements.plan_log_entry(state, now).map(StoreAction::Propose));

@@ -67,6 +67,7 @@ fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usiz
         dropped_vm_ms: epochwall_protocol::messages::DropTimes([sequence, 0, 0, 0]),
         feature_level: Default::default(),
         description: Default::default(),
+        migration_outcomes: Default::default(),
     };
     AgentToRelay::Report { update_count: 0, report: Some(report) }
 }

@@ -26,6 +26,7 @@ fn a_lost_session_does_not_end_the_session_that_has_reused_its_id() {
         dropped_vm_ms,
         feature_level: Default::default(),
         description: Default::default(),
+        migration_outcomes: Default::default(),
     };
     world.send_event(9, HostEvent::Report(report));
     for (slot, expected_session) in [(9, Some(session.id)), (0, None)] {
@@ -53,6 +54,7 @@ fn an_unlisted_host_that_is_not_believed_is_told_that_it_has_no_session() {
         dropped_vm_ms,
         feature_level: Default::default(),
         description: Default::default(),
+        migration_outcomes: Default::default(),
     };
     world.send_event(9, HostEvent::Report(report));
     let is_empty_state = |Delivery { effect, targets, .. }: &Delivery| {

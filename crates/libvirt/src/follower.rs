@@ -1,0 +1,191 @@
+//! The service's work for one domain: it performs the actions of its trackers, and keeps its ports equal to its interfaces.
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochwall_policy::Id;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use tokio::process::Command;
+use tokio::sync::Notify;
+use tokio::task::{JoinHandle, spawn_local};
+
+use crate::LibvirtHost;
+use crate::domain::Domain;
+use crate::nics::find_placement;
+use crate::record::{DomainRecord, LockedRecord};
+use crate::tracker::{Action, GuestState, Observation, Placement, Tracker};
+
+/// The agent sends no events, so unfinished work is tried again at intervals that double from the first to the second.
+const RETRY_INTERVALS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(250));
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const PROGRAM_TIMEOUT: Duration = Duration::from_secs(10);
+const ANNOUNCE_COMMAND: &str =
+    r#"{"execute": "announce-self", "arguments": {"initial": 50, "max": 550, "rounds": 5, "step": 100}}"#;
+
+/// The epoch of each VM's gate.
+type GateEpochs = BTreeMap<Id, u64>;
+
+pub struct DomainFollower {
+    host: Rc<LibvirtHost>,
+    domain_name: String,
+    announced_epochs: GateEpochs,
+    /// `virsh` can wait for a job of libvirt, which must not delay a release. It returns the epochs that it has announced.
+    virsh_task: Option<JoinHandle<Result<GateEpochs>>>,
+}
+
+async fn run_program(program: &str, arguments: &[&str]) -> Result<()> {
+    let output = Command::new(program).args(arguments).stdin(Stdio::null()).kill_on_drop(true).output();
+    let output = async { anyhow::Ok(tokio::time::timeout(PROGRAM_TIMEOUT, output).await??) };
+    let output = output.await.with_context(|| format!("cannot run {program} {}", arguments.join(" ")))?;
+    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
+
+impl DomainFollower {
+    pub fn new(host: Rc<LibvirtHost>, domain_name: String) -> Self {
+        Self { host, domain_name, announced_epochs: GateEpochs::new(), virsh_task: None }
+    }
+
+    /// Returns once the domain has no record.
+    pub async fn follow_domain(mut self, changes: Rc<Notify>) {
+        let (mut retry_interval, mut logged_error) = (RETRY_INTERVALS.0, None);
+        loop {
+            let interval = match self.update_domain().await {
+                Ok(record) if record == DomainRecord::default() => return,
+                Ok(record) if record.trackers.is_empty() => {
+                    logged_error = None;
+                    IDLE_INTERVAL
+                }
+                Ok(_) => retry_interval,
+                Err(error) => {
+                    let error = format!("{error:#}");
+                    if logged_error.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::warn!(domain = self.domain_name, error, "will try again");
+                    }
+                    retry_interval
+                }
+            };
+            retry_interval = match tokio::time::timeout(interval, changes.notified()).await {
+                Ok(()) => RETRY_INTERVALS.0,
+                Err(_) => (retry_interval * 2).min(RETRY_INTERVALS.1),
+            };
+        }
+    }
+
+    /// Returns the domain's new record.
+    async fn update_domain(&mut self) -> Result<DomainRecord> {
+        let host = Rc::clone(&self.host);
+        let mut locked = LockedRecord::open(&host.record_directory, &self.domain_name).await?;
+        let status = host.read_status(&self.domain_name)?;
+        let guest = status.as_ref().map(|status| status.guest);
+        let mut result = Ok(());
+        if matches!(guest, Some(GuestState::Sending { .. })) || !locked.record.trackers.is_empty() {
+            result = self.update_migrations(&mut locked).await;
+        }
+        match status {
+            _ if !locked.record.is_active => host.unplug_ports(&mut locked, &[]).await?,
+            Some(status) if matches!(status.guest, GuestState::Running | GuestState::Paused) => {
+                self.update_ports(&mut locked, &status.domain).await?;
+            }
+            _ => {}
+        }
+        result.map(|()| locked.record.clone())
+    }
+
+    async fn update_migrations(&mut self, locked: &mut LockedRecord) -> Result<()> {
+        let mut result = self.collect_virsh_result();
+        let (host, agent) = (Rc::clone(&self.host), self.host.agent.clone());
+        let mut vms = locked.record.list_port_vms();
+        vms.extend(locked.record.trackers.keys().cloned());
+        let read_placement = async |vm| {
+            agent.list_grants(Some(vm)).await.map_or(Placement::Unknown, |grants| find_placement(&grants, vm))
+        };
+        let placements = join_all(vms.iter().map(read_placement)).await;
+        let status = host.read_status(&self.domain_name)?.filter(|_| locked.record.is_active);
+        let guest = status.map_or(GuestState::Absent, |status| status.guest);
+        let mut actions = Vec::new();
+        for (vm, placement) in vms.iter().zip(placements) {
+            let observation = Observation { placement, guest, announced_epoch: self.announced_epochs.get(vm).copied() };
+            locked.record.update_tracker(vm, |tracker| {
+                let previous = *tracker;
+                actions.extend(tracker.handle_observation(observation).into_iter().map(|action| (vm, action)));
+                if *tracker != previous {
+                    tracing::info!(domain = self.domain_name, %vm, state = ?tracker, "a migration has advanced");
+                }
+            });
+        }
+        locked.save()?;
+        self.start_virsh(&actions);
+        let call_agent = async |&(vm, action): &(&Id, Action)| match action {
+            Action::Release { epoch } => agent.release_vm(vm, epoch).await.map(drop),
+            Action::Report { report, .. } => agent.report_migration(vm, report).await.map(drop),
+            Action::Cancel | Action::Announce { .. } => Ok(()),
+        };
+        for (&(vm, action), answer) in actions.iter().zip(join_all(actions.iter().map(call_agent)).await) {
+            match (action, answer) {
+                (Action::Report { is_final: true, .. }, Ok(())) => {
+                    locked.record.update_tracker(vm, |tracker| *tracker = Tracker::Idle);
+                }
+                (_, answer) => result = result.and(answer.with_context(|| format!("{action:?} of VM {vm} failed"))),
+            }
+        }
+        locked.save().and(result)
+    }
+
+    fn collect_virsh_result(&mut self) -> Result<()> {
+        if let Some(result) = self.virsh_task.take_if(|task| task.is_finished()).and_then(FutureExt::now_or_never) {
+            self.announced_epochs.extend(result??);
+        }
+        Ok(())
+    }
+
+    fn start_virsh(&mut self, actions: &[(&Id, Action)]) {
+        let epochs = GateEpochs::from_iter(actions.iter().filter_map(|&(vm, action)| match action {
+            Action::Announce { epoch } => Some((vm.clone(), epoch)),
+            _ => None,
+        }));
+        let is_cancelled = actions.iter().any(|(_, action)| *action == Action::Cancel);
+        if self.virsh_task.is_some() || !is_cancelled && epochs.is_empty() {
+            return;
+        }
+        let name = self.domain_name.clone();
+        self.virsh_task = Some(spawn_local(async move {
+            let run_virsh = async |command, arguments: &[&str]| {
+                run_program(
+                    "virsh",
+                    &[&["--connect", "qemu:///system", command, "--domain", &name], arguments].concat(),
+                )
+                .await
+            };
+            if is_cancelled {
+                tracing::warn!(domain = name, "cancelling a migration that is not staged");
+                return run_virsh("domjobabort", &[]).await.map(|()| GateEpochs::new());
+            }
+            run_virsh("qemu-monitor-command", &[ANNOUNCE_COMMAND]).await.map(|()| epochs)
+        }));
+    }
+
+    /// libvirt has no hook for a hot-plug, so an interface that cannot get a port is set down instead of refused.
+    async fn update_ports(&self, locked: &mut LockedRecord, domain: &Domain) -> Result<()> {
+        let mut result = self.host.unplug_ports(locked, &domain.interfaces).await;
+        for interface in &domain.interfaces {
+            if locked.record.has_plugged_port(interface) {
+                continue;
+            }
+            let plugging = async {
+                let grants = self.host.agent.list_grants(None).await?;
+                self.host.plug_interface(locked, &grants, domain, interface).await
+            };
+            let Err(error) = plugging.await else { continue };
+            result = Err(error.context(format!("the interface with mac {} has no port", interface.mac)));
+            if let Some(tap) = &interface.tap {
+                run_program("ip", &["link", "set", "dev", tap, "down"]).await?;
+            }
+        }
+        result
+    }
+}

@@ -1,0 +1,150 @@
+//! What libvirt runs during a domain's start and stop, and for a hot-plugged TAP. An error fails that start or hot-plug.
+//!
+//! libvirt holds the domain's lock meanwhile, so nothing here may call it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use epochwall_client::local::{GrantState, HostGrants};
+use epochwall_host_network::PlugSpec;
+
+use crate::LibvirtHost;
+use crate::domain::Domain;
+use crate::nics::{find_placement, find_tap_nic};
+use crate::record::LockedRecord;
+use crate::tracker::{GuestState, Placement};
+
+const AGENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The operations of libvirt's QEMU hook that need any work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HookOperation {
+    /// libvirt has not created or opened a TAP yet.
+    Prepare,
+    /// Every TAP has its name, and QEMU is about to start.
+    Start,
+    /// QEMU runs. An incoming migration has not begun its copy.
+    Started,
+    /// QEMU has ended, and the status file still exists.
+    Stopped,
+    Release,
+}
+
+impl HookOperation {
+    pub fn parse_name(name: &str) -> Option<Self> {
+        Some(match name {
+            "prepare" => Self::Prepare,
+            "start" => Self::Start,
+            "started" => Self::Started,
+            "stopped" => Self::Stopped,
+            "release" => Self::Release,
+            _ => return None,
+        })
+    }
+}
+
+impl LibvirtHost {
+    pub async fn run_hook(&self, operation: HookOperation, domain_xml: &str) -> Result<()> {
+        let domain = Domain::parse_xml(domain_xml).context("cannot parse the domain's XML")?;
+        self.create_record_directory()?;
+        let mut locked = LockedRecord::open(&self.record_directory, &domain.name).await?;
+        match operation {
+            HookOperation::Stopped => self.record_stop(&mut locked),
+            HookOperation::Release => self.unplug_ports(&mut locked, &[]).await,
+            _ if domain.is_unfiltered => Ok(()),
+            HookOperation::Prepare => {
+                // The hooks of the last stop may not have run.
+                self.record_stop(&mut locked)?;
+                locked.record.is_active = true;
+                locked.save()?;
+                self.plug_interfaces(&mut locked, &domain).await
+            }
+            HookOperation::Start => self.plug_interfaces(&mut locked, &domain).await,
+            HookOperation::Started => self.admit_guest(&mut locked).await,
+        }
+    }
+
+    /// Plugs a TAP that libvirt has created and not yet passed to QEMU. The service adds it to the domain's record.
+    pub async fn plug_created_tap(&self, tap: &str) -> Result<()> {
+        self.create_record_directory()?;
+        if self.find_recorded_port(|_, port| port.tap == tap && port.is_plugged())?.is_some() {
+            return Ok(());
+        }
+        let path = format!("/sys/class/net/{tap}/address");
+        let mac = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?.trim().parse()?;
+        let grants = self.wait_for_grants().await?;
+        self.plug_nic(find_tap_nic(&grants, mac)?, PlugSpec { tap: tap.to_owned(), ..PlugSpec::default() }).await
+    }
+
+    pub(crate) fn create_record_directory(&self) -> Result<()> {
+        let directory = &self.record_directory;
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
+    }
+
+    async fn plug_interfaces(&self, locked: &mut LockedRecord, domain: &Domain) -> Result<()> {
+        if domain.interfaces.is_empty() {
+            return Ok(());
+        }
+        let grants = self.wait_for_grants().await?;
+        self.unplug_ports(locked, &domain.interfaces).await?;
+        for interface in &domain.interfaces {
+            if !locked.record.has_plugged_port(interface) {
+                self.plug_interface(locked, &grants, domain, interface).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the status file tells an incoming migration from a boot.
+    async fn admit_guest(&self, locked: &mut LockedRecord) -> Result<()> {
+        let status = self.read_status(&locked.domain_name)?;
+        let status =
+            status.with_context(|| format!("{} has no status of the domain", self.status_directory.display()))?;
+        if let Some(interface) = status.domain.interfaces.iter().find(|item| !locked.record.has_plugged_port(item)) {
+            bail!("the interface with mac {} has no port", interface.mac);
+        }
+        if locked.record.ports.is_empty() {
+            return Ok(());
+        }
+        ensure!(!status.is_post_copy, "post-copy migration is not supported");
+        let grants = self.wait_for_grants().await?;
+        for vm in locked.record.list_port_vms() {
+            match (status.guest, find_placement(&grants, &vm)) {
+                (GuestState::Receiving, placement) => {
+                    let result = locked.record.update_tracker(&vm, |tracker| tracker.begin_receiving(placement));
+                    result.map_err(|reason| anyhow!("VM {vm} {reason}"))?;
+                }
+                (_, Placement::Here(grant)) if matches!(grant.state, GrantState::Pending | GrantState::Active) => {}
+                _ => bail!("VM {vm} is not placed on this host"),
+            }
+        }
+        locked.save()
+    }
+
+    fn record_stop(&self, locked: &mut LockedRecord) -> Result<()> {
+        // An unreadable status proves nothing, like a missing one.
+        let status = self.read_status(&locked.domain_name).ok().flatten();
+        let guest = status.map_or(GuestState::Absent, |status| status.guest);
+        for vm in Vec::from_iter(locked.record.trackers.keys().cloned()) {
+            locked.record.update_tracker(&vm, |tracker| tracker.handle_stop(guest));
+        }
+        locked.record.is_active = false;
+        locked.save()
+    }
+
+    /// After a reboot, libvirt may start its domains before the agent has a session.
+    async fn wait_for_grants(&self) -> Result<HostGrants> {
+        let deadline = Instant::now() + self.agent_timeout;
+        loop {
+            let error = match self.agent.list_grants(None).await {
+                Ok(grants) if grants.has_session => return Ok(grants),
+                Ok(_) => anyhow!("the agent has no session"),
+                Err(error) => error.into(),
+            };
+            if Instant::now() >= deadline {
+                return Err(error.context(format!("the host's VMs are unknown after {:?}", self.agent_timeout)));
+            }
+            tokio::time::sleep(AGENT_POLL_INTERVAL).await;
+        }
+    }
+}

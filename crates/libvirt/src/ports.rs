@@ -1,0 +1,115 @@
+//! Plugs and unplugs the ports of a domain's interfaces.
+
+use std::os::unix::net::UnixDatagram;
+
+use anyhow::{Result, bail};
+use epochwall_client::local::HostGrants;
+use epochwall_host_network::{PlugSpec, plug_port, unplug_port};
+use epochwall_policy::Id;
+
+use crate::LibvirtHost;
+use crate::domain::{Domain, Interface};
+use crate::nics::{FoundNic, find_interface_nic};
+use crate::record::{DomainRecord, LockedRecord, PortRecord, list_recorded_domains};
+
+pub fn find_interface_index(name: &str) -> Option<u32> {
+    rustix::net::netdevice::name_to_index(UnixDatagram::unbound().ok()?, name).ok()
+}
+
+impl PortRecord {
+    pub fn is_for_interface(&self, interface: &Interface) -> bool {
+        self.mac == interface.mac && Some(&self.tap) == interface.tap.as_ref()
+    }
+
+    /// Returns whether the TAP that was plugged still exists.
+    pub fn is_plugged(&self) -> bool {
+        self.tap_index.is_some() && self.tap_index == find_interface_index(&self.tap)
+    }
+}
+
+impl DomainRecord {
+    pub fn has_plugged_port(&self, interface: &Interface) -> bool {
+        self.ports.iter().any(|port| port.is_for_interface(interface) && port.is_plugged())
+    }
+}
+
+impl LibvirtHost {
+    /// Only checks an interface whose TAP has no name yet.
+    pub(crate) async fn plug_interface(
+        &self,
+        locked: &mut LockedRecord,
+        grants: &HostGrants,
+        domain: &Domain,
+        interface: &Interface,
+    ) -> Result<()> {
+        let (vm, nic) = find_interface_nic(grants, domain, interface)?;
+        let Some(tap) = &interface.tap else { return Ok(()) };
+        let is_same_nic = |port: &PortRecord| port.vm == *vm && port.nic == nic.id;
+        if let Some((name, port)) = self.find_recorded_port(|name, port| {
+            is_same_nic(port) && (name != locked.domain_name || !port.is_for_interface(interface))
+        })? {
+            bail!("the NIC of VM {vm} with mac {} is in use by {} of domain {name}", port.mac, port.tap);
+        }
+        let port =
+            PortRecord { vm: vm.clone(), nic: nic.id.clone(), mac: interface.mac, tap: tap.clone(), tap_index: None };
+        locked.record.ports.retain(|port| !is_same_nic(port));
+        let index = locked.record.ports.len();
+        locked.record.ports.push(port);
+        locked.save()?;
+        let (is_multi_queue, mtu) = (interface.is_multi_queue, interface.mtu);
+        self.plug_nic((vm, nic), PlugSpec { tap: tap.clone(), is_multi_queue, mtu, ..PlugSpec::default() }).await?;
+        locked.record.ports[index].tap_index = find_interface_index(tap);
+        locked.save()
+    }
+
+    /// Fills in the bridge of `spec`.
+    pub(crate) async fn plug_nic(&self, (vm, nic): FoundNic<'_>, spec: PlugSpec) -> Result<()> {
+        // A hot-plug that failed after its script has left a port without a TAP.
+        let attached_tap = self.find_attached_tap(vm, nic.id.as_ref()).await?.flatten();
+        if attached_tap.is_some_and(|tap| tap != spec.tap && find_interface_index(&tap).is_none()) {
+            unplug_port(&self.agent, vm, nic.id.as_ref()).await?;
+        }
+        let bridge = nic.network.as_ref().and_then(|network| self.network_bridges.get(network)).unwrap_or(&self.bridge);
+        let iface_id = self.uses_ovn.then(|| nic.id.as_ref().unwrap_or(vm).to_string());
+        let spec = PlugSpec { bridge: bridge.clone(), iface_id, ..spec };
+        plug_port(&self.agent, vm, nic.id.as_ref(), &spec).await?;
+        tracing::info!(%vm, tap = spec.tap, bridge, "plugged a port");
+        Ok(())
+    }
+
+    /// Unplugs each recorded port that none of `kept_interfaces` has.
+    pub(crate) async fn unplug_ports(&self, locked: &mut LockedRecord, kept_interfaces: &[Interface]) -> Result<()> {
+        let is_unused = |port: &PortRecord| !kept_interfaces.iter().any(|interface| port.is_for_interface(interface));
+        while let Some(index) = locked.record.ports.iter().position(is_unused) {
+            let PortRecord { vm, nic, tap, .. } = &locked.record.ports[index];
+            // The plugging may have been refused because the NIC has another port.
+            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(|attached| attached.as_ref() == Some(tap)) {
+                unplug_port(&self.agent, vm, nic.as_ref()).await?;
+                tracing::info!(%vm, tap, "unplugged a port");
+            }
+            locked.record.ports.remove(index);
+            locked.save()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first port, with its domain's name, for which `is_match` is true.
+    pub(crate) fn find_recorded_port(
+        &self,
+        is_match: impl Fn(&str, &PortRecord) -> bool,
+    ) -> Result<Option<(String, PortRecord)>> {
+        for name in list_recorded_domains(&self.record_directory)? {
+            let ports = DomainRecord::read_file(&self.record_directory, &name)?.ports;
+            if let Some(port) = ports.into_iter().find(|port| is_match(&name, port)) {
+                return Ok(Some((name, port)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the NIC has no port, and `Some(None)` if its port has no TAP.
+    async fn find_attached_tap(&self, vm: &Id, nic: Option<&Id>) -> Result<Option<Option<String>>> {
+        let mut ports = self.agent.list_ports().await?.into_iter();
+        Ok(ports.find(|port| port.vm == *vm && port.nic.as_ref() == nic).map(|port| port.spec.tap))
+    }
+}

@@ -1,0 +1,54 @@
+# Following libvirt without a token
+
+**Problem.** Under libvirt an operator had to copy a recipe of 15 lines, which left the target paused and needed `ssh` to both hosts. A platform that instead cut over when it learned of the
+switchover dropped traffic for about 1 s, or for as long as the platform stalled. libvirt has no hook at the switchover: a prototype saw the source's `stopped` hook 220 ms after the target had resumed.
+
+## How the service sees libvirt
+
+| Option | Verdict |
+|---|---|
+| The `virt` crate | It links libvirt, and the build must need only Rust |
+| `libvirt-pure` 0.1.1, `libvirt-rpc` 0.1.12 | Both are early releases. Not tried |
+| A client of libvirt's RPC, or `virsh event` | Not built. A hook may not call libvirt, the API does not show a migration's flags, and after a restart the service needs the state anyway |
+| libvirt's status files, with inotify | Chosen. libvirt 9.0 replaces the file before it queues the event, and the file has the state, the job with its flags, and the live XML |
+
+The format is libvirt's own, though each release must read the files of earlier ones to keep their guests. A status that the hook cannot read fails the start. `virsh` is left for two actions that are not urgent:
+cancelling a job and announcing the guest.
+
+Post-copy is refused in the target's `started` hook, which precedes the copy. Cancelling it from the source would race with `--postcopy-after-precopy`.
+
+## Who ends a migration
+
+A released source that resumes needs a new epoch, which only the log can give.
+
+| Option | Verdict |
+|---|---|
+| The orchestrator | The outage after a failure would again depend on it |
+| A token on each host | Any host could then move any VM |
+| The source reports both outcomes | A service that was down cannot tell a transient domain that has left from one that was destroyed |
+| The target reports an arrival, and either host a failure | Chosen. The outcome is a field of the agent's report, and the leader proposes the existing cutover or abort |
+
+So the release is only the fast path, and the path without a store. With the source's service dead, the target's report moves the gate.
+
+The outcome is not part of a VM's status, because a source's restart removes the VM from the target's view while the guest may still arrive. For the same reason a view does not show whether such a migration
+is decided, so the agent repeats an outcome for 60 s after the service's last call.
+
+**Wrong guess:** that an incoming domain without a job has arrived. libvirt discards the job before it kills a failed target. Only `running`, or `paused` by its owner, proves an arrival, and a stop in `shutdown` proves nothing.
+
+## Interface types
+
+With `type='bridge'`, libvirt puts the TAP on the bridge before the `start` hook, so flooded frames could wait in its queue for the guest. Only `ethernet` is accepted.
+A hot-plug has no hook, but an interface's `<script>` runs before QEMU gets the TAP, and can fail it.
+
+## Results
+
+`crates/libvirt/tests/tracker_model.rs` visits every order of both hosts' steps, with two stagings or two faults.
+
+`scripts/check_libvirt.py` migrates a filtered guest and one on a bare bridge alternately, ten times each, and takes the longest gap in a ping every 2 ms. It ran on 4 CPUs of a busy 32-core machine, under software emulation.
+
+| QEMU's downtime limit | Median gap, ms | On a bare bridge | Ratio |
+|---|---|---|---|
+| 300 ms, the default | 202 | 211 | 0.96 |
+| 10 ms | 52 | 62 | 0.83 |
+
+Single gaps ranged from 51 to 356 ms with the default limit, so the check uses 10 ms. A ratio below 1 is noise: the release overlaps the last part of the copy, and adds nothing measurable.
