@@ -32,7 +32,7 @@ The disk follows on the old schedule: at once after an idle second, and otherwis
 
 The first version trusted every runtime directory, which weakened the proof for any container (`container_crash_loses_position`). The last row remains weaker, and needs a directory that is configured against the manual.
 The next process now notices that loss, and from then on writes each position to the disk, so a directory can cost one last second and no more (`container_crash_loses_position --lossy-directory`).
-No promise rests on that second: the simulation had kept every position across a power loss, and now forgets the last second's, about once in seven seeds. 3,750 seeds pass.
+No promise rests on that second, now that the tables which are lost with it [assume unknown rules](table-gaps.md#a-placement-of-a-running-guest): the simulation had kept every position across a power loss, and now forgets the last second's, about once in seven seeds. 3,750 seeds pass.
 Every way to cover the first crash too either waits for the disk on the event thread or wakes a thread for each update. The record counts only if it continues the file on the disk, in its history and era.
 So deleting that file still discards the position, and a reused inode number revives none.
 

@@ -48,6 +48,7 @@ it judged each batch. A node that has just started knows only the expired revisi
 
 - **A recovery must prune the records.** The first version did, at each verification, which would have dropped new UDP flows in any gap for 3 minutes after
   a power loss of the store. But a host that has seen a lost entry stops the history, so only a restore continues without entries that were enforced.
+- **A lagging index can stand in for a set's size.** A host without the content took it for empty, and pruned the record to 1,024 members, which can drop permitted flows. It now applies that limit only at an edit whose size it knows.
 - **The oracle need only check soundness.** A record that is lost on its way counts as pruned, which is sound. The oracle therefore also fails on any pruning that no
   restore, expiry or large removal explains.
 - **Collecting a large edit's rules is cheap.** With 20,000 removed rules it made the entry 2.5 to 3.3 times as slow. Those beyond 64 now go straight into a bitmap.

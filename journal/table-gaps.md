@@ -176,8 +176,24 @@ In both runs H has received the same messages, and the restored store has the sa
 that a revocation cuts a connection. So both runs must drop it, for any port whose reverse is denied now, until such a flow would have expired. The same holds for a table that is lost after the restore with the guest in place, since the lost entries
 may have allowed any port. `epochwall check` expects these drops and no other; of the 74 reports in a run of seed 9302, 37 were such drops. The others no longer occur, and the one that was read came from the hidden arrival above.
 
-The argument does not cover a gap that began before the restore on a host that kept running: it has had every rule that matters. A port bitmap of those rules would have to be stored with the gap, and move with the table. That is not built, and stays a known issue.
-It needs a gap and a complete restore within 3 minutes.
+The argument does not cover a gap that began before the restore on a host that kept running: it has had every rule that matters.
+
+| Option | Result |
+|---|---|
+| Keep the old gate for 3 minutes, and ask it | Not built. It is exact, but cannot follow a migration |
+| A bitmap of ports with each gap | Not built. Each new loss, import and epoch must then widen or reset it |
+| Two slots in the table that say which UDP ports the guest's rules had allowed before the restore | Built. That is a fact about the guest, so it holds for every gap and on every later host. A gate that closes with a gap computes it, and a restore that finds the table current confirms it |
+
+A rule for all UDP ports of a group still makes each such flow suspect, as a detachment does.
+
+These drops need no exception in P6. It covers a host that reaches the stores or the witnesses within each lease, and a restore stops all of those for at least 30 s.
+They follow from the writes that the restore loses, which Durability has always excepted.
+
+## The judge's two exceptions
+
+The judge had excused a UDP drop after observe mode for every VM that had ever moved, and one after a restore for any fault of the VM's host. The argument above holds for observe mode too, which has allowed every flow,
+but only in a table that lacks entries. `judge/gaps.rs` now follows the table, and knows which faults lose one. A migration between healthy hosts, and a pause, partition or crash of a host whose VM stays, excuse nothing.
+The judge expects the loss of one restore to outlast the next, which it had reported.
 
 ## A placement of a running guest
 
@@ -193,6 +209,9 @@ Such a guest is known to the store or has a table, unless both have lost it. Eac
 | A flag of `place` for running guests | Not built. The caller that forgets it gets the wrong answer |
 | A marker beside the files says that none is missing, and the store says whether it was restored within 16 minutes | Built. Without the marker, a placement has a loss dated at the process's start, so it ends when the lost flows would have |
 
+A recovery can lose entries unnoticed if their only witness was a host that has lost its runtime directory, and with it [the last second of its position](agent-background-work.md#the-position). Its guests
+are then running without tables, under rules that no record has. So the store's flag covers recoveries too, and a table that such a host creates in a new era says that its earlier rules are unknown.
+
 The marker returns with the first view of a store that knows every guest. A guest can also reach a host without a table if its hypervisor migrates it before the staging is acknowledged, which the manual forbids.
 
 ## TCP in a late gap
@@ -204,7 +223,18 @@ Any new version made every untracked TCP segment suspect whose reverse is denied
 | Record TCP rules like the others | Not built. Most edits are of TCP rules: they would push the UDP rules out of the 64, and fill a record of 1.8 KB for nearly every policy |
 | For each direction, the last revision that may have revoked TCP | Built: two numbers in a policy's record. A set counts only for the directions whose rules name it |
 
-The record has no ports or addresses, so the removal of an unrelated TCP rule, or any change of a list, still cuts those connections. That is a known issue: `late_gap_drops_one_way_tcp --remove-tcp-rule` and `--attach`.
+The record has no ports or addresses, so the removal of an unrelated TCP rule, or any change of a list, still cut those connections. But the source forwarded under no version after the one with which the target's gate opened.
+The table now keeps that gate during its late gap, and classifies the reverse under it. The records count only between the last copy and that gate, which stays a known issue: `late_gap_drops_one_way_tcp --attach --before-cutover`.
+
+## A NIC that returns to its network
+
+A NIC's entries stay under its old tag when its `network` changes. If the guest then reused a connection's ports in the other direction, and the NIC returned, the stale entry admitted the new connection after its rule was revoked.
+
+| Option | Result |
+|---|---|
+| Outdate the entries of a tag when a NIC joins it | Not built. It cuts the connections of the bond that the NIC joins, and a target does not know the earlier identity |
+| Give an entry both origins at any SYN against it on another NIC | Not built. A sender on one network could cut a connection on another |
+| The same, only at the VM's own SYN or SYN-ACK | Built. The pins and the flow cache's permission for SYN-ACKs follow that |
 
 ## Not done, and why
 

@@ -57,7 +57,7 @@ use epochwall_protocol::messages::{
     AbandonedSession, AgentToRelay, Body, DescriptionField, Directory, Handoff, Peer, RelayToAgent, SessionKey,
     SessionSecret, WitnessView,
 };
-use epochwall_protocol::{Epoch, LinkId, Revision, Time};
+use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 
 /// The searchable form of one version of a policy. Cloning must be O(1).
 pub trait RuleIndex: Clone {
@@ -185,6 +185,17 @@ pub enum AgentAction<I> {
     RecordLoss {
         vm: Id,
         time: Time,
+    },
+    /// The VM's rules before `revision` may have allowed flows that no revocation record has.
+    RecordUnknownRules {
+        vm: Id,
+        revision: Revision,
+    },
+    /// The guest has stayed here from the gate of `epoch` until the restore that started `history`.
+    ConfirmRestoredTable {
+        vm: Id,
+        epoch: Epoch,
+        history: HistoryId,
     },
     /// Another host may have run the VM before `epoch`, and seen the ports of this table's TCP entries reused.
     MarkOutdated {

@@ -1,9 +1,10 @@
 //! Follows a loss of the host's tables until each running guest has a table again.
 //!
 //! A placement says that a guest starts, but the caller can also place one that is running: again on its host, or after a
-//! restore has lost it. A host that has its tables notices that. One that has lost them cannot, so it records a loss.
+//! restore or a recovery has lost it. A host that has its tables notices that. One that has lost them cannot, so it records a loss.
 
-use epochwall_protocol::{Revision, SessionId, Time};
+use epochwall_protocol::lineage::Lineage;
+use epochwall_protocol::{HistoryId, Revision, SessionId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Agent, RuleIndex, TABLE_DELIVERY_TIMEOUT};
@@ -15,6 +16,9 @@ pub(super) struct TableLoss {
     time: Time,
     /// Whether the session's store may not know all of them.
     pub may_store_lack_guests: bool,
+    /// The first revision of an era that has begun since the inherited position. The end of that position was lost with the
+    /// tables, so it does not prove that the store has every entry which those guests were under.
+    pub unproven_revision: Option<Revision>,
 }
 
 impl TableLoss {
@@ -32,7 +36,19 @@ impl TableLoss {
 impl<I: RuleIndex> Agent<I> {
     /// Says that this process may not have inherited every table of this boot, and that no earlier one forwards after `now`.
     pub fn record_table_loss(&mut self, now: Time) {
-        self.table_loss = Some(TableLoss { time: now, may_store_lack_guests: true });
+        self.table_loss = Some(TableLoss { time: now, may_store_lack_guests: true, unproven_revision: None });
+    }
+
+    /// Call this with each whole state that offers a session, before that replaces the inherited position.
+    pub(super) fn record_offered_era(&mut self, history: HistoryId, lineage: &Lineage) {
+        let position = self.abandoned_session.as_ref().map(|session| session.position);
+        if let Some(loss) =
+            self.table_loss.as_mut().filter(|_| self.session.is_none() && self.previous_session.is_none())
+        {
+            let is_new_era =
+                position.is_some_and(|position| position.history == history && position.era < lineage.get_era());
+            loss.unproven_revision = is_new_era.then(|| lineage.get_first_revision());
+        }
     }
 
     /// Whether each guest of this host that can have unexpired flows has a table. Keep that fact with the tables' files. A

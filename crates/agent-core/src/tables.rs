@@ -304,6 +304,10 @@ impl<I: RuleIndex> Agent<I> {
                     if staleness != Staleness::Current {
                         self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
                     }
+                    if staleness == Staleness::Current && is_from_other_history {
+                        let (vm, epoch) = (id.clone(), record.epoch);
+                        self.actions.push_back(AgentAction::ConfirmRestoredTable { vm, epoch, history });
+                    }
                     if staleness == Staleness::OutdatedWithLoss {
                         self.actions.push_back(AgentAction::RecordLoss { vm: id.clone(), time: now });
                     }
@@ -342,6 +346,9 @@ impl<I: RuleIndex> Agent<I> {
                     self.table_records.insert(id.clone(), new_record);
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
                     self.actions.extend(loss_time.map(|time| AgentAction::RecordLoss { vm: id.clone(), time }));
+                    if let Some(revision) = loss_time.and(self.table_loss).and_then(|loss| loss.unproven_revision) {
+                        self.actions.push_back(AgentAction::RecordUnknownRules { vm: id.clone(), revision });
+                    }
                 }
             }
         }

@@ -66,6 +66,7 @@ impl<I: RuleIndex> Agent<I> {
         if self.session.as_ref().is_some_and(|session| !is_applicable(session.get_position())) {
             return;
         }
+        self.record_offered_era(effect.history, &state.lineage);
         if !self.adopt_session(effect.history, state.session.as_ref()) {
             return;
         }

@@ -84,6 +84,10 @@ impl AgentNode {
             AgentAction::ApplyDelta(job) => drop(tokio::spawn(self.clone().apply_delta(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
             AgentAction::RecordLoss { vm, time } => core.tables[&vm].record_loss_at(time),
+            AgentAction::RecordUnknownRules { vm, revision } => core.tables[&vm].record_unknown_rules(revision.0),
+            AgentAction::ConfirmRestoredTable { vm, epoch, history } => {
+                core.tables[&vm].confirm_restored_table(epoch.0, history);
+            }
             AgentAction::MarkOutdated { vm, epoch } => core.tables[&vm].mark_outdated(epoch.0),
             AgentAction::DropTable(vm) => core.remove_vm_state(&vm),
             AgentAction::LabelTable { vm, label } => core.label_table(vm, *label),

@@ -293,7 +293,7 @@ pub enum Effect {
     /// The hosts among the nodes may drop traffic and lose connections.
     #[default]
     Outage,
-    /// An outage after which the hosts among the nodes lack their connection tables.
+    /// An outage after which the hosts among the nodes may lack their connection tables.
     TableLoss,
     /// An outage in which no host among the nodes could renew its lease between these times.
     Isolation { from: Time, until: Time },

@@ -114,6 +114,15 @@ impl Datapath {
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
         let changes: Vec<_> = changes.into_iter().collect();
+        self.publisher.lock().inspect(|_, gates| {
+            for (vm, new_gate) in &changes {
+                match (gates.find(vm.as_str()), new_gate) {
+                    (_, Some(gate)) => gate.connections.record_open_gate(gate),
+                    (Some(gate), None) => gate.connections.record_closing_gate(gate),
+                    (None, None) => {}
+                }
+            }
+        });
         let vms = self.select_cached_vms(changes.iter().map(|(vm, _)| vm));
         self.change_gates(lease_deadline, vms, move |gates| {
             changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone()))

@@ -80,6 +80,15 @@ impl RevocationRecord {
                 .is_some_and(|removals| removals.rules.may_match(direction, header, first_revision))
     }
 
+    /// Returns a bitmap that has each packet for which [`Self::may_match_removed_rule`] is true.
+    pub fn collect_removed_ports(&self, first_revision: u64) -> PortBitmap {
+        let initial = if self.pruned_revision > first_revision { PortBitmap::ALL } else { PortBitmap::default() };
+        let ports = self.removals.iter().flat_map(|removals| removals.rules.list_ports());
+        ports
+            .filter(|(revision, _)| *revision > first_revision)
+            .fold(initial, |all, (_, ports)| all.merge_bitmap(&ports))
+    }
+
     /// Whether a removed member of a set may contain `address`.
     pub fn may_match_removed_member(&self, address: IpAddr, first_revision: u64) -> bool {
         self.pruned_revision > first_revision

@@ -33,28 +33,47 @@ impl VersionedRecord {
 
 /// An edit that a record can follow.
 pub trait Revocation {
-    /// `item_count` is the number of rules or prefixes that `id` has after the edit, or a lower bound.
-    fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, id: &DependencyId, item_count: usize);
+    /// `item_count` is the number of rules or prefixes that `id` has after the edit. Without it, a set has the limit of a
+    /// group until its next edit.
+    fn add_to_record(
+        &self,
+        record: &mut RevocationRecord,
+        version: Revision,
+        id: &DependencyId,
+        item_count: Option<usize>,
+    );
 }
 
 impl Revocation for RuleDelta {
-    fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, _: &DependencyId, _: usize) {
+    fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, _: &DependencyId, _: Option<usize>) {
         record.add_rule_edit(version.0, self);
     }
 }
 
 impl Revocation for AddressDelta {
-    fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, id: &DependencyId, item_count: usize) {
-        let member_limit = match id {
-            DependencyId::Group { .. } => MAX_REMOVED_GROUP_MEMBERS,
-            _ => BASE_REMOVED_SET_MEMBERS + 2 * (item_count + self.removed.len()),
+    fn add_to_record(
+        &self,
+        record: &mut RevocationRecord,
+        version: Revision,
+        id: &DependencyId,
+        item_count: Option<usize>,
+    ) {
+        let member_limit = match (id, item_count) {
+            (DependencyId::Group { .. }, _) | (_, None) => MAX_REMOVED_GROUP_MEMBERS,
+            (_, Some(item_count)) => BASE_REMOVED_SET_MEMBERS + 2 * (item_count + self.removed.len()),
         };
         record.add_member_edit(version.0, self, member_limit);
     }
 }
 
 impl Revocation for Delta {
-    fn add_to_record(&self, record: &mut RevocationRecord, version: Revision, id: &DependencyId, item_count: usize) {
+    fn add_to_record(
+        &self,
+        record: &mut RevocationRecord,
+        version: Revision,
+        id: &DependencyId,
+        item_count: Option<usize>,
+    ) {
         match self {
             Self::Rules(delta) => delta.add_to_record(record, version, id, item_count),
             Self::Addresses(delta) => delta.add_to_record(record, version, id, item_count),

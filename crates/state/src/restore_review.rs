@@ -34,10 +34,12 @@ impl Tables {
         self.restore_review.is_some_and(|review| review.are_sessions_held)
     }
 
-    /// Whether a gate of the history that a restore has replaced may have been open within the retention of revocations.
-    pub fn is_recently_restored(&self) -> bool {
-        (self.restore_review.is_some() || self.restore.is_some())
-            && self.get_expired_revision() < Some(Revision(self.history))
+    /// Whether a gate may have been open within the retention of revocations, under entries that a restore or a recovery has lost.
+    pub fn may_lack_guests(&self) -> bool {
+        let restore_revision =
+            (self.restore_review.is_some() || self.restore.is_some()).then_some(Revision(self.history));
+        let recovery_revision = self.lineage.was_verified().then(|| self.lineage.get_first_revision());
+        self.get_expired_revision() < restore_revision.max(recovery_revision)
     }
 
     /// Returns what has given `host` its newest grant on the VM `id`.

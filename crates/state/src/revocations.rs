@@ -39,7 +39,7 @@ impl<C: Collection> Versioned<C> {
         let Some((edit, expired_revision)) = self.get_last_edit().cloned().zip(expired_revision) else { return };
         let record = self.revocations.get_or_insert_with(|| RevocationRecord::from_pruned_revision(edit.base.0));
         record.expire_through(expired_revision.0);
-        edit.delta.add_to_record(record, edit.version, id, self.content.count_items());
+        edit.delta.add_to_record(record, edit.version, id, Some(self.content.count_items()));
     }
 }
 

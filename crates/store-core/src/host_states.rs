@@ -37,7 +37,7 @@ impl HostStateBuilder {
                 terms: state.leases.get_bound_terms(host, session.id, session.zone.as_deref())?,
                 witnesses: state.leases.get_witness_view(),
                 previous_end: Extension(state.find_previous_end(host, session.id)),
-                may_lack_guests: Extension(state.is_recently_restored().then_some(())),
+                may_lack_guests: Extension(state.may_lack_guests().then_some(())),
             }),
             None => None,
         };

@@ -37,13 +37,13 @@ def list_violations():
         cluster.stop_nodes("host-0", signal_number=signal.SIGKILL)
         cluster.clear_runtime_directories(*["host-0"] * (not IS_CONTROL))
         if "--no-restore" in sys.argv:
-            # A change ends the session, so that no earlier one can have had the placement.
-            cluster.call_api("PUT", "/v1/policies/acme.vm", {"rules": [*rules, build_rule("other", VM_PORT + 2)]})
-            session_end = wait_until(lambda: cluster.call_api("GET", "/v1/hosts/host-0")["session"] is None, 30)
-            require(session_end is not None, "the session did not end")
-            body = {"host": "host-0", "expected_epoch": cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]}
-            status, reply = cluster.send_request("POST", "/v1/vms/vm/place?wait=false", body)
-            require(status in (200, 202), f"the placement returned {status}: {reply}")
+            # The first placement ends the session, so that none can have had the second.
+            for _ in range(2):
+                body = {"host": "host-0", "expected_epoch": cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]}
+                status, reply = cluster.send_request("POST", "/v1/vms/vm/place?wait=false", body)
+                require(status in (200, 202), f"the placement returned {status}: {reply}")
+                end_time = wait_until(lambda: cluster.call_api("GET", "/v1/hosts/host-0")["session"] is None, 30)
+                require(end_time is not None, "the session did not end")
             cluster.start_nodes("host-0")
         else:
             cluster.restore_backup(backup_file, "--confirm-stopped")

@@ -54,8 +54,8 @@ impl<I: RuleIndex> CachedDependency<I> {
         if (edit.base..edit.version).contains(&self.record.version) {
             // The store counts the members after the edit, which only the index has so far.
             let item_count = match &self.index {
-                Some((version, Index::Addresses(addresses))) if *version == edit.version => addresses.len(),
-                _ => self.count_items(),
+                Some((version, Index::Addresses(addresses))) if *version == edit.version => Some(addresses.len()),
+                _ => None,
             };
             edit.delta.add_to_record(&mut self.record.record, edit.version, id, item_count);
             self.record.version = edit.version;

@@ -545,6 +545,15 @@ fn first_fetches_of_many_owners_take_turns_and_examine_few_entries() {
 
 #[test]
 fn record_of_a_set_is_limited_by_its_size_after_the_edit() {
+    assert_record_of_a_changing_set_is_whole(true);
+}
+
+#[test]
+fn record_of_a_set_is_not_limited_by_the_size_of_a_lagging_index() {
+    assert_record_of_a_changing_set_is_whole(false);
+}
+
+fn assert_record_of_a_changing_set_is_whole(is_fetched: bool) {
     let (mut fixture, id) = (Fixture::new(), DependencyId::Set("acme.peers".parse().unwrap()));
     let build_set = |indexes: Range<u32>| -> AddressSet {
         indexes.map(|index| std::net::IpAddr::V4((2 * index).into()).into()).collect()
@@ -553,11 +562,13 @@ fn record_of_a_set_is_limited_by_its_size_after_the_edit() {
     let mut base = fixture.allocate_version();
     fixture.cache.announce_version(&DependencyUpdate { id: id.clone(), version: base, edits: Vec::new() });
     fixture.cache.adopt_record(&id, Some(VersionedRecord { version: base, record: Default::default() }));
-    fixture.cache.handle_fetched(HISTORY, &id, base, Content::Addresses(sets[0].clone()));
+    if is_fetched {
+        fixture.cache.handle_fetched(HISTORY, &id, base, Content::Addresses(sets[0].clone()));
+    }
     for pair in sets.windows(2) {
         let version = fixture.allocate_version();
         let edits = vec![Arc::new(Edit { base, version, delta: Delta::Addresses(pair[0].compute_delta(&pair[1])) })];
-        assert!(fixture.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }));
+        assert_eq!(fixture.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }), is_fetched);
         fixture.cache.apply_deferred_edits();
         assert_eq!(fixture.cache.get_record(&id, version).get_pruned_revision(), 0, "version {version}");
         base = version;

@@ -52,7 +52,7 @@ impl Injector<'_> {
             Action::EmptyDisk | Action::OldDisk => self.kill_nodes(plan).await.map(|()| Effect::TableLoss),
             Action::StalledDisk => self.stall_disks(plan, None).await,
             Action::StalledDiskAndFlood => self.flood_store(plan).await,
-            Action::FullDisk => self.fill_disks(plan).await.map(|()| Effect::Outage),
+            Action::FullDisk => self.fill_disks(plan).await.map(|()| Effect::TableLoss),
             Action::Transfer => self.transfer_leadership(plan).await.map(|()| Effect::Transparent),
             Action::RemoveVoter => self.remove_and_add_voter(plan).await.map(|()| Effect::Transparent),
             Action::TakeOver => self.take_over_agents(plan).await.map(|()| Effect::Transparent),
@@ -245,7 +245,7 @@ impl Injector<'_> {
         }
         self.load.duplicate_probers.lock().remove(&id);
         duplicate.check_running()?;
-        Ok(if is_paused { Effect::Outage } else { Effect::Duplicate })
+        Ok(if is_paused { Effect::TableLoss } else { Effect::Duplicate })
     }
 }
 

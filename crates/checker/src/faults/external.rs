@@ -103,7 +103,7 @@ impl FaultLog {
             bail!("expected `repaired` after `repairing`");
         };
         ensure!([start, from, until, end].is_sorted(), "the times of {name} are not in order");
-        let effect = if is_partition { targets.classify_partition(manifest, from, until) } else { Effect::Outage };
+        let effect = if is_partition { targets.classify_partition(manifest, from, until) } else { Effect::TableLoss };
         let (nodes, peers) = (targets.nodes, targets.peers.unwrap_or_default());
         let suspends_leases = !majorities.can_renew_leases();
         Ok(Fault { name, nodes, peers, start, end, recovered: end, suspends_leases, effect })

@@ -23,6 +23,7 @@ struct Outage {
     start: Time,
     end: Time,
     is_graceful_restart: bool,
+    loses_tables: bool,
 }
 
 #[derive(Default)]
@@ -47,8 +48,12 @@ impl Outages {
         faults.sort_by_key(|fault| (fault.effect == Effect::Duplicate, fault.start));
         for fault in faults {
             let end = fault.end + AFTEREFFECT_LEASE_COUNT * history.settings.get_lease_duration();
-            let outage =
-                Outage { start: fault.start, end, is_graceful_restart: fault.effect == Effect::GracefulRestart };
+            let outage = Outage {
+                start: fault.start,
+                end,
+                is_graceful_restart: fault.effect == Effect::GracefulRestart,
+                loses_tables: matches!(fault.effect, Effect::TableLoss | Effect::Duplicate),
+            };
             if fault.effect == Effect::HandoffPartition {
                 outages.handoff_partitions.push(([&fault.nodes[..], &fault.peers].concat(), outage));
                 continue;
@@ -57,7 +62,11 @@ impl Outages {
                 outages.zone_isolations.push((fault.nodes.clone(), outage));
                 continue;
             }
-            outages.fleet_wide.extend(fault.suspends_leases.then_some(Outage { is_graceful_restart: false, ..outage }));
+            outages.fleet_wide.extend(fault.suspends_leases.then_some(Outage {
+                is_graceful_restart: false,
+                loses_tables: false,
+                ..outage
+            }));
             for node in &fault.nodes {
                 if fault.effect != Effect::Duplicate || !outages.is_healthy(node, fault.start, fault.end) {
                     outages.by_node.entry(node.clone()).or_default().push(outage);
@@ -87,11 +96,8 @@ impl Outages {
         self.iter_overlapping(host, from, until).next().is_none()
     }
 
-    /// Whether `epoch` is the first grant of `vm`, and its host has had no fault from then to `until`. That table has lost no flow.
-    pub fn is_first_table(&self, vm: &VmModel, epoch: u64, until: Time) -> bool {
-        vm.grants.first_key_value().is_some_and(|(&first_epoch, grant)| {
-            first_epoch == epoch && grant.staging.is_none() && self.is_healthy(&grant.host, grant.sent, until)
-        })
+    pub fn has_table_loss(&self, host: &Id, from: Time, until: Time) -> bool {
+        self.iter_overlapping(host, from, until).any(|outage| outage.loses_tables)
     }
 
     pub fn has_only_graceful_restarts(&self, host: &Id, from: Time, until: Time) -> bool {

@@ -6,6 +6,7 @@ use epochwall_policy::protocol;
 
 use super::Report;
 use super::availability::Outages;
+use super::gaps::may_have_gap;
 use super::model::{Grant, VmModel};
 use super::restore_gaps::CONNECTION_REVOKED;
 use crate::history::{Probe, Promise, Reply, Time, format_time};
@@ -93,7 +94,7 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
                 && first_state.is_some_and(|index| vm.states[index].rules.is_observed)
                 && !state.rules.is_observed
                 && !state.rules.is_permitted(&probe.packet.to_reverse_flow())
-                && !outages.is_first_table(vm, first_epoch, opening.received)
+                && may_have_gap(vm, first_epoch, opening.received, outages)
         };
         if !state.rules.is_permitted(&probe.packet) {
             report.counts.revoked_connection_replies += 1;

@@ -39,6 +39,14 @@ impl VmModel {
         (Some(grant.incarnation) == self.get_incarnation()).then_some((*epoch, grant))
     }
 
+    /// Whether `grant` is the first since an unplacement, at which the VM's host has dropped its table.
+    pub fn follows_unplacement(&self, grant: &Grant) -> bool {
+        let last = self.unplacements.iter().rfind(|unplacement| unplacement.revision < grant.revision);
+        last.is_some_and(|last| {
+            last.incarnation == grant.incarnation && self.grants.range(last.revision..grant.revision).next().is_none()
+        })
+    }
+
     fn get_open_staging(&self) -> Option<Staging> {
         self.get_latest_grant()?.1.staging.filter(|staging| staging.resolution.is_none())
     }
@@ -100,7 +108,13 @@ impl VmModel {
                 let released = release_times.get(&epoch).copied().unwrap_or(NEVER);
                 self.allow_closing(released);
                 let grant = Grant {
-                    staging: Some(Staging { epoch, source_epoch, sent: write.sent, resolution: None }),
+                    staging: Some(Staging {
+                        epoch,
+                        source_epoch,
+                        sent: write.sent,
+                        confirmed: write.acknowledged.unwrap_or(NEVER),
+                        resolution: None,
+                    }),
                     may_open_from: released,
                     confirmed_open: None,
                     ..create_grant(target, self.grants[&source_epoch].table_epoch)

@@ -6,6 +6,7 @@ mod dependencies;
 mod exclusion;
 mod floods;
 mod flow_logs;
+mod gaps;
 mod grants;
 mod listings;
 mod maximum;

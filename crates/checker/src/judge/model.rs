@@ -74,6 +74,8 @@ pub struct Staging {
     pub source_epoch: u64,
     /// When the call was sent that began the migration.
     pub sent: Time,
+    /// When that call was acknowledged.
+    pub confirmed: Time,
     /// The revision and send time of the write that ended the migration.
     pub resolution: Option<(u64, Time)>,
 }

@@ -13,12 +13,12 @@ const UDP_STREAM_TIMEOUT: Time = 180_000_000;
 
 /// Where the connections of one VM were at a restore.
 pub struct RestoredTables {
-    revision: u64,
+    pub revision: u64,
     sent: Time,
     /// From then on, every rule that can have allowed an unexpired flow is one of the new history.
     known_from: Time,
-    /// The host that had the restored VM's whole table, and the right to forward.
-    intact_host: Option<Id>,
+    /// The host that had the restored VM's table and the right to forward, and its epoch.
+    intact_grant: Option<(Id, u64)>,
     /// The other hosts that can still have a table under the VM's id.
     stale_hosts: Vec<Id>,
 }
@@ -45,42 +45,63 @@ impl RestoredTables {
                 });
             is_same_vm && Some(grant.incarnation) == vm.get_incarnation() && grant.fenced_from > restore.sent
         };
-        let intact_host = owner.filter(is_intact).map(|grant| grant.host.clone());
-        let has_table = |grant: &&Grant| grant.fenced_from > restore.sent && Some(&grant.host) != intact_host.as_ref();
+        let intact_grant = owner.filter(is_intact).map(|grant| (grant.host.clone(), grant.revision));
+        let intact_host = intact_grant.as_ref().map(|(host, _)| host);
+        let has_table = |grant: &&Grant| grant.fenced_from > restore.sent && Some(&grant.host) != intact_host;
         Self {
             revision: restore.revision,
             sent: restore.sent,
             known_from: first_acknowledgement.saturating_add(UDP_STREAM_TIMEOUT),
             stale_hosts: vm.grants.values().filter(has_table).map(|grant| grant.host.clone()).collect(),
-            intact_host,
+            intact_grant,
         }
+    }
+
+    pub fn get_intact_epoch(&self) -> Option<u64> {
+        self.intact_grant.as_ref().map(|&(_, epoch)| epoch)
+    }
+
+    fn is_intact_host(&self, host: &Id) -> bool {
+        self.intact_grant.as_ref().is_some_and(|(intact_host, _)| intact_host == host)
     }
 
     /// Whether the host of `grant`, which has the table until `end`, may lack flows that no other host has.
     fn may_start_gap(&self, vm: &VmModel, grant: &Grant, end: Time, faults: &[Fault]) -> bool {
         let has_failed = faults.iter().any(|fault| {
-            !matches!(fault.effect, Effect::Transparent | Effect::GracefulRestart)
+            let is_during_arrival = grant.sent <= fault.recovered && fault.start <= grant.confirmed_open.unwrap_or(end);
+            let can_lose_flows = match fault.effect {
+                Effect::Transparent | Effect::GracefulRestart => false,
+                // A host without its tables also cannot tell a new guest from a running one that the restore has lost.
+                Effect::TableLoss | Effect::Duplicate => grant.sent <= fault.recovered || grant.staging.is_none(),
+                // A table outlives any other fault, unless it has yet to arrive or is leaving.
+                _ => {
+                    is_during_arrival && grant.revision != self.revision
+                        || find_staging_time(vm, grant).is_some_and(|sent| sent <= fault.recovered)
+                        || fault.start <= self.sent
+                }
+            };
+            can_lose_flows
                 && (fault.nodes.contains(&grant.host) || fault.peers.contains(&grant.host))
                 && fault.start <= end
                 && self.sent <= fault.recovered
-                // A host without its tables cannot tell a new guest from a running one that the restore has lost.
-                && (grant.sent <= fault.recovered || fault.effect == Effect::TableLoss && grant.staging.is_none())
         });
-        has_failed
-            || match grant.staging {
-                _ if grant.revision == self.revision => {
-                    grant.staging.is_some() || self.intact_host.as_ref() != Some(&grant.host)
-                }
-                Some(_) => false,
-                None => self.stale_hosts.contains(&grant.host) || self.replaces_unclaimed_table(vm, grant),
-            }
+        has_failed || self.lacks_table(vm, grant) || vm.follows_unplacement(grant)
+    }
+
+    /// Whether the restore has left `grant` without the table of its guest.
+    pub fn lacks_table(&self, vm: &VmModel, grant: &Grant) -> bool {
+        match grant.staging {
+            _ if grant.revision == self.revision => grant.staging.is_some() || !self.is_intact_host(&grant.host),
+            Some(_) => false,
+            None => self.stale_hosts.contains(&grant.host) || self.replaces_unclaimed_table(vm, grant),
+        }
     }
 
     /// Whether `grant` is of a later VM with the same id, on the host whose intact table the restored store never named. That
     /// host cannot tell it from its running guest, whose creation an orchestrator has repeated.
     fn replaces_unclaimed_table(&self, vm: &VmModel, grant: &Grant) -> bool {
         grant.incarnation != self.revision
-            && self.intact_host.as_ref() == Some(&grant.host)
+            && self.is_intact_host(&grant.host)
             && vm
                 .grants
                 .range(self.revision..)
@@ -88,27 +109,32 @@ impl RestoredTables {
     }
 }
 
+/// Returns when the first migration from `source` was staged.
+fn find_staging_time(vm: &VmModel, source: &Grant) -> Option<Time> {
+    let mut stagings = vm.grants.range(source.revision..).filter_map(|(_, grant)| grant.staging);
+    stagings.find(|staging| staging.source_epoch == source.revision).map(|staging| staging.sent)
+}
+
+/// Whether the table of `vm` at `epoch` may lack, at the time of `probe`, flows whose rules a restore has lost.
+fn may_have_unknown_gap(vm: &VmModel, epoch: u64, probe: &Probe, faults: &[Fault]) -> bool {
+    let tables = vm.restores.iter().rfind(|tables| tables.revision <= epoch && probe.sent < tables.known_from);
+    let (Some(tables), Some(own)) = (tables, vm.grants.get(&epoch)) else { return false };
+    // A gap moves with the table, even in a cold move, and outlasts the next restore.
+    let grants = vm.grants.range(tables.revision..=epoch).map(|(_, grant)| grant);
+    grants.filter(|grant| grant.incarnation == own.incarnation).any(|grant| {
+        let earlier_epoch = tables.get_intact_epoch().filter(|_| tables.is_intact_host(&grant.host));
+        tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)
+            || earlier_epoch.is_some_and(|epoch| may_have_unknown_gap(vm, epoch, probe, faults))
+    })
+}
+
 pub fn is_dropped_by_restore(vm: &VmModel, probe: &Probe, reply: Reply, faults: &[Fault]) -> bool {
     let packet = probe.packet;
-    if reply.verdict != CONNECTION_REVOKED || packet.protocol != protocol::UDP || packet.is_reply {
-        return false;
-    }
-    let tables = vm.restores.iter().rfind(|tables| tables.revision <= reply.epoch && probe.sent < tables.known_from);
-    let (Some(tables), Some(own), Some(state_index)) =
-        (tables, vm.grants.get(&reply.epoch), vm.find_state_index(reply.version))
-    else {
-        return false;
+    let is_only_reverse_denied = |index: usize| {
+        let rules = &vm.states[index].rules;
+        rules.is_permitted(&packet) && !rules.is_permitted(&packet.to_reverse_flow())
     };
-    let rules = &vm.states[state_index].rules;
-    // The host of an unplaced VM drops its table.
-    let has_unplacement_gap = vm.unplacements.iter().any(|unplacement| unplacement.revision < reply.epoch);
-    // A gap moves with the table, even in a cold move.
-    let mut grants = vm.grants.range(tables.revision..=reply.epoch).map(|(_, grant)| grant);
-    rules.is_permitted(&packet)
-        && !rules.is_permitted(&packet.to_reverse_flow())
-        && (has_unplacement_gap
-            || grants.any(|grant| {
-                grant.incarnation == own.incarnation
-                    && tables.may_start_gap(vm, grant, grant.fenced_from.min(probe.received), faults)
-            }))
+    (reply.verdict, packet.protocol, packet.is_reply) == (CONNECTION_REVOKED, protocol::UDP, false)
+        && vm.find_state_index(reply.version).is_some_and(is_only_reverse_denied)
+        && may_have_unknown_gap(vm, reply.epoch, probe, faults)
 }

@@ -5,14 +5,12 @@ use epochwall_policy::protocol;
 use super::Report;
 use super::availability::Outages;
 use super::connections::get_connection_key;
+use super::gaps::{UDP_LIFETIME, may_have_gap};
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
 use super::restore_gaps::{CONNECTION_REVOKED, is_dropped_by_restore};
-use crate::history::{Fault, Probe, Promise, Reply, Time, format_time};
+use crate::history::{Fault, Probe, Promise, Reply, format_time};
 use crate::packet::Packet;
-
-/// The longest timeout of a UDP flow, with its slack.
-const UDP_LIFETIME: Time = 182_000_000;
 
 /// `probes` are those of one VM.
 pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], outages: &Outages, report: &mut Report) {
@@ -110,7 +108,7 @@ fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply, probes: &
     let mut recent_states =
         earlier_states.filter(|state| probe.sent < state.obsolete_from.saturating_add(UDP_LIFETIME));
     let is_reverse_denied = |index: usize| !vm.states[index].rules.is_permitted(&probe.packet.to_reverse_flow());
-    // An early reply opens the reverse flow, and an entry on a NIC of another network is a gap, even in a first table.
+    // An early reply opens the reverse flow, and an entry on a NIC of another network is a gap, in any table.
     let has_conflicting_entry = || {
         let has_second_nic = vm.states.iter().any(|state| state.specification.second_nic.is_some());
         probes.iter().any(|other| {
@@ -123,7 +121,7 @@ fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply, probes: &
     (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
         && recent_states.any(|state| state.specification.is_observed)
         && vm.find_state_index(reply.version).is_some_and(is_reverse_denied)
-        && (!outages.is_complete || !outages.is_first_table(vm, reply.epoch, probe.received) || has_conflicting_entry())
+        && (!outages.is_complete || may_have_gap(vm, reply.epoch, probe.received, outages) || has_conflicting_entry())
 }
 
 /// Returns what caused the reported version, if the VM's previous version would have given the other verdict.

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | [`LIVE`], [`EXPIRED`], [`REMOVED`] | The key's transport word (64), the flags (8), the attributes (8), the remaining time (32), the local and the remote address (32 or 128 each). For TCP, `next_sequence` (32), `acknowledged` (32) and `opened_time` (64) |
 //! | [`EPOCHS`] | `opened_epoch` and `last_use` (64 each) of the connections that follow in the chunk |
-//! | [`RANGE`], [`BLOCK`] | The remaining time (32), and the [`Slot`]'s words (5 × 64) and ports (2 × 16) |
+//! | [`RANGE`], [`BLOCK`], [`EARLIER_RULES`] | The remaining time (32), and the [`Slot`]'s words (5 × 64) and ports (2 × 16) |
 //! | [`GAPS`] | The [`GapExpiries`] (3 × 64, signed) |
 //! | [`CHECKPOINT`] | The exporter's `complete_version` (64). It follows everything that the exporter had at that version |
 //! | [`OUTDATED`] | The earliest version (64) under which the chunk's [outdated](super::outdated) entries may have been reversed |
@@ -18,6 +18,7 @@ use bytes::{Buf, BufMut};
 use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::FilterBlock;
+use super::earlier_rules::EarlierRules;
 use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, HAS_NIC, MOVING_ATTRIBUTES, Stamp};
 use super::evicted::FlowRange;
 use super::export::Removal;
@@ -39,6 +40,9 @@ const BLOCK: u8 = 6;
 const GAPS: u8 = 7;
 const CHECKPOINT: u8 = 8;
 const OUTDATED: u8 = 9;
+const EARLIER_RULES: u8 = 10;
+const SLOT_TYPES: [(SlotKind, u8); 3] =
+    [(SlotKind::FlowRange, RANGE), (SlotKind::FilterBlock, BLOCK), (SlotKind::EarlierRules, EARLIER_RULES)];
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
@@ -200,10 +204,10 @@ impl ChunkWriter {
         });
     }
 
-    /// Writes nothing unless `entry` is an unexpired range or block.
+    /// Writes nothing unless `entry` is an unexpired [`Slot`].
     pub fn write_slot(&mut self, entry: &Entry) {
         let now = self.now;
-        for (kind, record_type) in [(SlotKind::FlowRange, RANGE), (SlotKind::FilterBlock, BLOCK)] {
+        for (kind, record_type) in SLOT_TYPES {
             if let Some(slot) = Slot::from_entry(entry, kind).filter(|slot| now < slot.get_expiry()) {
                 self.write_record(record_type, |bytes| {
                     bytes.put_u32_le((slot.get_expiry() - now).saturating_as());
@@ -239,6 +243,7 @@ pub(super) struct TableContent {
     pub records: Vec<Record>,
     pub ranges: Vec<FlowRange>,
     pub blocks: Vec<FilterBlock>,
+    pub earlier_rules: Vec<EarlierRules>,
     pub gap_expiries: GapExpiries,
     /// Zero if there is no checkpoint.
     pub complete_version: u64,
@@ -273,11 +278,11 @@ impl TableContent {
             EXPIRED => self.records.push(Record::decode(Presence::Expired, fields, *epochs)?),
             REMOVED => self.records.push(Record::decode(Presence::Removed, fields, *epochs)?),
             EPOCHS => *epochs = decode_words(&mut fields)?,
-            RANGE | BLOCK => {
+            RANGE | BLOCK | EARLIER_RULES => {
                 let expiry = now + u64::from(fields.try_get_u32_le().ok()?);
                 let words = decode_words(&mut fields)?;
                 let ports = [fields.try_get_u16_le().ok()?, fields.try_get_u16_le().ok()?];
-                let kind = if record_type == RANGE { SlotKind::FlowRange } else { SlotKind::FilterBlock };
+                let (kind, _) = SLOT_TYPES.into_iter().find(|&(_, slot_type)| slot_type == record_type)?;
                 self.add_slot(&bytemuck::cast(Slot::new(kind, words, ports, expiry)));
             }
             GAPS => {
@@ -292,12 +297,14 @@ impl TableContent {
         Some(())
     }
 
-    /// Returns whether `entry` is a range or a block.
+    /// Returns whether `entry` is a valid [`Slot`].
     pub fn add_slot(&mut self, entry: &Entry) -> bool {
         let (range, block) = (FlowRange::from_slot(entry), FilterBlock::from_slot(entry));
         self.ranges.extend(range);
         self.blocks.extend(block);
-        range.is_some() || block.is_some()
+        let rules = EarlierRules::from_slot(entry);
+        self.earlier_rules.extend(rules);
+        range.is_some() || block.is_some() || rules.is_some()
     }
 }
 

@@ -18,7 +18,8 @@ use epochwall_policy::{Direction, protocol};
 use super::entry::{Entry, Origins};
 use super::slot::GapExpiries;
 use super::store::{ConnectionStore, HEADER_INDEX};
-use crate::flow::FlowKey;
+use crate::flow::tcp_flag::{ACK, SYN};
+use crate::flow::{Flow, FlowKey};
 
 /// Says that another host has entries which the table lacks. Both times are of [`crate::read_clock`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +62,12 @@ impl ConnectionStore {
     }
 
     #[inline]
-    pub(super) fn has_table_gap(&self, now: u64) -> bool {
+    pub fn has_late_gap(&self) -> bool {
+        self.late_gap.is_some()
+    }
+
+    #[inline]
+    pub fn has_table_gap(&self, now: u64) -> bool {
         let GapExpiries { loss, eviction } = self.entries.get_header().gap_expiries;
         self.late_gap.is_some() | (now < loss[0].max(loss[1]).max(eviction))
     }
@@ -75,6 +81,34 @@ impl ConnectionStore {
                 self.find(&key, self.hash_key(&key), now).is_some_and(|index| has_origin(self.get(index)))
                     || self.may_be_evicted(&key, origin, now)
             })
+    }
+
+    /// Call this for each forwarded packet that may be a SYN or SYN-ACK of the VM.
+    #[inline(always)]
+    pub fn follow_local_syn(&mut self, flow: &Flow, direction: Direction) {
+        if flow.tcp_flags & SYN != 0 && direction == Direction::Egress && self.may_span_nics(flow.key.get_nic_tag()) {
+            let origin = if flow.tcp_flags & ACK == 0 { Direction::Egress } else { Direction::Ingress };
+            self.mark_reversed_entries(flow.key, origin);
+        }
+    }
+
+    /// Returns the entries that have `key` under another NIC's tag, and the opposite of `origin`.
+    pub(super) fn find_reversed_entries(&self, key: FlowKey, origin: Direction) -> impl Iterator<Item = u32> {
+        let indexes = self.may_span_nics(key.get_nic_tag()).then(|| self.find_on_all_nics(key)).into_iter().flatten();
+        indexes.filter(move |&index| self.get(index).key != key && self.get(index).get_origin() != origin)
+    }
+
+    /// A NIC that changes its network leaves its entries behind, and gets them back if it returns. So those whose ports a
+    /// connection from the other side has reused meanwhile need both rules.
+    #[cold]
+    fn mark_reversed_entries(&mut self, key: FlowKey, origin: Direction) {
+        for index in Vec::from_iter(self.find_reversed_entries(key, origin)) {
+            self.release_slot(index);
+            self.update_entry(index, |entry| {
+                entry.set_origins(Origins::Both);
+                entry.generation = 0;
+            });
+        }
     }
 
     /// Returns the gap that covers an unexpired connection with `key` whose first packet had direction `origin`.
@@ -94,7 +128,7 @@ impl ConnectionStore {
         self.timeouts.get_longest_lifetime(key)
     }
 
-    pub(super) fn get_protocol_lifetime(&self, protocol: u8) -> u64 {
+    pub fn get_protocol_lifetime(&self, protocol: u8) -> u64 {
         self.get_lifetime(&FlowKey::new(Direction::Egress, false, protocol, [0; 2], [0; 2]))
     }
 

@@ -30,8 +30,16 @@ impl ConnectionStore {
         exporter: Exporter,
         now: u64,
     ) -> Result<(), ImportError> {
-        let TableContent { records, ranges, blocks, gap_expiries, complete_version, outdated_version, has_loss } =
-            content;
+        let TableContent {
+            records,
+            ranges,
+            blocks,
+            earlier_rules,
+            gap_expiries,
+            complete_version,
+            outdated_version,
+            has_loss,
+        } = content;
         self.flush_slots();
         if records.iter().any(Record::is_outdated) {
             self.lower_outdated_version(outdated_version);
@@ -40,6 +48,7 @@ impl ConnectionStore {
             self.record_loss(now);
         }
         self.import_gaps(gap_expiries, now);
+        earlier_rules.into_iter().for_each(|rules| self.add_earlier_rules(rules, now));
         blocks.into_iter().for_each(|block| self.add_filter_block(block, now));
         ranges.into_iter().for_each(|range| self.add_range(range, now));
         self.reserve(records.len());

@@ -5,6 +5,7 @@ mod bitmap;
 mod bloom_filter;
 mod cached;
 mod chunk;
+mod earlier_rules;
 mod entry;
 mod entry_array;
 mod evicted;
@@ -33,9 +34,10 @@ use bytes::Bytes;
 pub(crate) use cached::{SlotLink, convert_key};
 pub use chunk::ImportError;
 use chunk::TableContent;
+use earlier_rules::EarlierRules;
 pub(crate) use entry::{Entry, Origins};
 use epochwall_flow_log::FlowQueue;
-use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
+use epochwall_policy::{Direction, Id, PacketHeader, PortBitmap, RuleSet};
 pub use file::TABLE_FILE_VERSION;
 pub(crate) use gaps::Gap;
 pub use gaps::LateGap;
@@ -232,7 +234,10 @@ impl ConnectionTable {
     pub fn mark_outdated(&self, epoch: u64) {
         let mut binding = self.binding.lock();
         binding.marked_epoch = epoch;
-        self.access_state(|state| state.connections.mark_outdated());
+        self.access_state(|state| {
+            state.connections.mark_outdated();
+            state.connections.forget_earlier_rules(read_table_time());
+        });
     }
 
     /// Says that the VM is released to `epoch`, from which an abort can return it. That host pins no entry that arrives here
@@ -243,12 +248,41 @@ impl ConnectionTable {
 
     /// Says that the VM has flows which this table lacks, and which no host will deliver.
     pub fn record_loss(&self) {
-        self.lock().connections.record_loss(read_table_time());
+        self.record_loss_at(Duration::from_millis(read_table_time()));
     }
 
     /// Like [`Self::record_loss`], for flows that have been idle since `time` of [`crate::read_clock`].
     pub fn record_loss_at(&self, time: Duration) {
-        self.lock().connections.record_loss(to_milliseconds(time));
+        let connections = &mut self.lock().connections;
+        connections.record_loss(to_milliseconds(time));
+        connections.doubt_earlier_rules(read_table_time());
+    }
+
+    /// Says that the versions before `revision` may have allowed flows that no revocation record has.
+    pub fn record_unknown_rules(&self, revision: u64) {
+        let (connections, now) = (&mut self.lock().connections, read_table_time());
+        for origin in Direction::ALL {
+            connections.add_earlier_rules(EarlierRules::new(revision, origin, &PortBitmap::ALL), now);
+        }
+    }
+
+    /// Says that the guest has stayed here from the gate of `epoch` until the restore whose history starts at `revision`. Its
+    /// gaps then cover only the earlier flows that the rules of that gate can have allowed.
+    pub fn confirm_restored_table(&self, epoch: u64, revision: u64) {
+        self.access_state(|state| state.connections.confirm_closed_gate(epoch, revision, read_table_time()));
+    }
+
+    /// Call this with the table's gate before it closes.
+    pub(crate) fn record_closing_gate(&self, gate: &Gate) {
+        self.access_state(|state| state.record_closing_gate(gate, read_table_time()));
+    }
+
+    /// Call this with the table's gate before it opens or changes, and after [`Self::set_epoch`].
+    pub(crate) fn record_open_gate(&self, gate: &Gate) {
+        let binding = self.binding.lock();
+        if binding.late_gap.is_some() {
+            self.lock().keep_first_gate(gate);
+        }
     }
 
     /// Says that the table's gate has been open at `version`. A host that gets the next export and no later one then
@@ -276,7 +310,8 @@ impl ConnectionTable {
         if previous_gap == late_gap && !(is_new_epoch && late_gap.is_some()) {
             return;
         }
-        let connections = &mut self.lock().connections;
+        let mut state = self.lock();
+        let connections = &mut state.connections;
         if is_new_epoch {
             connections.abandon_delivery();
         }
@@ -284,11 +319,15 @@ impl ConnectionTable {
             Some(_) => connections.late_gap = late_gap,
             None => connections.complete_delivery(read_table_time()),
         }
+        state.release_first_gate();
     }
 
     /// Frees what the table keeps for a delivery whose deadline has passed.
     pub fn expire_late_gap(&self) {
-        self.access_state(|state| state.connections.expire_late_gap(read_table_time()));
+        self.access_state(|state| {
+            state.connections.expire_late_gap(read_table_time());
+            state.release_first_gate();
+        });
     }
 
     /// Says whether a host that already forwards may await this table. An import then keeps the expired flows that do not show

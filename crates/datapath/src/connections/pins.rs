@@ -100,8 +100,15 @@ impl ConnectionStore {
         self.pins.has_any_holder() && self.has_opposite_pin(key, hash, origin)
     }
 
+    /// A NIC can return to the network of any tag.
     #[inline(never)]
     fn has_opposite_pin(&self, key: &FlowKey, hash: u32, origin: Direction) -> bool {
+        let mut other_keys = self.iter_nic_tags().map(|tag| key.with_nic_tag(tag)).filter(|other| other != key);
+        self.is_key_pinned(key, hash, origin)
+            || other_keys.any(|key| self.is_key_pinned(&key, self.hash_key(&key), origin))
+    }
+
+    fn is_key_pinned(&self, key: &FlowKey, hash: u32, origin: Direction) -> bool {
         let Pins { removals, requested_removals, .. } = &self.pins;
         let is_opposite_entry = |index| self.get(index).get_origin() != origin && self.is_held_elsewhere(index);
         self.find_any(key, hash).is_some_and(is_opposite_entry)

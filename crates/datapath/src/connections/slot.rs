@@ -13,6 +13,7 @@ use super::entry::Entry;
 #[repr(u8)]
 pub(super) enum SlotKind {
     Header = 0x80,
+    EarlierRules = 0xe0,
     FilterBlock = 0xf0,
     FlowRange = 0xff,
 }
@@ -22,7 +23,7 @@ impl SlotKind {
     pub const LOWEST: u8 = Self::Header as u8;
 }
 
-/// A part of the record of evicted flows.
+/// A part of the record of evicted flows, or of [`super::earlier_rules`].
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct Slot {

@@ -10,6 +10,7 @@ use epochwall_policy::{Direction, protocol};
 use super::bitmap::Bitmap;
 use super::bloom_filter::MAX_BLOCK_SLOTS;
 use super::cached::CachedPort;
+use super::earlier_rules::EarlierRuleState;
 use super::entry::{
     EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, EvictionClass, FORMER_TENANT, HAS_NIC, RESET, Stamp, Timeouts,
 };
@@ -32,7 +33,7 @@ const SWEEP_STEP: u32 = 2;
 const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 /// Bounds the memory of [`ConnectionStore::closed_keys`].
 const MAX_CLOSED_KEYS: usize = 65_536;
-const MAX_SLOTS: usize = 1 + MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS;
+const MAX_SLOTS: usize = 1 + Direction::ALL.len() + MAX_RANGE_SLOTS + MAX_BLOCK_SLOTS;
 pub(super) const HEADER_INDEX: u32 = 0;
 /// The connections that can start in a millisecond without running ahead of the clock in [`Stamp::opened_time`].
 const OPENINGS_PER_MILLISECOND: u64 = 1 << 16;
@@ -72,6 +73,7 @@ pub(crate) struct ConnectionStore {
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
     pub(super) evicted_flows: EvictedFlows,
+    pub(super) earlier_rules: EarlierRuleState,
     /// The entries that serve as slots, including the header and `free_slots`.
     pub(super) slot_indexes: Vec<u32>,
     pub(super) free_slots: Vec<u32>,
@@ -116,6 +118,7 @@ impl ConnectionStore {
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
             evicted_flows: EvictedFlows::new(&Timeouts::new(config)),
+            earlier_rules: EarlierRuleState::default(),
             slot_indexes: Vec::new(),
             free_slots: Vec::new(),
             epoch: 0,

@@ -1,9 +1,9 @@
 //! Decides a permitted packet without an entry, which may be a reply in a connection whose entry is missing.
 
-use epochwall_policy::{Action, Direction, PacketHeader, protocol};
+use epochwall_policy::{Action, Direction, PacketHeader, PortBitmap, protocol};
 
 use super::policies::{PolicyTracker, Query};
-use super::revocations::may_have_revoked_tcp;
+use super::revocations::{collect_allowed_ports, may_have_revoked_tcp};
 use super::{Context, VmState};
 use crate::Gate;
 use crate::connections::{Gap, Origins};
@@ -17,6 +17,20 @@ pub(super) enum GapVerdict {
     Revoked,
     /// Either side may have opened its flow. The entry gets `origins`, and `action` from the rules of both.
     Ambiguous { origins: Origins, action: Action },
+}
+
+/// The first gate of an epoch with a late gap. No other host has forwarded under a later version, so a later change reveals
+/// no missing connection.
+pub(super) struct FirstGate {
+    gate: Gate,
+    policies: PolicyTracker,
+}
+
+impl FirstGate {
+    /// Whether it is of the epoch of `gate`, and gives each NIC the same keys and lists.
+    fn is_like(&self, gate: &Gate) -> bool {
+        self.gate.epoch == gate.epoch && self.gate.identity == gate.identity
+    }
 }
 
 /// Returns the verdict on a connection that needs two rules with these actions.
@@ -46,11 +60,54 @@ impl VmState {
     ) -> bool {
         let first_revision = if let Gap::Late { first_revision } = gap { first_revision } else { 0 };
         if key.get_protocol() == protocol::TCP {
-            return first_revision < gate.version && may_have_revoked_tcp(gate, origin, first_revision);
+            let first_gate = self.first_gate.as_deref().filter(|first| first.is_like(gate));
+            let gate = first_gate.map_or(gate, |first| &first.gate);
+            return first_revision < gate.version && may_have_revoked_tcp(gate, origin, first_revision)
+                || first_gate.is_some_and(|first| first.policies.classify_origin(gate, key, origin) == Action::Allow);
         }
         let oldest_packet_time = now.saturating_sub(self.connections.get_lifetime(key));
         let enforced_revision = self.policies.find_enforced_revision(gate, oldest_packet_time);
-        policies.may_have_allowed(gate, key, origin, first_revision.max(enforced_revision))
+        let (first_revision, earlier_ports) = self.apply_earlier_rules(origin, first_revision.max(enforced_revision));
+        earlier_ports.may_match(origin, key.get_protocol(), key.get_ports(origin)[1])
+            || policies.may_have_allowed(gate, key, origin, first_revision)
+    }
+
+    /// Returns the revision from which the records count, and the ports that the versions from `first_revision` up to it allowed.
+    fn apply_earlier_rules(&self, origin: Direction, first_revision: u64) -> (u64, PortBitmap) {
+        match self.connections.get_earlier_rules(origin) {
+            Some(rules) if first_revision < rules.revision => (rules.revision, rules.get_ports()),
+            _ => (first_revision, PortBitmap::default()),
+        }
+    }
+
+    /// Keeps the UDP ports that the gaps can cover, because the next gate may be of a restored store.
+    pub fn record_closing_gate(&mut self, gate: &Gate, now: u64) {
+        let collect_ports = || {
+            let oldest_packet_time = now.saturating_sub(self.connections.get_protocol_lifetime(protocol::UDP));
+            let enforced_revision = self.policies.find_enforced_revision(gate, oldest_packet_time);
+            Direction::ALL.map(|origin| {
+                let (first_revision, earlier_ports) = self.apply_earlier_rules(origin, enforced_revision);
+                earlier_ports.merge_bitmap(&collect_allowed_ports(gate, first_revision))
+            })
+        };
+        let ports = self.connections.has_table_gap(now).then(collect_ports);
+        self.connections.record_closed_gate(gate.epoch, ports);
+    }
+
+    /// Call this for each gate that opens or changes during a late gap.
+    pub fn keep_first_gate(&mut self, gate: &Gate) {
+        if self.connections.has_late_gap()
+            && self.first_gate.as_ref().is_none_or(|first| first.gate.epoch != gate.epoch)
+        {
+            // The gate's own table would keep itself alive.
+            let gate = Gate { connections: gate.connections.create_unused_table().into(), ..gate.clone() };
+            self.first_gate = PolicyTracker::from_gate(&gate).map(|policies| Box::new(FirstGate { gate, policies }));
+        }
+    }
+
+    /// Frees the rules of [`Self::keep_first_gate`] if the late gap has ended.
+    pub fn release_first_gate(&mut self) {
+        self.first_gate.take_if(|_| !self.connections.has_late_gap());
     }
 
     /// `own_action` is that of the rule for the packet's own direction.
@@ -58,6 +115,7 @@ impl VmState {
     pub(super) fn check_gaps(&mut self, context: &Context<'_>, flow: &Flow, own_action: Action) -> GapVerdict {
         let (&Context { gate, direction, now, .. }, key) = (context, &flow.key);
         let origin = reverse_direction(direction);
+        self.connections.follow_local_syn(flow, direction);
         // A SYN or an echo request answers nothing, and other ICMP messages have no entries.
         let may_be_reply = flow.can_open != key.shows_origin();
         if may_be_reply && self.connections.has_flow_caches() && self.connections.may_span_nics(context.nic_tag) {

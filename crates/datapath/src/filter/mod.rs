@@ -125,6 +125,7 @@ pub(crate) struct VmState {
     pub flow_recorder: Option<Box<FlowRecorder>>,
     fragments: FragmentTracker,
     adoptions: Adoptions,
+    first_gate: Option<Box<gaps::FirstGate>>,
     /// By NIC, because each is on a link of its own. The primary NIC has the empty key.
     link_histories: BTreeMap<String, LinkHistory>,
     /// How many more entries the current batch may check for revocation.
@@ -142,6 +143,7 @@ impl VmState {
             flow_recorder: None,
             fragments: FragmentTracker::default(),
             adoptions: Adoptions::default(),
+            first_gate: None,
             link_histories: BTreeMap::new(),
             revocation_budget: 0,
             counters: Default::default(),

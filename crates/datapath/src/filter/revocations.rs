@@ -12,7 +12,9 @@ mod tests;
 
 use arrayvec::ArrayVec;
 use epochwall_classifier::{Ipv4Key, Ipv6Key, Outcome, PolicyIndex};
-use epochwall_policy::{Action, Direction, PacketHeader, Reference, RevisionTimeline, RevocationRecord, protocol};
+use epochwall_policy::{
+    Action, Direction, PacketHeader, PortBitmap, Reference, RevisionTimeline, RevocationRecord, protocol,
+};
 use serde::{Deserialize, Serialize};
 
 use super::policies::PolicyTracker;
@@ -90,6 +92,17 @@ pub(super) fn may_have_revoked_tcp(gate: &Gate, origin: Direction, first_revisio
         || policies.iter().any(|record| record.may_have_revoked_tcp(origin, first_revision))
         || gate.sets.iter().nth(MAX_CHANGED_SET_COUNT).is_some()
         || references.any(|(position, (reference, _))| sets.get(position).is_none_or(has_changed) && is_used(reference))
+}
+
+/// Returns a bitmap that has each packet other than TCP for which [`PolicyTracker::may_have_allowed`] is true.
+pub(super) fn collect_allowed_ports(gate: &Gate, first_revision: u64) -> PortBitmap {
+    let GateRecords { lists, policies, .. } = &gate.records;
+    if gate.identity.is_observed() || policies.len() < gate.policies.len() {
+        return PortBitmap::ALL;
+    }
+    let removed_ports = lists.iter().chain(policies.iter()).map(|record| record.collect_removed_ports(first_revision));
+    let allowed_ports = gate.policies.iter().map(|(_, index)| *index.get_allowed_ports());
+    removed_ports.chain(allowed_ports).fold(PortBitmap::default(), |all, ports| all.merge_bitmap(&ports))
 }
 
 impl PolicyTracker {

@@ -91,6 +91,7 @@ impl VmState {
 
     #[inline(always)]
     fn forward_packet(&mut self, context: &Context<'_>, packet: &Packet, entry_index: u32, verdicts: &mut [Verdict]) {
+        self.connections.follow_local_syn(&packet.flow, context.direction);
         self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
         verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
     }
@@ -145,6 +146,7 @@ impl VmState {
     /// expires, so a gap can end one timeout after the last such rule.
     fn record_stateless_packet(&mut self, context: &Context<'_>, packet: &Packet, own_action: Action) {
         let (&Context { gate, direction, now, .. }, key) = (context, &packet.flow.key);
+        self.connections.follow_local_syn(&packet.flow, direction);
         let Some(entry_index) = self.connections.find(key, packet.hash, now) else { return };
         self.connections.keep_both_origins(entry_index);
         let has_allowed_origin = || {

@@ -145,6 +145,7 @@ impl TestVm {
 
     pub fn publish_same_version(&mut self) {
         let gate = self.gate.clone();
+        gate.connections.record_open_gate(&gate);
         let replace_gates = move |gates: &mut Gates| *gates = Gates::new(std::slice::from_ref(&gate));
         self.publisher.publish(Duration::MAX, replace_gates, |_, _, _| ());
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::Rule;
+use epochwall_policy::{Action, Rule};
 
 use super::fixture::{TestVm, allow_port};
 use super::frames::{FAMILIES, Packet};
@@ -235,4 +235,16 @@ fn a_loss_covers_a_protocol_without_ports_for_its_own_timeout() {
     vm.assert_dropped(&reply, ConnectionRevoked);
     vm.advance_seconds(70);
     vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn a_change_after_the_gate_has_opened_cuts_only_the_tcp_connections_that_its_first_rules_allowed() {
+    let stateless_rule = Rule { action: Action::AllowStateless, ..allow_port(Egress, 0) };
+    let mut vm = TestVm::new(&[stateless_rule.clone(), allow_port(Ingress, 53)]);
+    vm.gate.connections.record_gate_version(vm.gate.version);
+    vm.set_late_gap(Some(Duration::ZERO));
+    vm.publish_same_version();
+    vm.set_rules(&[stateless_rule]);
+    vm.assert_forwarded(&Packet::create_tcp(IPV4, Egress, [80, 9], ACK));
+    vm.assert_dropped(&Packet::create_tcp(IPV4, Egress, [53, 9], ACK), ConnectionRevoked);
 }

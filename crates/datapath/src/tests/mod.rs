@@ -25,6 +25,7 @@ mod parsing;
 mod pins;
 mod preview;
 mod reference;
+mod restores;
 mod sets;
 mod statistics;
 mod tcp;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::VmIdentity;
+use epochwall_policy::{Action, Rule, VmIdentity};
 
 use super::fixture::{TestVm, allow_port, create_id, create_identity};
 use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
 use crate::flow::compute_nic_tag;
+use crate::flow::tcp_flag::{ACK, SYN};
 use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
@@ -158,4 +159,42 @@ fn a_flow_does_not_outlive_its_rule_when_its_nic_changes_its_network() {
         vm.set_rules(&[allow_port(Egress, 443)]);
         vm.assert_dropped(&query, ConnectionRevoked);
     }
+}
+
+#[test]
+fn a_stale_entry_admits_no_reversed_connection_when_its_nic_returns_to_its_network() {
+    let (separate, bonded) = ([None; 3], [Some("a"), Some("a"), None]);
+    let triggers =
+        [(Egress, Ingress, Action::Allow), (Ingress, Egress, Action::Allow), (Egress, Ingress, Action::AllowStateless)];
+    for ([home, away], (origin, reverse, action)) in [[separate, bonded], [bonded, separate]]
+        .into_iter()
+        .flat_map(|networks| triggers.map(|trigger| (networks, trigger)))
+    {
+        let mut vm = create_vm();
+        vm.nic = NICS[1];
+        vm.set_rules(&[allow_port(origin, 0)]);
+        set_networks(&mut vm, home);
+        let [_, reply] = vm.connect(IPV4, origin, [1, 2]);
+        let [_, unrelated_reply] = vm.connect(IPV4, origin, [1, 3]);
+        vm.set_rules(&[allow_port(origin, 0), Rule { action, ..allow_port(reverse, 0) }]);
+        set_networks(&mut vm, away);
+        [reply.with_flags(SYN), reply.to_reply().with_flags(SYN | ACK)]
+            .iter()
+            .for_each(|packet| vm.assert_forwarded(packet));
+        set_networks(&mut vm, home);
+        vm.set_rules(&[allow_port(origin, 0)]);
+        vm.assert_dropped(&reply, ConnectionRevoked);
+        vm.assert_forwarded(&unrelated_reply);
+    }
+}
+
+#[test]
+fn a_copied_entry_pins_its_origin_on_every_nic() {
+    let mut vm = create_vm();
+    vm.set_rules(&[allow_port(Egress, 0), allow_port(Ingress, 0)]);
+    let [_, reply] = vm.connect(IPV4, Egress, [1, 2]);
+    vm.gate.connections.mark_all_exported(crate::CopyHolder::Target);
+    vm.nic = NICS[1];
+    vm.assert_dropped(&reply.with_flags(SYN), OriginPinned);
+    vm.connect(IPV4, Egress, [1, 2]);
 }

@@ -32,6 +32,19 @@ fn get_bit_range(first: u16, last: u16) -> u128 {
 }
 
 impl PortBitmap {
+    pub const ALL: Self =
+        Self([DirectionBits { port_blocks: u128::MAX, port_remainders: u128::MAX, protocols: u128::MAX }; 2]);
+
+    /// Returns the bitmap with the UDP ports of [`Self::get_udp_bits`] and every other protocol, in both directions.
+    pub fn from_udp_bits([port_blocks, port_remainders]: [u128; 2]) -> Self {
+        Self([DirectionBits { port_blocks, port_remainders, protocols: u128::MAX }; 2])
+    }
+
+    pub fn get_udp_bits(&self, direction: Direction) -> [u128; 2] {
+        let bits = &self.0[direction as usize];
+        [bits.port_blocks, bits.port_remainders]
+    }
+
     /// Returns the bitmap of the `allow` rules in `rules`.
     pub fn from_rules(rules: &RuleSet) -> Self {
         let mut bitmap = Self::default();

@@ -96,7 +96,7 @@ pub struct SessionOffer {
     pub witnesses: WitnessView,
     /// The host's previous session, and a revision from which on no earlier session has held a new grant.
     pub previous_end: Extension<(SessionId, Revision), { tags::PREVIOUS_SESSION_END }>,
-    /// Set while a restore is recent enough that a guest which the store does not know can have unexpired flows.
+    /// Set while a restore or a recovery is recent enough that a guest which the store does not know can have unexpired flows.
     pub may_lack_guests: Extension<(), { tags::STORE_MAY_LACK_GUESTS }>,
 }
 

@@ -30,6 +30,8 @@ pub(super) struct AgentNode {
     is_staging_file_stalled: bool,
     /// The VM of each [`AgentAction::RecordLoss`].
     table_losses: Vec<Id>,
+    /// For the tables that were told, whether their rules from before a restore or a recovery are known.
+    earlier_rules: BTreeMap<Id, bool>,
     /// The VM of each [`AgentAction::MarkOutdated`].
     outdated_tables: Vec<Id>,
     /// The connection tables that a crash or a stop has left.
@@ -147,6 +149,11 @@ impl Cluster {
     /// Returns how often the node's agents have recorded a loss in a table of `vm`.
     pub fn count_table_losses(&self, node: NodeId, vm: &str) -> usize {
         self.agents[&node].table_losses.iter().filter(|id| id.as_str() == vm).count()
+    }
+
+    /// Returns what the node's agents have last told a table of `vm` about its rules from before a restore or a recovery.
+    pub fn are_earlier_rules_known(&self, node: NodeId, vm: &str) -> Option<bool> {
+        self.agents[&node].earlier_rules.get(vm).copied()
     }
 
     /// Returns whether the node's agents have marked a table of `vm` as outdated.
@@ -340,6 +347,12 @@ impl Cluster {
             }
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::RecordLoss { vm, .. } => self.get_agent_node(node).table_losses.push(vm),
+            AgentAction::RecordUnknownRules { vm, .. } => {
+                self.get_agent_node(node).earlier_rules.insert(vm, false);
+            }
+            AgentAction::ConfirmRestoredTable { vm, .. } => {
+                self.get_agent_node(node).earlier_rules.insert(vm, true);
+            }
             AgentAction::MarkOutdated { vm, .. } => self.get_agent_node(node).outdated_tables.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),

@@ -169,6 +169,8 @@ impl Host {
             AgentAction::LabelTable { .. }
             | AgentAction::MarkOutdated { .. }
             | AgentAction::RecordLoss { .. }
+            | AgentAction::RecordUnknownRules { .. }
+            | AgentAction::ConfirmRestoredTable { .. }
             | AgentAction::CancelTransfer(_)
             | AgentAction::SetRevokedSerials(_)
             | AgentAction::SetWitnesses(_) => {}

@@ -207,6 +207,44 @@ fn staged_copy_has_a_gap_if_its_vm_is_placed_there_after_a_restore() {
     });
 }
 
+#[test]
+fn only_a_table_whose_guest_has_stayed_keeps_its_rules_from_before_a_restore() {
+    for is_released in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+            let epoch = scenario.stage(target);
+            if is_released {
+                scenario.release(source, epoch);
+            }
+            scenario.restore_with_attestation(backup);
+            wait_for_epoch(scenario);
+            assert_eq!(scenario.are_earlier_rules_known(source, "vm"), (!is_released).then_some(true));
+        });
+    }
+}
+
+/// The host has lost the end of its position with its tables, so a recovery may have lost entries that it has enforced.
+#[test]
+fn table_that_is_lost_at_a_recovery_has_unknown_rules() {
+    for is_lost in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, backup) = (scenario.source, scenario.take_backup());
+            scenario.inject(Fault::Stopped(source, Exit::Crash));
+            if is_lost {
+                scenario.clear_runtime_directory(source);
+            }
+            scenario.lose_disks(backup);
+            scenario.repair_all();
+            wait_for_epoch(scenario);
+            assert_eq!(scenario.are_earlier_rules_known(source, "vm"), is_lost.then_some(false));
+            scenario.accept(put_vm("new", &["web"]));
+            scenario.place("new", source);
+            scenario.wait_for_convergence();
+            assert_eq!(scenario.count_table_losses(source, "new") > 0, is_lost);
+        });
+    }
+}
+
 fn is_source_table_outdated(scenario: &Scenario) -> bool {
     scenario.has_outdated_table(scenario.source, "vm")
 }

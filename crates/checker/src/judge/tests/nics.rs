@@ -4,7 +4,7 @@ use epochwall_policy::{Action, Direction, Rule, protocol};
 
 use super::fixture::*;
 use crate::history::Promise::*;
-use crate::history::{History, Operation, Promise, SecondNic, VmSpecification};
+use crate::history::{Effect, History, Operation, Promise, SecondNic, VmSpecification};
 use crate::packet::{Packet, get_member_address};
 use crate::rules::create_id;
 
@@ -72,14 +72,37 @@ fn end_of_observe_mode_excuses_a_udp_drop_only_with_a_denied_reverse_and_a_possi
     };
     let (first_table, migrated_table) = ((1500, "a", 3), (3500, "b", 5));
     assert_drop(&[P2], first_table, &|_| ());
-    assert_drop(&[], first_table, &|history| _ = history.add_fault("a", 700, 800));
+    assert_drop(&[], first_table, &|history| history.add_fault("a", 700, 800).effect = Effect::TableLoss);
+    assert_drop(&[P2], first_table, &|history| _ = history.add_fault("a", 700, 800));
+    assert_drop(&[P2], first_table, &|history| history.add_fault("b", 700, 800).effect = Effect::TableLoss);
     assert_drop(&[], first_table, &|history| history.settings.are_faults_known = false);
     assert_drop(&[], first_table, &|history| {
         history.add_probe(600, "a", Packet { is_reply: true, ..packet }, FORWARDED, (3, 2));
     });
-    assert_drop(&[], migrated_table, &|_| ());
+    assert_drop(&[P2], migrated_table, &|_| ());
+    assert_drop(&[], migrated_table, &|history| history.add_fault("a", 700, 800).effect = Effect::TableLoss);
+    assert_drop(&[], migrated_table, &|history| _ = history.add_fault("a", 2500, 2600));
+    assert_drop(&[P2], migrated_table, &|history| _ = history.add_fault("c", 2500, 2600));
+    assert_drop(&[], migrated_table, &|history| history.get_write(5).acknowledged = None);
     assert_drop(&[P2], migrated_table, &|history| {
+        history.add_fault("a", 2500, 2600);
         let Operation::PutPolicy { rules, .. } = &mut history.get_write(1).operation else { unreachable!() };
         rules.push(Rule::new(create_id("reverse"), 2, Direction::Egress, Action::Allow));
     });
+}
+
+#[test]
+fn end_of_observe_mode_may_cut_a_udp_flow_only_if_it_started_in_a_gap() {
+    // The flow starts on the migration's target in observe mode, which write 7 ends.
+    for (fault_start, expected) in [(None, &[Connections][..]), (Some(2500), &[]), (Some(3600), &[Connections])] {
+        assert_doctored(expected, |history| {
+            history.settings.lease_ms = 0;
+            edit_specification(history, |specification| specification.is_observed = true);
+            let write = history.get_write(7);
+            (write.object, write.operation) = (create_id("vm"), create_put_vm(&["web"]));
+            fault_start.into_iter().for_each(|start| _ = history.add_fault("a", start, start + 100));
+            history.add_probe(3500, "b", Packet::create_connection(3), FORWARDED, (5, 4));
+            history.add_probe(4500, "b", create_reply(3), 5, (5, 7));
+        });
+    }
 }

@@ -42,15 +42,19 @@ fn a_restore_excuses_only_a_new_udp_flow_in_a_table_that_may_lack_it() {
         (7, tcp, CONNECTION_REVOKED, 7100, None, &[P2]),
         (4, udp, CONNECTION_REVOKED, 7100, None, &[P2]),
         (5, udp, CONNECTION_REVOKED, 7100, None, &[P2]),
-        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 6800)), &[]),
-        (4, udp, CONNECTION_REVOKED, 7100, Some(("b", 6800)), &[P2]),
-        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 7200)), &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 6800, Effect::TableLoss)), &[]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 6800, Effect::Outage)), &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 5000, Effect::TableLoss)), &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("b", 6800, Effect::TableLoss)), &[P2]),
+        (4, udp, CONNECTION_REVOKED, 7100, Some(("a", 7200, Effect::TableLoss)), &[P2]),
     ];
     for (write_count, packet, verdict, sent, fault, expected) in cases {
         assert_doctored(expected, |history| {
             history.writes.truncate(write_count);
             restore_history(history);
-            fault.into_iter().for_each(|(host, start)| _ = history.add_fault(host, start, start + 100));
+            fault
+                .into_iter()
+                .for_each(|(host, start, effect)| history.add_fault(host, start, start + 100).effect = effect);
             history.add_probe(sent, "a", packet, verdict, (100, 101));
         });
     }
@@ -65,6 +69,35 @@ fn a_placement_after_a_restore_has_a_gap_only_on_a_host_that_has_lost_its_tables
             history.add_fault("b", 7200, 7300).effect = effect;
             history.add_write(8000, 102, create_placement("b", Some(100)));
             history.add_probe(8100, "b", crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (102, 101));
+        });
+    }
+}
+
+#[test]
+fn a_second_restore_excuses_only_a_table_that_the_first_left_with_a_gap() {
+    // With four writes the VM has stayed on `a`, and with seven it has moved to `b`.
+    for (write_count, expected) in [(7, &[][..]), (4, &[P2])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(write_count);
+            restore_history(history);
+            history.restores.push(Restore { source_revision: 101, revision: 200, sent: 8000 });
+            history.add_write(9000, 201, Operation::PatchPolicy { rules: vec![create_web_rule(83)] });
+            history.add_probe(9100, "a", crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (200, 201));
+        });
+    }
+}
+
+#[test]
+fn an_unplacement_excuses_a_drop_after_a_restore_only_if_it_follows_that() {
+    for (is_after_restore, expected) in [(true, &[][..]), (false, &[P2])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(4);
+            let (time, revision, epoch) = if is_after_restore { (7500, 102, 100) } else { (1500, 5, 3) };
+            history.add_write(time, revision, Operation::Unplace { expected_epoch: epoch });
+            history.add_write(time + 100, revision + 1, create_placement("a", Some(revision)));
+            restore_history(history);
+            let gate = (if is_after_restore { 103 } else { 100 }, 101);
+            history.add_probe(8100, "a", crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, gate);
         });
     }
 }

@@ -323,6 +323,10 @@ impl ConnectionStore {
         let [origin, reverse] = [entry.get_origin(), reverse_direction(entry.get_origin())].map(|side| side as u32);
         stamp::FORWARD << origin
             | match entry.key.get_protocol() {
+                // A SYN-ACK changes those entries too.
+                protocol::TCP if self.find_reversed_entries(entry.key, entry.get_origin()).next().is_some() => {
+                    stamp::FORWARD << reverse
+                }
                 protocol::TCP => (stamp::FORWARD | stamp::FORWARD_SYN_ACK) << reverse,
                 // The time of the first reply decides when the flow becomes a stream.
                 _ if entry.flags & ANSWERED == 0 => 0,
