@@ -113,7 +113,7 @@ pub struct LostSource {
 pub enum Event<'a> {
     Restore(&'a Restore),
     Write(&'a Write, Commit),
-    /// No recorded call issued this epoch of the VM, which a read or a gate first showed at this time.
+    /// No recorded call issued this epoch of the VM, which a read, a list of connections or a gate first showed at this time.
     Recovery(&'a Id, Time),
 }
 
@@ -213,14 +213,18 @@ pub fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
     let revisions: HashSet<_> = events.iter().map(|(revision, _)| *revision).collect();
     let probed_epochs =
         history.probes.iter().filter_map(|probe| Some((probe.get_open_reply()?.epoch, &probe.vm, probe.received)));
+    let listed_epochs = history.listings.iter().map(|listing| (listing.epoch, &listing.vm, listing.received));
     let read_epochs = history.reads.iter().filter_map(|read| match &read.value {
         ReadValue::Vm(value) => {
             Some([value.epoch, value.latest_epoch].map(|epoch| (epoch, &read.object, read.received)))
         }
         _ => None,
     });
-    let mut recoveries: Vec<_> =
-        probed_epochs.chain(read_epochs.flatten()).filter(|(epoch, ..)| !revisions.contains(epoch)).collect();
+    let mut recoveries: Vec<_> = probed_epochs
+        .chain(listed_epochs)
+        .chain(read_epochs.flatten())
+        .filter(|(epoch, ..)| !revisions.contains(epoch))
+        .collect();
     recoveries.sort();
     recoveries.dedup_by_key(|(epoch, ..)| *epoch);
     events.extend(recoveries.into_iter().map(|(epoch, vm_id, time)| (epoch, Event::Recovery(vm_id, time))));

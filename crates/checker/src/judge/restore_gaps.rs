@@ -100,12 +100,14 @@ impl RestoredTables {
     /// Whether `grant` is of a later VM with the same id, on the host whose intact table the restored store never named. That
     /// host cannot tell it from its running guest, whose creation an orchestrator has repeated.
     fn replaces_unclaimed_table(&self, vm: &VmModel, grant: &Grant) -> bool {
+        // A staging can end before its target has seen it.
+        let is_claim = |other: &Grant| {
+            other.host == grant.host
+                && (other.confirmed_open.is_some() || other.staging.is_none_or(|staging| staging.confirmed != NEVER))
+        };
         grant.incarnation != self.revision
             && self.is_intact_host(&grant.host)
-            && vm
-                .grants
-                .range(self.revision..)
-                .all(|(_, other)| other.revision >= grant.revision || other.host != grant.host)
+            && !vm.grants.range(self.revision..grant.revision).any(|(_, other)| is_claim(other))
     }
 }
 

@@ -76,7 +76,7 @@ impl VmModel {
             !staging.is_recovered() && staging.resolution.is_none_or(|(revision, _)| revision > source_revision)
         };
         if let Some(staging) = latest.staging.filter(is_open) {
-            grant.staging = Some(Staging { epoch: revision, sent, resolution: None, ..staging });
+            grant.staging = Some(Staging { epoch: revision, sent, confirmed: NEVER, resolution: None, ..staging });
             grant.may_open_from = NEVER;
         }
         self.grants.insert(revision, grant);
