@@ -16,4 +16,7 @@ The rules are fixed at the attachment so that removing an ingress rule cannot tu
 revoked connection ends the period: an eviction, a restart, a migration. That keeps adoption out of saved tables and transfers.
 
 The cost is that a catch-all `deny` prevents adoption, and that a connection with both origins needs both rules for its life.
-The history check has no real ports, so adoption is covered by the datapath's property test and `scripts/check_adoption.py`.
+The cluster's simulation has no packets, so the datapath's property test stands in for it, and `scripts/check_adoption.py` has real guests.
+
+The history check attaches a vhost-user port on sockets that nobody opens, which needs no root, and its probes then share that port's table. The load's own VMs are probed from the moment of their placement,
+so no port of theirs would be the first. Separate VMs with a judge of their own were simpler than pausing those probes. They cover TCP under `enforce`.

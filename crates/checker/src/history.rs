@@ -13,6 +13,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Rule};
 use serde::{Deserialize, Serialize};
 
+use crate::adoptions::Adoption;
 pub use crate::fleet_list::FleetList;
 use crate::flow_logs::FlowLine;
 use crate::listings::Listing;
@@ -38,6 +39,7 @@ pub enum Record {
     Probe(Probe),
     Flow(FlowLine),
     Listing(Listing),
+    Adoption(Adoption),
     Release(Release),
     Fault(Fault),
     Restore(Restore),
@@ -405,6 +407,7 @@ pub struct History {
     pub probes: Vec<Probe>,
     pub flows: Vec<FlowLine>,
     pub listings: Vec<Listing>,
+    pub adoptions: Vec<Adoption>,
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
     pub restores: Vec<Restore>,
@@ -433,6 +436,7 @@ impl History {
                 Record::Probe(probe) => history.probes.push(probe),
                 Record::Flow(flow) => history.flows.push(flow),
                 Record::Listing(listing) => history.listings.push(listing),
+                Record::Adoption(adoption) => history.adoptions.push(adoption),
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
                 Record::Restore(restore) => history.restores.push(restore),

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod adoptions;
 mod faults;
 mod fleet_list;
 mod flow_logs;

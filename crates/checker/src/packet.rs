@@ -83,6 +83,15 @@ impl Packet {
 
     /// Returns the Ethernet frame and the direction in which it travels.
     pub fn build_frame(&self) -> (Direction, Vec<u8>) {
+        self.build_frame_in_phase(false)
+    }
+
+    /// Returns the frame of a TCP segment after the handshake.
+    pub fn build_acknowledgement(&self) -> Vec<u8> {
+        self.build_frame_in_phase(true).1
+    }
+
+    fn build_frame_in_phase(&self, is_established: bool) -> (Direction, Vec<u8>) {
         let (mut addresses, mut ports) = (self.get_addresses(), (self.source_port, self.destination_port));
         let mut direction = self.direction;
         if self.is_reply {
@@ -98,6 +107,7 @@ impl Packet {
         };
         let mut frame = Vec::new();
         let result = match (self.protocol, self.is_reply) {
+            (protocol::TCP, _) if is_established => ip.tcp(ports.0, ports.1, 2, u16::MAX).ack(2).write(&mut frame, &[]),
             (protocol::TCP, false) => ip.tcp(ports.0, ports.1, 1, u16::MAX).syn().write(&mut frame, &[]),
             (protocol::TCP, true) => ip.tcp(ports.0, ports.1, 1, u16::MAX).syn().ack(2).write(&mut frame, &[]),
             _ => ip.udp(ports.0, ports.1).write(&mut frame, &[]),

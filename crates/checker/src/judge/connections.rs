@@ -13,7 +13,7 @@ use crate::history::{Probe, Promise, Reply, Time, format_time};
 use crate::packet::Packet;
 
 /// Below the shortest connection timeout, the 30 s of unanswered UDP.
-const CONNECTION_LIFETIME: Time = 25_000_000;
+pub const CONNECTION_LIFETIME: Time = 25_000_000;
 
 pub fn get_connection_key(probe: &Probe) -> Packet {
     Packet { is_reply: true, is_on_second_nic: false, ..probe.packet }

@@ -1,5 +1,6 @@
 //! Judges a history offline.
 
+mod adoptions;
 mod availability;
 mod connections;
 mod dependencies;
@@ -53,6 +54,7 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     exclusion::check_history(&history, &mut report);
     flow_logs::check_sequences(&history, &mut report);
     let (events, outages, unknown_vm) = (list_events(&history), Outages::new(&history), VmModel::default());
+    adoptions::check_adoptions(&history, &outages, &mut report);
     let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
     history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
     let mut flows_by_vm = HashMap::<_, Vec<_>>::new();

@@ -56,6 +56,10 @@ pub struct Counts {
     /// Replies forwarded by another host than the one that opened the connection.
     pub migrated_connection_replies: u64,
     pub revoked_connection_replies: u64,
+    /// Inbound segments that passed under an adopted entry, those of them on a later host, and those that were dropped.
+    pub adopted_segments: u64,
+    pub migrated_adopted_segments: u64,
+    pub unadopted_segments: u64,
     pub flow_records: u64,
     pub existing_flow_records: u64,
     pub connection_lists: u64,
@@ -228,6 +232,12 @@ impl fmt::Display for Report {
             ("after a revocation", counts.revoked_connection_replies),
         ];
         writeln!(output, "Connections: {}", format_counts(replies))?;
+        let segments = [
+            ("segments forwarded", counts.adopted_segments),
+            ("after a migration", counts.migrated_adopted_segments),
+            ("dropped", counts.unadopted_segments),
+        ];
+        writeln!(output, "Adoption:    {}", format_counts(segments))?;
         let flows = [("records", counts.flow_records), ("of existing connections", counts.existing_flow_records)];
         writeln!(output, "Flow logs:   {}", format_counts(flows))?;
         let lists = [

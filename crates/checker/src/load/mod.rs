@@ -1,5 +1,6 @@
 //! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
 
+mod adoptions;
 mod fleet;
 mod floods;
 mod late_attempts;
@@ -16,6 +17,7 @@ mod vms;
 mod writes;
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -88,6 +90,8 @@ pub struct Load {
     /// The probers of second agents, which get a copy of their hosts' probes.
     pub duplicate_probers: Mutex<HashMap<Id, Arc<Prober>>>,
     pub agents: HashMap<Id, AgentClient>,
+    /// The data directories of `agents`.
+    agent_directories: HashMap<Id, PathBuf>,
     tenant: Id,
     policies: Vec<PolicyTarget>,
     sets: Vec<Id>,
@@ -161,7 +165,10 @@ impl Load {
             probers.insert(host.clone(), create_prober(manifest.find_node(host.as_str())?.clone()).await?);
         }
         let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.owns_cluster))
-            .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));
+            .map(|node| (node.id.clone(), node.data_directory.clone()));
+        let agent_directories = HashMap::from_iter(agents);
+        let agents =
+            agent_directories.iter().map(|(id, path)| (id.clone(), AgentClient::new(path.join(AGENT_SOCKET_NAME))));
         Ok(Arc::new(Self {
             recorder,
             client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
@@ -174,6 +181,7 @@ impl Load {
             probers,
             duplicate_probers: Mutex::default(),
             agents: agents.collect(),
+            agent_directories,
             policies: (0..tenant_policy_count + OPERATOR_POLICY_COUNT).map(create_policy).collect(),
             sets: (0..tenant_policy_count / POLICIES_PER_SET)
                 .map(|index| create_id(format!("{tenant}.s{index}")))
@@ -215,6 +223,9 @@ impl Load {
             }
             for index in 0..self.stores.len() {
                 observers.spawn(reads::read_continuously(self.clone(), index));
+            }
+            for index in (0..adoptions::DRIVER_COUNT).filter(|_| self.settings.owns_cluster) {
+                writers.spawn(adoptions::drive_adoptions(self.clone(), index));
             }
             writers.spawn(vms::start_bursts(self.clone()));
             writers.spawn(late_attempts::send_late_attempts(self.clone()));

@@ -46,7 +46,7 @@ fn a_cluster_keeps_its_promises_under_faults() {
     for name in ["reads", "flipped_verdicts", "healthy_host_probes", "migrated_connection_replies"] {
         assert!(report["counts"][name].as_u64().unwrap() > 0, "no {name} in {report}");
     }
-    for name in ["observed_probes", "nic_specific_probes"] {
+    for name in ["observed_probes", "nic_specific_probes", "adopted_segments", "unadopted_segments"] {
         assert!(report["counts"][name].as_u64() > Some(0), "no {name} in {report}");
     }
     for name in ["put_set", "patch_set", "put_fleet_policies"] {

@@ -1,5 +1,6 @@
 //! Each check must fail on a doctored history, and pass on the nearest correct one.
 
+mod adoptions;
 mod dependencies;
 mod faults;
 mod fixture;

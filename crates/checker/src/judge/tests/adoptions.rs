@@ -1,0 +1,79 @@
+//! A port on `a` adopts from 1010 for 1000 µs, at epoch 3. Version 20 revokes one service at 3000.
+
+use epochwall_policy::Direction::{self, Egress, Ingress};
+
+use super::fixture::*;
+use crate::adoptions::{Adoption, Segment, Service};
+use crate::history::Promise::{self, *};
+use crate::history::{Effect, History, Reply, Restore, Time};
+use crate::rules::create_id;
+
+/// The time, the host, and the verdict with its gate.
+type Event = (Time, &'static str, u8, (u64, u64));
+
+const TIMELY: Event = (1100, "a", FORWARDED, (3, 2));
+
+#[track_caller]
+fn assert_reply(expected: &[Promise], service: Service, guest: Option<Event>, remote: Event, doctor: fn(&mut History)) {
+    let create_segment = |direction: Direction, (sent, host, verdict, (epoch, version)): Event| {
+        let (host, reply) = (create_id(host), Some(Reply { verdict, epoch, version }));
+        Segment { service, guest_port: 1, direction, host, sent, received: sent + 2, reply }
+    };
+    let segments =
+        guest.map(|guest| create_segment(Egress, guest)).into_iter().chain([create_segment(Ingress, remote)]);
+    let (vm, host, revocation) = (create_id("adopted"), create_id("a"), Some((3000, Some(20))));
+    let adoption = Adoption {
+        vm,
+        host,
+        epoch: 3,
+        sent: 1000,
+        received: 1010,
+        period: 1000,
+        revocation,
+        segments: segments.collect(),
+    };
+    assert_doctored(expected, |history| {
+        history.adoptions.push(adoption);
+        doctor(history);
+    });
+}
+
+#[test]
+fn only_a_timely_segment_of_the_guest_under_the_first_rules_and_epoch_adopts() {
+    let remote = (2500, "a", FORWARDED, (3, 2));
+    assert_reply(&[], Service::Kept, Some(TIMELY), remote, |_| ());
+    assert_reply(&[P5], Service::Added, Some(TIMELY), remote, |_| ());
+    for guest in [
+        None,
+        Some((2200, "a", FORWARDED, (3, 2))),
+        Some((1100, "a", FORWARDED, (5, 2))),
+        Some((1100, "b", FORWARDED, (3, 2))),
+    ] {
+        assert_reply(&[P5], Service::Kept, guest, remote, |_| ());
+    }
+    assert_reply(&[P5], Service::Kept, Some(TIMELY), remote, |history| {
+        let fault = history.add_fault("a", 1020, 1030);
+        (fault.name, fault.effect) = ("take-over:host".into(), Effect::Transparent);
+    });
+}
+
+#[test]
+fn an_adopted_connection_survives_a_migration_and_a_takeover() {
+    let migrated = (3500, "b", DROPPED, (5, 20));
+    assert_reply(&[Connections], Service::Kept, Some(TIMELY), migrated, |_| ());
+    assert_reply(&[Connections], Service::Kept, Some(TIMELY), migrated, |history| {
+        history.add_fault("a", 1500, 1600).effect = Effect::Transparent;
+    });
+    assert_reply(&[], Service::Kept, Some(TIMELY), migrated, |history| _ = history.add_fault("a", 1500, 1600));
+    assert_reply(&[], Service::Kept, Some((1950, "a", FORWARDED, (3, 2))), migrated, |_| ());
+}
+
+#[test]
+fn an_adopted_connection_needs_its_rule_until_a_restore_returns_that() {
+    assert_reply(&[Connections], Service::Revoked, Some(TIMELY), (2500, "a", DROPPED, (3, 2)), |_| ());
+    assert_reply(&[], Service::Revoked, Some(TIMELY), (3500, "a", DROPPED, (3, 20)), |_| ());
+    assert_reply(&[P5], Service::Revoked, Some(TIMELY), (3500, "a", FORWARDED, (3, 20)), |_| ());
+    assert_reply(&[], Service::Revoked, Some(TIMELY), (7000, "a", FORWARDED, (100, 100)), |history| {
+        history.restores.push(Restore { source_revision: 8, revision: 100, sent: 6000 });
+    });
+}
