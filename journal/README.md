@@ -10,6 +10,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [100,000 real agents on separate machines](region-on-many-machines.md)
 - [What the fixes of release 0.3 cost](cost-of-the-fixes.md)
 - [Code reviews](code-review.md)
+- [The tuning of release 0.4](tuning-of-0.4.md)
 - [Known issues that are limits](limits-that-are-right.md)
 
 ## The store and its log
