@@ -1,6 +1,6 @@
 # Verdicts on limits and excuses that followed a failing run, and on contradictions in the manual
 
-By the lead developer, a model, from reading. Nothing here was run again.
+By a model, from reading. Nothing here was run again.
 
 ## Limits and excuses
 
