@@ -155,6 +155,10 @@ impl<I: RuleIndex> Agent<I> {
     fn update_report(&mut self, now: Time) -> bool {
         let new_statuses = self.list_new_statuses(now);
         let Some(session) = &mut self.session else { return false };
+        if let Some(statuses) = &new_statuses {
+            let held = statuses.iter().filter(|status| status.handoff.is_some_and(|it| it.epoch == status.epoch));
+            session.renewer.set_handoff_epochs(held.map(|status| status.epoch).collect());
+        }
         let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
         let outdated = outdated.filter(|range| !range.is_empty());
         let lagging = self.vms.shared.list_lagging_ranges();

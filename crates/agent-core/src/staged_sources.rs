@@ -1,7 +1,7 @@
 //! Evidence that an earlier process did not release a staged VM, for a successor that has lost the VM's table and label.
 //!
 //! It is recorded just after a release, so a crash can leave it stale. It therefore only ends the leader's wait for a
-//! target that does not answer, which is safe either way, and never answers a repeated release.
+//! target that states no handoff, which is safe either way, and never answers a repeated release.
 
 use epochwall_policy::Id;
 use epochwall_protocol::{Epoch, HistoryId, Time};

@@ -43,6 +43,7 @@ define_tags! {
     // Witnesses, from 60.
     WITNESS_SLOTS = 60,
     WITNESS_MACHINE = 61,
+    STATED_HANDOFFS = 320,
 
     // Restores and credentials, from 80.
 

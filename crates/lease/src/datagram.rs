@@ -8,7 +8,7 @@ use std::time::Duration;
 use az::{SaturatingAs, WrappingAs};
 use epochwall_protocol::lineage::{Era, get_era};
 use epochwall_protocol::messages::{Secret, SetId};
-use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, Term, Time, compute_digest};
+use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, SessionId, Term, Time, compute_digest};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
 const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
 const ROUND_TRIP_NOTICE: u32 = u32::from_le_bytes(*b"EW1T");
 const SERIAL_NOTICE: u32 = u32::from_le_bytes(*b"EW1S");
+const HANDOFF_NOTICE: u32 = u32::from_le_bytes(*b"EW1H");
 const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
 const EXTENSION: u32 = u32::from_le_bytes(*b"EW1E");
 const REFUSAL: u32 = u32::from_le_bytes(*b"EW1R");
@@ -52,10 +53,18 @@ pub(super) struct Request {
     pub sent_at: Time,
     /// The revision that the agent had received when a relay last answered its ping. A reply omits it.
     pub contact_revision: Revision,
-    /// If set, the datagram only states the host's round trip, in place of `contact_revision`, and gets no reply.
-    pub round_trip: Option<Duration>,
-    /// Like `round_trip`, for the host's certificate. At most one of the two is set.
-    pub serial: Option<SerialDigest>,
+    /// If set, the datagram only states this, in place of `contact_revision`, and gets no reply.
+    pub notice: Option<Notice>,
+}
+
+/// What a host tells the leader through the witnesses, because it may reach no relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Notice {
+    RoundTrip(Duration),
+    /// That of the host's certificate.
+    Serial(SerialDigest),
+    /// The host has received the handoff to this staged epoch.
+    Handoff(Epoch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +100,7 @@ impl Datagram {
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
         let kind = head.wrapping_as::<u32>();
         let verdict = match kind {
-            REQUEST | ROUND_TRIP_NOTICE | SERIAL_NOTICE => None,
+            REQUEST | ROUND_TRIP_NOTICE | SERIAL_NOTICE | HANDOFF_NOTICE => None,
             APPROVAL | EXTENSION => Some(Verdict::Approved {
                 lease: Duration::from_nanos(first),
                 floor_revision: Revision(second),
@@ -108,8 +117,12 @@ impl Datagram {
         let (contact_revision, term) = if verdict.is_none() { (first, second) } else { (0, 0) };
         // An encoded position implies its era by its term.
         let term = if get_era(Term(term)) == era { term } else { 0 };
-        let round_trip = (kind == ROUND_TRIP_NOTICE).then(|| Duration::from_nanos(first));
-        let serial = (kind == SERIAL_NOTICE).then_some(SerialDigest(first));
+        let notice = match kind {
+            ROUND_TRIP_NOTICE => Some(Notice::RoundTrip(Duration::from_nanos(first))),
+            SERIAL_NOTICE => Some(Notice::Serial(SerialDigest(first))),
+            HANDOFF_NOTICE => Some(Notice::Handoff(Epoch(first))),
+            _ => None,
+        };
         let request = Request {
             history,
             era,
@@ -120,8 +133,7 @@ impl Datagram {
             member,
             sent_at,
             contact_revision: Revision(contact_revision),
-            round_trip,
-            serial,
+            notice,
         };
         Some((request, verdict))
     }
@@ -147,10 +159,11 @@ impl Signer {
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
-            None => match (request.round_trip, request.serial) {
-                (None, None) => (REQUEST, request.contact_revision.0, request.term.0),
-                (None, Some(serial)) => (SERIAL_NOTICE, serial.0, request.term.0),
-                (Some(round_trip), _) => {
+            None => match request.notice {
+                None => (REQUEST, request.contact_revision.0, request.term.0),
+                Some(Notice::Serial(serial)) => (SERIAL_NOTICE, serial.0, request.term.0),
+                Some(Notice::Handoff(epoch)) => (HANDOFF_NOTICE, epoch.0, request.term.0),
+                Some(Notice::RoundTrip(round_trip)) => {
                     (ROUND_TRIP_NOTICE, round_trip.as_nanos().saturating_as::<u64>(), request.term.0)
                 }
             },

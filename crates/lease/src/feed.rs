@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwall_encoding::{Extension, tags};
 use epochwall_protocol::lineage::{Era, EraField, Position};
 use epochwall_protocol::messages::WitnessView;
-use epochwall_protocol::{HistoryId, HostIndex, Revision, SessionId, Time};
+use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, SessionId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::datagram::SerialDigest;
@@ -127,6 +127,8 @@ pub struct ApprovalAges {
     pub(super) history: HistoryId,
     /// By host index, in units of [`AGE_UNIT`], rounded up. 0 if this process has never approved the host.
     pub(super) ages: Arc<Vec<u32>>,
+    /// The handoffs that hosts have stated recently.
+    pub(super) handoffs: Extension<Vec<(HostIndex, Epoch)>, { tags::STATED_HANDOFFS }>,
 }
 
 /// Keeps one witness's table current. The table is committed state, so any store node can do that, even a stale one.

@@ -16,6 +16,7 @@ mod fencer;
 mod renewer;
 mod round_trip;
 mod slots;
+mod stated_handoffs;
 mod table;
 mod timing;
 mod witness;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{SessionTerms, SetId, SetKind, WitnessSet, WitnessView};
-use epochwall_protocol::{Revision, Term, Time, compute_digest};
+use epochwall_protocol::{Epoch, Revision, Term, Time, compute_digest};
 use serde::{Deserialize, Serialize};
 
-use super::datagram::{Datagram, Request, SerialDigest, Signer, Verdict};
+use super::datagram::{Datagram, Notice, Request, SerialDigest, Signer, Verdict};
 use super::round_trip::RoundTripMeter;
 use super::table::Floor;
 use super::timing::{MAX_RENEWAL_TIMEOUT, MIN_RENEWAL_TIMEOUT, REPLY_READ_DELAY};
@@ -94,6 +94,8 @@ pub struct Renewer {
     /// The host's certificate, and `grant_count` when that was set.
     #[serde(skip)]
     serial: Option<(SerialDigest, u64)>,
+    #[serde(skip)]
+    handoff_epochs: Vec<Epoch>,
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
@@ -123,6 +125,7 @@ impl Renewer {
             round_trip: RoundTripMeter::default(),
             relay_round_trip: None,
             serial: None,
+            handoff_epochs: Vec::new(),
             grant_count: 0,
             claimed: Revision::ZERO,
             era: 0,
@@ -187,6 +190,11 @@ impl Renewer {
         {
             self.next_attempt_at = Time::ZERO;
         }
+    }
+
+    /// Sets the staged epochs whose handoff the host holds. Each renewal states them, so that no source gets their VMs back.
+    pub fn set_handoff_epochs(&mut self, epochs: Vec<Epoch>) {
+        self.handoff_epochs = epochs;
     }
 
     /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
@@ -360,15 +368,13 @@ impl Renewer {
                         member: target.tag,
                         sent_at: now,
                         contact_revision,
-                        round_trip: None,
-                        serial: None,
+                        notice: None,
                     };
-                    let notices = [
-                        round_trip.map(|_| Request { round_trip, ..request }),
-                        serial.map(|_| Request { serial, ..request }),
-                    ];
-                    for request in notices.into_iter().flatten().chain([request]) {
-                        let datagram = signer.sign_datagram(&request, None);
+                    let notices = round_trip.map(Notice::RoundTrip).into_iter().chain(serial.map(Notice::Serial));
+                    // These can be many, so they follow the request, which a full socket buffer must not lose.
+                    let handoffs = self.handoff_epochs.iter().map(|&epoch| Some(Notice::Handoff(epoch)));
+                    for notice in notices.map(Some).chain([None]).chain(handoffs) {
+                        let datagram = signer.sign_datagram(&Request { notice, ..request }, None);
                         self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
                     }
                 }
@@ -469,10 +475,12 @@ mod tests {
             while let Some(action) = renewer.poll_action() {
                 let RenewerAction::Send { address, datagram } = action else { continue };
                 let (request, _) = Datagram::parse(&datagram).unwrap();
-                stated_round_trip = stated_round_trip.or(request.round_trip);
+                if let Some(Notice::RoundTrip(round_trip)) = request.notice {
+                    stated_round_trip.get_or_insert(round_trip);
+                }
                 let verdict = Verdict::Approved { lease: LEASE, floor_revision: Revision::ZERO, is_extension: false };
                 let arrival = if &*address == "near" { now } else { now + delay };
-                replies.push((arrival, signer.sign_datagram(&Request { round_trip: None, ..request }, Some(verdict))));
+                replies.push((arrival, signer.sign_datagram(&Request { notice: None, ..request }, Some(verdict))));
             }
         }
         assert_eq!(stated_round_trip, Some(delay));

@@ -13,12 +13,13 @@ use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessVie
 use epochwall_protocol::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 use serde::{Deserialize, Serialize};
 
-use super::datagram::{Datagram, Request, Signer, Verdict};
+use super::datagram::{Datagram, Notice, Request, Signer, Verdict};
 use super::feed::{
     AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, SerialStatement, StoreToWitness, TableUpdate, WitnessStatus,
     WitnessToStore,
 };
 use super::slots::MachineId;
+use super::stated_handoffs::StatedHandoffs;
 use super::table::{Floor, HostTerms, Settings};
 use super::timing::{LEADER_SILENCE_TIMEOUT, MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR, ROUND_TRIPS_PER_LEASE};
 use epochwall_protocol::messages::MemberTag;
@@ -46,8 +47,9 @@ pub struct WitnessCounters {
     pub ignored: u64,
 }
 
-/// A statement of a certificate expires after this many leases. A host repeats it sooner at the witnesses that it still asks.
-const SERIAL_STATEMENT_LEASES: u32 = 3;
+/// A statement of a certificate or a handoff expires after this many leases. A host repeats it sooner at the witnesses that it
+/// still asks.
+const STATEMENT_LEASES: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct HostRecord {
@@ -101,6 +103,7 @@ pub struct Witness {
     hosts: Vec<HostRecord>,
     /// The round trip that each distant host has stated, and until when it counts.
     round_trips: BTreeMap<HostIndex, (Duration, Time)>,
+    handoffs: StatedHandoffs,
     divergent_claim: Option<(HostIndex, Position)>,
     counters: WitnessCounters,
 }
@@ -123,6 +126,7 @@ impl Witness {
             table: None,
             hosts: Vec::new(),
             round_trips: BTreeMap::new(),
+            handoffs: StatedHandoffs::default(),
             divergent_claim: None,
             counters: WitnessCounters::default(),
         }
@@ -155,7 +159,10 @@ impl Witness {
                 let get_age =
                     |time| (now.saturating_sub(time).as_millis() / AGE_UNIT.as_millis() + 1).saturating_as::<u32>();
                 let ages = self.hosts.iter().map(|record| record.approved_at.map_or(0, get_age)).collect();
-                Some(WitnessToStore::ApprovalAges(ApprovalAges { history, ages: Arc::new(ages) }))
+                self.handoffs.remove_expired(now);
+                let handoffs = Vec::from_iter(self.handoffs.iter_handoffs());
+                let handoffs = (!handoffs.is_empty()).then_some(handoffs).map(Extension::new).unwrap_or_default();
+                Some(WitnessToStore::ApprovalAges(ApprovalAges { history, ages: Arc::new(ages), handoffs }))
             }
             StoreToWitness::QueryRoundTrips => {
                 self.round_trips.retain(|_, (_, end_at)| now < *end_at);
@@ -235,8 +242,7 @@ impl Witness {
     /// Returns `None` for a datagram that is ignored, and otherwise its reply if it has one.
     fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Option<Datagram>> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision, round_trip, serial } =
-            request;
+        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision, notice } = request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -267,20 +273,25 @@ impl Witness {
         // A distant host could not renew a shorter lease in time.
         let minimum_lease = stated_round_trip.map_or(Duration::ZERO, |(time, _)| *time * ROUND_TRIPS_PER_LEASE);
         let record = self.get_record_mut(host)?;
-        if let Some(digest) = serial {
+        let statement_end_at = now + minimum_lease.max(lease) * STATEMENT_LEASES;
+        if let Some(Notice::Serial(digest)) = notice {
             let statement = SerialStatement { session: claim.session, sent_at, digest };
             if record.serial.is_none_or(|(newest, _)| statement > newest) {
-                record.serial = Some((statement, now + minimum_lease.max(lease) * SERIAL_STATEMENT_LEASES));
+                record.serial = Some((statement, statement_end_at));
             }
             return Some(None);
         }
         // A replay must not make a host seem alive, or prolong the wait for it.
-        // A notice of a round trip can be overtaken by the request that is sent with it.
-        let is_overtaken_notice = round_trip.is_some() && (claim, sent_at) == record.newest_request;
+        // A notice can be overtaken by the request that is sent with it.
+        let is_overtaken_notice = notice.is_some() && (claim, sent_at) == record.newest_request;
         if (claim, sent_at) <= record.newest_request && !is_overtaken_notice {
             return None;
         }
-        if let Some(round_trip) = round_trip {
+        if let Some(Notice::Handoff(epoch)) = notice {
+            self.handoffs.record_handoff(host, epoch, statement_end_at);
+            return Some(None);
+        }
+        if let Some(Notice::RoundTrip(round_trip)) = notice {
             self.round_trips.insert(host, (round_trip.min(lease / ROUND_TRIPS_PER_LEASE), now + lease));
             return Some(None);
         }

@@ -24,7 +24,7 @@ pub use backlog::get_long_wait;
 use congestion::Congestion;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Member, SetKind, SetStatus};
-use epochwall_protocol::{HistoryId, HostIndex, LinkId, Revision, SessionId, Time};
+use epochwall_protocol::{Epoch, HistoryId, HostIndex, LinkId, Revision, SessionId, Time};
 use floors::Floors;
 pub use floors::count_mass_lateness_hosts;
 use membership::Membership;
@@ -32,6 +32,7 @@ use membership::Membership;
 use super::datagram::SerialDigest;
 use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
 use super::slots::WitnessRefusal;
+use super::stated_handoffs::StatedHandoffs;
 use super::table::{LeaseCommand, LeaseTable};
 use super::timing::{
     AGE_LIFETIME, AGE_QUERY_INTERVAL_PER_HOST, BACKLOG_TIMEOUT, MAX_AGE_QUERY_INTERVAL, MAX_TICK_GAP, PROPOSAL_TIMEOUT,
@@ -193,6 +194,7 @@ pub struct Fencer {
     backlog: Backlog,
     round_trips: RoundTrips,
     stated_serials: StatedSerials,
+    stated_handoffs: StatedHandoffs,
     blame: Option<Blame>,
     started_at: Time,
     ticked_at: Time,
@@ -216,6 +218,7 @@ impl Fencer {
             backlog: Backlog::default(),
             round_trips: RoundTrips::default(),
             stated_serials: StatedSerials::default(),
+            stated_handoffs: StatedHandoffs::default(),
             blame: None,
             started_at: now,
             ticked_at: now,
@@ -256,6 +259,7 @@ impl Fencer {
         queries.extend(self.floors.poll_tentative_floors(now));
         if now >= self.age_query_at {
             self.round_trips.remove_expired(now);
+            self.stated_handoffs.remove_expired(now);
             self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
             // A new leader asks again as soon as witnesses may have reported to it.
             let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count.az::<u32>() };
@@ -296,6 +300,9 @@ impl Fencer {
             WitnessToStore::ApprovalAges(report) => {
                 if let Some(tag) = self.links.get_tag(link).filter(|_| report.history == table.get_history()) {
                     self.approval_ages.insert(tag, (now, report.ages.clone()));
+                    for &(host, epoch) in report.handoffs.iter().flatten() {
+                        self.stated_handoffs.record_handoff(host, epoch, now + AGE_LIFETIME);
+                    }
                 }
             }
             WitnessToStore::RoundTrips(round_trips) => self.round_trips.record_report(round_trips, now),
@@ -323,6 +330,11 @@ impl Fencer {
     /// Returns the certificate that `session` has last stated, as far as [`Self::query_serials`] has shown.
     pub fn get_stated_serial(&self, host: HostIndex, session: SessionId) -> Option<SerialDigest> {
         self.stated_serials.get_digest(host, session)
+    }
+
+    /// Returns whether the reports of [`Self::get_complete_ages_time`] show that `host` holds the handoff to `epoch`.
+    pub fn has_stated_handoff(&self, host: HostIndex, epoch: Epoch) -> bool {
+        self.stated_handoffs.contains(host, epoch)
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {

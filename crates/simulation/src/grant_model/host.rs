@@ -143,8 +143,10 @@ impl Host {
             // The agent of an expired session believes in its lease too, but the oracle treats it as void.
             AgentAction::SendToWitness { datagram, .. } => {
                 oracle.record_lease_request(self.index, &datagram);
-                self.agent.handle_lease_datagram(&answer_request(leases, &datagram), self.now);
-                self.agent.handle_timeout(self.now);
+                if let Some(reply) = answer_request(leases, &datagram) {
+                    self.agent.handle_lease_datagram(&reply, self.now);
+                    self.agent.handle_timeout(self.now);
+                }
             }
             AgentAction::StoreSecrets(secrets) => self.secrets = secrets,
             AgentAction::BuildIndex { build, rules, .. } => self.builds.push_back((build, rules)),

@@ -32,9 +32,12 @@ pub(super) fn add_floor(table: &LeaseTable, host: HostIndex, floor: Floor) -> Le
     table
 }
 
-pub(super) fn answer_request(table: &LeaseTable, request: &Datagram) -> Datagram {
+/// Returns `None` for a notice.
+pub(super) fn answer_request(table: &LeaseTable, request: &Datagram) -> Option<Datagram> {
     let mut witness = Witness::new(create_member(), 0, NONCE, NOW);
     let update = WitnessFeed::default().handle_message(table, &WitnessToStore::Status(witness.get_status(NOW)));
     witness.handle_message(&update.expect("a feed answers every status"), NOW);
-    witness.handle_datagram(request, NOW).expect("the witness is active, and the request is new to it")
+    let reply = witness.handle_datagram(request, NOW);
+    assert_eq!(witness.get_counters().ignored, 0, "the witness is active, and the request is new to it");
+    reply
 }

@@ -293,9 +293,8 @@ fn isolated_target_keeps_its_gate_with_current_release_evidence() {
     assert_isolated_target_keeps_gate(false);
 }
 
-/// A known issue: the file of staged VMs is rewritten only after the release.
+/// The file of staged VMs is rewritten only after the release.
 #[test]
-#[should_panic(expected = "the running target is fenced")]
 fn isolated_target_keeps_its_gate_with_stale_release_evidence() {
     assert_isolated_target_keeps_gate(true);
 }

@@ -3,7 +3,8 @@
 //! That session may have handed the VM off, so the log removed its grant. Only the target knows whether a handoff
 //! arrived. Recovery is safe either way, because it fences the target; asking first keeps a running VM's gate open.
 //! A target that does not answer is waited for until it stops renewing, or for one lease if the source's new session
-//! reports that it has not released the VM, or the final report of its old one has shown that.
+//! reports that it has not released the VM, or the final report of its old one has shown that. The source's
+//! evidence can be stale, so a target that states the handoff in its renewals overrides it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,13 +68,17 @@ impl Recoveries {
             // A target that has not renewed for a lease forwards nothing, so its report is not waited for.
             let silence = fencer.get_silence(migration.target, now);
             let zone = state.get_host(migration.target).get_session_zone().map(AsRef::as_ref);
-            let is_silent = fencer.get_complete_ages_time(zone, now).is_some_and(|reported_at| match silence {
+            let reported_at = fencer.get_complete_ages_time(zone, now);
+            let is_silent = reported_at.is_some_and(|reported_at| match silence {
                 Some(silence) => silence >= state.leases.get_longest_lease(),
                 // Witnesses that have restarted know of no renewal at all.
                 None => reported_at >= recovery.deadline,
             });
             let is_on_source = self.unreleased.contains(&key) || is_unreleased(state, reports, &id, migration);
-            let is_wait_over = is_silent || now >= recovery.deadline && is_on_source;
+            // The witnesses' reports then cover a whole lease of the target's renewals.
+            let lacks_handoff = reported_at.is_some_and(|time| time >= recovery.deadline)
+                && !fencer.has_stated_handoff(migration.target, migration.epoch);
+            let is_wait_over = is_silent || is_on_source && lacks_handoff;
             if recovery.is_due(state, reports, &id, migration, is_wait_over) && recovery.timer.claim_proposal(now) {
                 commands.push(Command::RecoverSource { id, epoch: migration.epoch });
             }
