@@ -38,8 +38,19 @@ The first version incremented the generation instead, and left the review to the
 | A fleet policy | 8,000 to 9,500 | 0 | 40 to 57 | 74 to 76 |
 | A second address | 3,100 to 4,400 | 0 | 56 to 59 | 61 to 64 |
 
-Each call includes a TLS handshake on a flooded CPU. The review blocks the thread that renews the lease, so after 50 ms a publication still increments the remaining generations, which is a known issue.
-Reviewing on the workers and delaying only the report would remove that limit, and was not built.
+Each call includes a TLS handshake on a flooded CPU. That review blocked the thread that renews the lease, so after 50 ms a publication still incremented the remaining generations.
+
+**Deferred reviews.** A publication now judges slots for 10 ms, and a task continues in slices of that length. Only the report waits: the publication's revisions lag, as they do for an index build.
+The state machine used to queue its report behind the gates, before their outcome was known, so it now reports only after `confirm_publication`. The slots are suspended only when a floor or one lease has passed.
+
+| Option, none measured | Verdict |
+|---|---|
+| Block for longer | Every other change of the host waits, and so do its renewals |
+| Hold back the queued reports and lease requests | The lease is not renewed either |
+| Let every later change lag until the last review ends | One tenant's flows would delay the others' changes. Only a publication that touches an unreviewed VM extends the range |
+| Wait for the workers | They review too, but an idle one only once a second |
+
+A stale slot refreshes its entry under the earlier version. So a deferral clears the table's own record of when each version ended, and its gaps use the acknowledged times until the review is complete.
 
 **The lease.** eBPF has no raw clock, so the deadline is `CLOCK_BOOTTIME` plus three quarters of the remaining time, which covers the kernel's 22.5% of slewing. A live agent forwards the misses of the last quarter itself.
 

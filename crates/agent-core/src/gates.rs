@@ -28,6 +28,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         if !self.index_replacements.is_empty() {
             self.actions.push_back(AgentAction::ReplaceIndexes(std::mem::take(&mut self.index_replacements)));
+            self.publication.record_gate_action();
         }
         if closing_deadline.is_some() {
             self.vms.mark_waiting_vms_pending();
@@ -104,6 +105,7 @@ impl<I: RuleIndex> Agent<I> {
         if !self.gate_changes.is_empty() {
             let (lease_deadline, gates) = (self.get_lease_deadline(), std::mem::take(&mut self.gate_changes));
             self.actions.push_back(AgentAction::SetGates { lease_deadline, gates });
+            self.publication.record_gate_action();
         }
         self.actions.extend(self.deferred_actions.drain(..));
     }

@@ -27,6 +27,7 @@ mod restart;
 mod rule_versions;
 mod session;
 mod shared_policies;
+mod slot_reviews;
 mod staged_sources;
 mod tables;
 mod timelines;
@@ -247,6 +248,7 @@ pub struct Agent<I> {
     vm_deadline: Option<Time>,
     /// Since when only lagging gates have kept the host below its floor.
     below_floor_since: Option<Time>,
+    publication: slot_reviews::Publication,
     /// Changes of open gates that are not yet in an action.
     index_replacements: Vec<IndexReplacement<I>>,
     /// Gate changes that are not yet in an action. They follow those replacements.
@@ -295,6 +297,7 @@ impl<I: RuleIndex> Agent<I> {
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
             below_floor_since: None,
+            publication: Default::default(),
             index_replacements: Vec::new(),
             gate_changes: Vec::new(),
             deferred_actions: Vec::new(),

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
 use super::rule_versions::SharedRules;
+use super::slot_reviews::Publication;
 use super::{Agent, AgentAction, RuleIndex};
 
 /// Beyond this many ranges, a report joins the oldest ones, which only makes more changes wait.
@@ -120,6 +121,9 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Answers updates, and tells every link what is new. The gates that it describes must already be in an earlier action.
     pub(super) fn send_reports(&mut self, now: Time) {
+        if self.publication == Publication::Unconfirmed {
+            return;
+        }
         if !self.is_stopping && self.update_report(now) {
             self.uplinks.request_reports();
         }
@@ -160,7 +164,8 @@ impl<I: RuleIndex> Agent<I> {
             session.renewer.set_handoff_epochs(held.map(|status| status.epoch).collect());
         }
         let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
-        let outdated = outdated.filter(|range| !range.is_empty());
+        let unreviewed = session.slot_review.as_ref().map(|review| review.revisions.clone());
+        let outdated = outdated.into_iter().chain(unreviewed).filter(|range| !range.is_empty());
         let lagging = self.vms.shared.list_lagging_ranges();
         let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);

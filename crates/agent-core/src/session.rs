@@ -14,6 +14,7 @@ use epochwall_protocol::{HistoryId, Revision, Term, Time, compute_digest};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::Fetches;
+use super::slot_reviews::{Publication, SlotReview};
 use super::{Agent, AgentAction, RuleIndex};
 
 /// An older secret is forgotten. If its session is live, it has to expire.
@@ -37,6 +38,9 @@ pub(super) struct Session {
     #[serde(skip)]
     pub previous_end: Option<Revision>,
     pub report: Option<Report>,
+    /// A successor judges every cached flow before its first report.
+    #[serde(skip)]
+    pub slot_review: Option<SlotReview>,
     /// Effects that have overtaken their predecessor, by its revision.
     #[serde(skip)]
     pub early_effects: BTreeMap<Revision, ChainedEffect>,
@@ -54,6 +58,7 @@ impl Session {
             term: Term::ZERO,
             previous_end: None,
             report: None,
+            slot_review: None,
             early_effects: BTreeMap::new(),
         }
     }
@@ -244,6 +249,9 @@ impl<I: RuleIndex> Agent<I> {
 
     /// The gates that the last report describes must already be in an earlier action.
     pub(super) fn renew_lease(&mut self, now: Time) {
+        if self.publication == Publication::Unconfirmed {
+            return;
+        }
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if let (renewer, Some(report)) = (&mut session.renewer, &session.report) {
             renewer.set_term(session.term);

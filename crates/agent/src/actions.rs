@@ -27,9 +27,18 @@ impl AgentNode {
         self.final_view_file.follow_history(&mut core.agent);
         self.release_file.set_releases(core.agent.get_completed_releases());
         let mut has_changed_transfer = false;
-        while let Some(action) = core.agent.poll_action() {
-            has_changed_transfer |= action.changes_transfer();
-            self.perform_action(&mut core, action);
+        loop {
+            while let Some(action) = core.agent.poll_action() {
+                has_changed_transfer |= action.changes_transfer();
+                self.perform_action(&mut core, action);
+            }
+            let has_deferred_review = std::mem::take(&mut core.has_deferred_review);
+            if has_deferred_review {
+                self.review_deferred.notify_one();
+            }
+            if !core.agent.confirm_publication(has_deferred_review, now) {
+                break;
+            }
         }
         if !had_every_table {
             core.write_complete_marker();
@@ -54,6 +63,28 @@ impl AgentNode {
         before.log_changes(&core.agent, now);
         self.state_changed.notify_waiters();
         result
+    }
+
+    /// Never returns. Judges the cached flows that publications have left, in slices between the other events.
+    pub(crate) async fn continue_slot_reviews(self: Arc<Self>) {
+        loop {
+            self.review_deferred.notified().await;
+            // One event covers the last slice and its result, so no publication can defer a review in between.
+            let review_slice = |agent: &mut Agent<Index>, now| {
+                let is_overdue = agent.is_slot_review_overdue(now);
+                if is_overdue {
+                    tracing::warn!("the review of cached flows is overdue; the workers forward those that are left");
+                }
+                let is_pending = self.datapath.continue_slot_reviews(is_overdue);
+                if !is_pending {
+                    agent.finish_slot_review(read_lease_clock());
+                }
+                is_pending
+            };
+            while self.update(review_slice) {
+                tokio::task::yield_now().await;
+            }
+        }
     }
 
     pub(crate) fn perform_action(self: &Arc<Self>, core: &mut AgentCore, action: AgentAction<Index>) {
@@ -97,10 +128,12 @@ impl AgentNode {
                 gates.iter().filter(|(_, gate)| gate.is_some()).for_each(|(vm, _)| core.apply_table_label(vm));
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
-                self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
+                let is_deferred = self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
+                core.has_deferred_review |= is_deferred;
             }
             AgentAction::ReplaceIndexes(replacements) => {
-                self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
+                core.has_deferred_review |=
+                    self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
             }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
             AgentAction::StartTransfer { vm, epoch, peer } => {

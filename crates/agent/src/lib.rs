@@ -133,6 +133,7 @@ pub struct AgentNode {
     release_file: release_file::ReleaseFile,
     staging_file: staging_file::StagingFile,
     prompt_datagrams_needed: Notify,
+    review_deferred: Notify,
     state_changed: Notify,
     /// The history of the last session, and the host's index in it.
     session: watch::Sender<Option<(HistoryId, u32)>>,
@@ -150,6 +151,8 @@ struct AgentCore {
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     table_files: TableFiles,
     traffic: traffic::TrafficHistories,
+    /// For the next [`Agent::confirm_publication`].
+    has_deferred_review: bool,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
     /// The value of [`AgentNode::session`], which this saves each event from locking.
@@ -169,6 +172,7 @@ impl AgentCore {
             traffic,
             deadline: None,
             published_session: None,
+            has_deferred_review: false,
         }
     }
 }
@@ -223,6 +227,8 @@ impl AgentNode {
         let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
         let flow_log = config.open_flow_log(endpoint.get_identity().id)?;
         flow_log.iter().for_each(|log| datapath.set_flow_queue(log.get_queue().clone()));
+        agent.enable_deferred_reviews();
+        datapath.enable_deferred_reviews();
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
@@ -261,6 +267,7 @@ impl AgentNode {
             final_view_file: final_view_file::FinalViewFile::open(&config.data_directory, boot_id, session_history),
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
+            review_deferred: Notify::new(),
             endpoint,
             datapath,
             flow_log,
@@ -289,6 +296,7 @@ impl AgentNode {
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(self.clone().follow_certificate());
+        tokio::spawn(self.clone().continue_slot_reviews());
         self.start_flow_log();
     }
 

@@ -109,10 +109,16 @@ impl Datapath {
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
         let vms = self.ports.lock().flow_caches.iter_caches().map(|(id, _)| id.vm.clone()).collect();
         self.change_gates(lease_deadline, vms, move |current| *current = Gates::new(&gates));
+        while self.continue_slot_reviews(false) {}
     }
 
-    /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
-    pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
+    /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates. Returns true if it
+    /// has [deferred a review](Self::enable_deferred_reviews).
+    pub fn update_gates(
+        &self,
+        lease_deadline: Duration,
+        changes: impl IntoIterator<Item = (Id, Option<Gate>)>,
+    ) -> bool {
         let changes: Vec<_> = changes.into_iter().collect();
         self.publisher.lock().inspect(|_, gates| {
             for (vm, new_gate) in &changes {
@@ -126,34 +132,41 @@ impl Datapath {
         let vms = self.select_cached_vms(changes.iter().map(|(vm, _)| vm));
         self.change_gates(lease_deadline, vms, move |gates| {
             changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone()))
-        });
+        })
     }
 
     /// Changes indexes of open gates, all at once, and keeps the lease. Returns when every worker has left older
-    /// snapshots. The old indexes are released by the next change of the gates or the lease.
+    /// snapshots. The old indexes are released by the next change of the gates or the lease. The result is as for
+    /// [`Self::update_gates`].
     ///
     /// # Panics
     /// If an open gate lacks the policy or the set of its replacement.
-    pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) {
+    pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) -> bool {
         let vms = self.select_cached_vms(replacements.iter().flat_map(|replacement| replacement.vms.iter()));
         let mut publisher = self.publisher.lock();
         let lease_deadline = publisher.inspect(|deadline, _| deadline);
         let change =
             move |gates: &mut Gates| replacements.iter().for_each(|replacement| gates.replace_index(replacement));
         publisher.publish(lease_deadline, change, |_, _, _| ());
-        publisher.inspect(|_, gates| self.ports.lock().flow_caches.follow_gates(lease_deadline, gates, &vms));
+        publisher.inspect(|_, gates| self.ports.lock().flow_caches.follow_gates(lease_deadline, gates, &vms))
     }
 
     /// `vms` includes each VM with a flow cache whose gate `change` affects.
-    fn change_gates(&self, lease_deadline: Duration, vms: Vec<Id>, change: impl Fn(&mut Gates) + Send + 'static) {
+    fn change_gates(
+        &self,
+        lease_deadline: Duration,
+        vms: Vec<Id>,
+        change: impl Fn(&mut Gates) + Send + 'static,
+    ) -> bool {
         let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
         publisher.publish(lease_deadline, change, |current_deadline, current, next| {
             ports.lock_opening_ports((current_deadline, current), (lease_deadline, next))
         });
-        publisher.inspect(|_, gates| ports.flow_caches.follow_gates(lease_deadline, gates, &vms));
+        let is_deferred = publisher.inspect(|_, gates| ports.flow_caches.follow_gates(lease_deadline, gates, &vms));
         publisher.apply_pending_change();
         #[cfg(feature = "test-tools")]
         publisher.inspect(|_, gates| self.update_synthetic_ports(ports, gates));
+        is_deferred
     }
 
     /// Replaces the lease and keeps the gates. It does not wait for the workers, so use [`Self::publish`] to shorten

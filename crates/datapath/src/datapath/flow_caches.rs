@@ -8,7 +8,22 @@ use epochwall_policy::Id;
 use super::Datapath;
 use crate::{FlowCache, PortId};
 
+/// In milliseconds, how long a call that may defer reviews judges slots. The caller's other work waits meanwhile.
+const REVIEW_TIME_LIMIT: u64 = 10;
+
 impl Datapath {
+    /// Lets a change of open gates return before every cached flow that it may revoke is judged. Those flows are then forwarded
+    /// under the earlier rules until [`Self::continue_slot_reviews`] returns false.
+    pub fn enable_deferred_reviews(&self) {
+        self.ports.lock().flow_caches.review_time_limit = Some(REVIEW_TIME_LIMIT);
+    }
+
+    /// Returns whether slots are left to judge. With `is_overdue` it suspends them all instead, and their frames go to the
+    /// workers, which can be more than those forward.
+    pub fn continue_slot_reviews(&self, is_overdue: bool) -> bool {
+        self.publisher.lock().inspect(|_, gates| self.ports.lock().flow_caches.continue_reviews(gates, is_overdue))
+    }
+
     /// Lets `cache` forward for the port `id`, which has two packet sockets or is yet to be attached.
     ///
     /// When the call returns, also with an error, the cache forwards only what the published gates and lease permit. The

@@ -48,21 +48,36 @@ impl VmState {
         }
     }
 
-    /// Runs one turn of the review that a large change requires, or with `is_overdue` suspends the slots instead. Returns false
-    /// once no slot of the NIC permits what `gate` does not. Running programs may still use the earlier permissions.
-    pub fn review_stale_slots(&mut self, gate: &Gate, nic: Option<&str>, is_overdue: bool, now: u64) -> bool {
+    /// Returns false once no slot of the NIC permits what the adopted gate does not. Running programs may still use the
+    /// earlier permissions.
+    pub fn has_stale_slots(&self, nic: Option<&str>) -> bool {
         let position = self.connections.find_flow_cache(compute_nic_tag(nic));
-        let Some(position) = position.filter(|&position| self.connections.has_stale_permissions(position)) else {
-            return false;
-        };
-        if is_overdue {
-            self.connections.suspend_slots();
-            return false;
-        }
+        position.is_some_and(|position| self.connections.has_stale_permissions(position))
+    }
+
+    /// Runs one turn of the review that a large change requires.
+    pub fn review_stale_slots(&mut self, gate: &Gate, nic: Option<&str>, now: u64) {
+        let Some(position) = self.connections.find_flow_cache(compute_nic_tag(nic)) else { return };
         self.connections.collect_records(now);
         self.review_slots(gate, nic, position, now);
         self.connections.wake_exporter();
-        true
+    }
+
+    pub fn suspend_stale_slots(&mut self, nic: Option<&str>) {
+        if self.has_stale_slots(nic) {
+            self.connections.suspend_slots();
+        }
+    }
+
+    /// Stale slots keep flows alive under an earlier version, so the time of the adoption no longer bounds that version.
+    pub fn defer_review(&mut self) {
+        self.policies.enforcement.clear_checkpoints();
+    }
+
+    pub fn finish_deferred_review(&mut self, now: u64) {
+        if !self.connections.has_any_stale_permissions() {
+            self.policies.enforcement.add_checkpoint(now);
+        }
     }
 
     /// As [`Self::revoke_slots`], for the slots that an earlier process has left in `cache`.

@@ -199,6 +199,15 @@ impl EnforcementHistory {
         self.batch_time = self.batch_time.max(now);
     }
 
+    pub fn clear_checkpoints(&mut self) {
+        self.timeline = RevisionTimeline::default();
+    }
+
+    /// Says that no packet passes under a version before that of the last batch from `now` on.
+    pub fn add_checkpoint(&mut self, now: u64) {
+        self.timeline.add_checkpoint(now, self.version);
+    }
+
     fn find_revision(&self, time: u64) -> u64 {
         self.timeline.find_revision(time)
     }

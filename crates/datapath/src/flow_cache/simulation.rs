@@ -117,6 +117,12 @@ impl SimulatedPort {
         self.publisher.inspect(|deadline, gates| self.bindings.follow_gates(deadline, gates, [&self.id.vm]));
     }
 
+    /// As [`crate::Datapath::continue_slot_reviews`].
+    #[cfg(test)]
+    pub(crate) fn continue_reviews(&mut self, is_overdue: bool) -> bool {
+        self.publisher.inspect(|_, gates| self.bindings.continue_reviews(gates, is_overdue))
+    }
+
     /// Returns whether the kernel forwards `message`, a virtio header and a frame.
     pub fn send_to_kernel(&self, direction: Direction, message: &[u8]) -> bool {
         self.cache.simulate_frame(direction, message, || self.pipeline.now)

@@ -1,10 +1,12 @@
 //! The runtime of an agent. The oracle stands in for its datapath.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use az::Az;
 use epochwall_agent_core::{
-    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, StagedSource, TableLabel, TransferAdmission,
+    Agent, AgentAction, AgentConfig, IndexReplacement, ReleaseError, SavedAgent, StagedSource, TableLabel,
+    TransferAdmission,
 };
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
@@ -41,6 +43,10 @@ pub(super) struct AgentNode {
     /// The encoded state and the connection tables that a graceful restart passes on.
     saved: Option<(Vec<u8>, ConnectionTables)>,
     connection_attempt_count: u64,
+    /// If set, cached flows keep the earlier indexes for this long after a replacement.
+    slot_review_duration: Option<Duration>,
+    /// The replacements that cached flows do not follow yet, and when they will.
+    slot_review: Option<(Vec<Vec<IndexReplacement<LinearIndex>>>, Time)>,
 }
 
 #[derive(Debug)]
@@ -94,6 +100,9 @@ impl Cluster {
                 (agent, tables)
             }
         };
+        if machine.slot_review_duration.is_some() {
+            agent.enable_deferred_reviews();
+        }
         agent.inherit_staged_sources(machine.staged_sources.clone());
         if let Some(view) = record {
             agent.inherit_witness_record(view);
@@ -116,6 +125,7 @@ impl Cluster {
             self.count("forgotten positions");
             self.nodes[node].position = durable_position;
         }
+        self.publish_reviewed_replacements(node);
         let tables = self.oracle.record_exit(node);
         let machine = self.get_agent_node(node);
         let agent = machine.process.take().expect("the node is running").agent;
@@ -139,6 +149,20 @@ impl Cluster {
     /// Discards every later write of the staged VMs of `node`, as a stalled disk or a crash before the write does.
     pub fn stall_staging_file(&mut self, node: NodeId) {
         self.get_agent_node(node).is_staging_file_stalled = true;
+    }
+
+    /// Makes the running agent of `node` and its successors take `duration` to judge their cached flows after a replacement.
+    pub fn delay_slot_reviews(&mut self, node: NodeId, duration: Duration) {
+        self.get_agent_node(node).slot_review_duration = Some(duration);
+        self.get_process(node).agent.enable_deferred_reviews();
+    }
+
+    /// The oracle sees a replacement only once every flow follows it.
+    fn publish_reviewed_replacements(&mut self, node: NodeId) {
+        let session = self.get_process(node).agent.get_session_key();
+        for replacements in self.get_agent_node(node).slot_review.take().into_iter().flat_map(|(list, _)| list) {
+            self.oracle.record_replacements(node, session, replacements, self.now);
+        }
     }
 
     /// Returns `None` unless the node is running.
@@ -286,19 +310,43 @@ impl Cluster {
             let revision = self.get_process(node).agent.get_acknowledged_timeline().find_revision(u64::MAX);
             self.oracle.record_acknowledged_revision(node, Revision(revision), self.now);
         }
-        while let Some(action) = self.get_process(node).agent.poll_action() {
-            let agent = &self.get_process(node).agent;
-            if let Some(sources) = action.changes_transfer().then(|| agent.list_staged_sources()).flatten()
-                && !self.get_agent_node(node).is_staging_file_stalled
-            {
-                self.get_agent_node(node).staged_sources = sources;
-            }
-            self.perform_action(node, action);
+        self.perform_actions(node, now);
+        let review_end = self.get_agent_node(node).slot_review.as_ref().map(|&(_, end_time)| end_time);
+        if review_end.is_some_and(|time| now >= time) || self.get_process(node).agent.is_slot_review_overdue(now) {
+            self.publish_reviewed_replacements(node);
+            self.get_process(node).agent.finish_slot_review(now);
+            self.perform_actions(node, now);
         }
+        let review_end = self.get_agent_node(node).slot_review.as_ref().map_or(Time::MAX, |&(_, end_time)| end_time);
         let AgentProcess { agent, datagrams, .. } = self.get_process(node);
         let is_prompt = !datagrams.is_empty() && agent.needs_prompt_datagrams(now);
-        let deadline = if is_prompt { now } else { agent.get_next_deadline() };
+        let deadline = if is_prompt { now } else { agent.get_next_deadline().min(review_end) };
         self.set_timer(node, Machine::Agent, deadline);
+    }
+
+    fn perform_actions(&mut self, node: NodeId, now: Time) {
+        loop {
+            let mut has_deferred_review = false;
+            while let Some(action) = self.get_process(node).agent.poll_action() {
+                let agent = &self.get_process(node).agent;
+                if let Some(sources) = action.changes_transfer().then(|| agent.list_staged_sources()).flatten()
+                    && !self.get_agent_node(node).is_staging_file_stalled
+                {
+                    self.get_agent_node(node).staged_sources = sources;
+                }
+                let AgentNode { slot_review, slot_review_duration, .. } = self.get_agent_node(node);
+                match (action, *slot_review_duration) {
+                    (AgentAction::ReplaceIndexes(replacements), Some(duration)) => {
+                        slot_review.get_or_insert((Vec::new(), now + duration)).0.push(replacements);
+                        has_deferred_review = true;
+                    }
+                    (action, _) => self.perform_action(node, action),
+                }
+            }
+            if !self.get_process(node).agent.confirm_publication(has_deferred_review, now) {
+                return;
+            }
+        }
     }
 
     fn perform_action(&mut self, node: NodeId, action: AgentAction<LinearIndex>) {
@@ -357,6 +405,10 @@ impl Cluster {
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
             AgentAction::SetGates { lease_deadline, gates } => {
+                // The earlier replacements must reach the oracle first. The review stays pending for the agent.
+                let end_time = self.get_agent_node(node).slot_review.as_ref().map(|&(_, end_time)| end_time);
+                self.publish_reviewed_replacements(node);
+                self.get_agent_node(node).slot_review = end_time.map(|end_time| (Vec::new(), end_time));
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }
             AgentAction::ReplaceIndexes(replacements) => {

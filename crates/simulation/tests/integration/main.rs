@@ -34,6 +34,7 @@ mod scenario;
 mod sessions;
 mod shards;
 mod slot_model;
+mod slot_reviews;
 mod storms;
 mod stride_model;
 mod table_gaps;

@@ -256,6 +256,10 @@ impl ConnectionStore {
         self.cached_ports[position].has_stale_permissions && self.cached_ports[position].used_count > 0
     }
 
+    pub fn has_any_stale_permissions(&self) -> bool {
+        (0..self.cached_ports.len()).any(|position| self.has_stale_permissions(position))
+    }
+
     /// Takes the permissions of every slot until its review. Running programs may still use them.
     pub fn suspend_slots(&mut self) {
         for position in 0..self.cached_ports.len() {

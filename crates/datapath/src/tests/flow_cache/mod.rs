@@ -188,27 +188,46 @@ fn a_large_change_sends_no_permitted_flow_to_the_worker() {
     assert_eq!([0, 1].map(|first_index| count_hits(&vm, first_index)), [1000, 0]);
 }
 
-/// Returns whether a revoked and a permitted flow hit after a large change whose publication has no time left for a review.
-fn run_overdue_review() -> [bool; 2] {
+/// Returns the replies of a revoked and a permitted flow, after a large change whose publication has no time left for a review.
+fn defer_review() -> (CachedVm, [Packet; 2]) {
     let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
-    let flows = [80, 81].map(|port| vm.open_flow([9, port]));
-    vm.plain.set_rules(&[allow_port(Egress, 81)]);
-    let (gate, now) = (vm.get_gate(), crate::clock::read_table_time());
-    vm.table.lock().revoke_slots(&gate, false, now);
-    assert!(!vm.table.lock().review_stale_slots(&gate, None, true, now));
-    flows.map(|[_, reply]| vm.port.send_to_kernel(Ingress, &create_message(&reply)))
+    let replies = [80, 81].map(|port| vm.open_flow([9, port])[1].clone());
+    vm.port.bindings.review_time_limit = Some(0);
+    vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, 81)]));
+    (vm, replies)
+}
+
+fn list_hits(vm: &CachedVm, replies: &[Packet; 2]) -> [bool; 2] {
+    replies.each_ref().map(|reply| vm.port.send_to_kernel(Ingress, &create_message(reply)))
+}
+
+#[test]
+fn an_overdue_review_keeps_permitted_flows_in_the_kernel() {
+    let (mut vm, replies) = defer_review();
+    assert!(list_hits(&vm, &replies)[1], "a permitted flow missed");
+    assert!(vm.port.continue_reviews(false), "the review ended without any time");
+    vm.port.bindings.review_time_limit = Some(1);
+    assert!(!vm.port.continue_reviews(false));
+    assert_eq!(list_hits(&vm, &replies), [false, true]);
 }
 
 #[test]
 fn an_overdue_review_leaves_no_revoked_slot() {
-    assert!(!run_overdue_review()[0]);
+    let (mut vm, replies) = defer_review();
+    assert!(!vm.port.continue_reviews(true));
+    assert!(!list_hits(&vm, &replies)[0]);
 }
 
-/// A known issue: the worker then gets all of the port's frames, and its socket can overflow.
 #[test]
-#[should_panic(expected = "a permitted flow missed")]
-fn an_overdue_review_keeps_permitted_flows_in_the_kernel() {
-    assert!(run_overdue_review()[1], "a permitted flow missed");
+fn a_deferred_review_ends_with_its_gate_or_its_cache() {
+    let changes: [fn(&mut CachedVm); 2] =
+        [|vm| vm.port.set_gate(None), |vm| vm.port.bindings.remove_cache(&vm.port.id)];
+    for change in changes {
+        let (mut vm, replies) = defer_review();
+        change(&mut vm);
+        assert_eq!(list_hits(&vm, &replies), [false, false]);
+        assert!(!vm.port.continue_reviews(false));
+    }
 }
 
 #[test]
