@@ -2,6 +2,7 @@
 
 Five known issues were moved to the manual's limits. Three of them expect something that no design can give, and their cases assert the safe behaviour.
 An independent reader, a model, found that the other two are fixes that were not built: the replaced serial, and the busy port's losses in a takeover. They are known issues again, with their earlier cases.
+The other three had become exceptions in the promises, which was no fix either. They are known issues again too, and the promises have the wording of 0.3.
 The arguments about the store compare two executions that the deciding node cannot tell apart, of which one forbids the expected behaviour.
 
 ## An uncommitted revocation blocks an election
@@ -9,6 +10,10 @@ The arguments about the store compare two executions that the deciding node cann
 Voter A's log ends with the revocation of voter B's certificate, and voter C is down. In one execution C lacks the entry. In the other, C stored it, so it was committed and confirmed before the crash.
 A's disk is the same in both, since the commit index is not durable, and B's word counts for nothing if its key is stolen. A majority of A and B would let a revoked key vote, and hold the only other copy of later writes.
 So A waits. One revoked and one dead voter are two failures of three. The case asserts that no write succeeds, and that writes succeed once C returns.
+
+**A second entry was built, and failed.** The answer waited for a `ConfirmRevocation`, and a restarted voter honoured only that entry. A and B then elected a leader, and in the first run a write succeeded after 0.4 s.
+In the second, none did in 20 s. The logs of that run were not kept, but the design explains it: the election commits the revocation, A applies it, and B is cut off after all. A first entry that lapses unless the second follows
+only moves the same crash to the second entry. Whichever entry is the last, A cannot know whether it was answered. The change was dropped.
 
 ## A host whose old serial is revoked stops in a relay outage
 

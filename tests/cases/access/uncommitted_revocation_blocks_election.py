@@ -5,8 +5,10 @@ it. store-0 and store-1 start again, and store-2 stays down.
 Expected: store-0 cannot know that store-2 lacks the revocation, so it refuses store-1, and no write succeeds.
 Writes succeed once store-2 returns.
 `--control` appends a policy instead of the revocation, and the two accept writes.
+`--require-progress` expects what Progress promises instead: the two accept writes.
 """
 
+import sys
 import time
 
 from driver.case import IS_CONTROL, run_case
@@ -15,6 +17,7 @@ from driver.store_cluster import StoreCluster
 from driver.waiting import wait_until
 
 WRITE_TIMEOUT_SECONDS = 20
+IS_WRITE_EXPECTED = IS_CONTROL or "--require-progress" in sys.argv
 
 
 def check_case():
@@ -44,9 +47,9 @@ def check_case():
         )
         seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)
         if seconds is not None:
-            return not IS_CONTROL, f"a write succeeded after {seconds:.1f} s without store-2"
+            return not IS_WRITE_EXPECTED, f"a write succeeded after {seconds:.1f} s without store-2"
         require(cluster.is_running("store-0") and cluster.is_running("store-1"), "a voter has exited")
-        if IS_CONTROL:
+        if IS_WRITE_EXPECTED:
             return True, f"store-0 and store-1 run, and no write succeeded in {WRITE_TIMEOUT_SECONDS} s"
         cluster.start_nodes("store-2")
         seconds = wait_until(can_write, WRITE_TIMEOUT_SECONDS)

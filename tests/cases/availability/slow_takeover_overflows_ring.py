@@ -7,7 +7,7 @@ The guest sends until the predecessor has exited and the successor has resumed t
 Expected (P6): the switch receives every frame.
 Got: no process serves the rings during the pause, and the ring overflows.
 --delay-messages: the rate is 8,000, and the successor pauses for 200 ms after each message, also around the commit point, where
-the predecessor has suspended its workers. No finite ring covers every such stall, so only the frames that fit into it must arrive.
+the predecessor has suspended its workers. The frames that fit into the ring must arrive, and with --require-every-frame the others too.
 --control: without the delay.
 """
 
@@ -48,12 +48,14 @@ def check_case(testbed, arguments):
         switch.offer_descriptors(switch.QUEUE_SIZE)
         if time.monotonic() > deadline:
             break
-    has_bug = delivered_count != due_count - (lost_count if arguments.delay_messages else 0)
+    may_overflow = arguments.delay_messages and not arguments.require_every_frame
+    has_bug = delivered_count != due_count - (lost_count if may_overflow else 0)
     return has_bug, f"the switch received {delivered_count} of {due_count} frames; {lost_count} found the ring full"
 
 
 def add_arguments(parser):
     parser.add_argument("--delay-messages", action="store_true", help="delay the successor after each message")
+    parser.add_argument("--require-every-frame", action="store_true", help="count a full ring as a loss")
 
 
 run_testbed_case(check_case, needs_qemu=False, host_count=1, add_arguments=add_arguments)

@@ -7,6 +7,7 @@ the store cannot tell this from a newer restore that has replaced it.
 Got: the store stops, and the operator has to restore a third time.
 `--control` does not pause the host. With `--served`, the operator gives up on the host, and the store serves before it returns.
 It has then issued the host's epochs again, so it must stop, offer no attestation, and acknowledge no write.
+`--served --require-recovery` expects what Recovery promises instead: the host gets a session without an operator.
 """
 
 import re
@@ -21,7 +22,7 @@ from driver.errors import require
 from driver.waiting import wait_until
 
 PAUSE_SECONDS = 32
-HAS_SERVED = "--served" in sys.argv
+HAS_SERVED, REQUIRES_RECOVERY = "--served" in sys.argv, "--require-recovery" in sys.argv
 
 
 def check_promise():
@@ -55,7 +56,7 @@ def check_promise():
             return is_stopped() or status.get("live_host_count") == 1
 
         require(wait_until(has_outcome, 20) is not None, f"the store neither serves nor stops: {status}")
-        if HAS_SERVED and not IS_CONTROL:
+        if HAS_SERVED and not IS_CONTROL and not REQUIRES_RECOVERY:
             write_status, _ = cluster.send_request("PUT", "/v1/policies/acme.late?timeout_ms=2000", {"rules": []})
             is_safe = is_stopped() and "fence-witnesses" not in status["suspension"] and write_status in (503, 504)
             return not is_safe, f"a write got {write_status}; suspension: {status['suspension']}"
