@@ -126,6 +126,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Enforcement times](enforcement-times.md)
 - [TCP inside a tunnel](tunnel-offloads.md)
 - [vhost-user ports](vhost-user.md)
+- [The uplink as a vhost-user front end](uplink-front-end.md)
 
 ## The classifier
 

@@ -11,11 +11,11 @@ import shutil
 import signal
 import socket
 import struct
-from concurrent.futures import ThreadPoolExecutor
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
 from testbed.filters import CLIENT_ADDRESSES, VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
 from testbed.namespaces import Namespace, check_condition, open_testbed, wait_until
+from testbed.traffic import transfer_stream
 
 UDP_PORT = 6000
 HOST_ADDRESS, HOST_MAC = "10.0.0.254", "02:00:00:00:00:fe"
@@ -103,23 +103,6 @@ def check_refusals(link: FilteredLink, host: Host) -> None:
         check_condition(result.returncode == 4 and message in result.stderr, f"expected {message!r}: {result}")
     attach_port(host, "uplink")
     check_condition(is_forwarding(link), "a refused or repeated attachment broke the port")
-
-
-def transfer_stream(sender: Namespace, receiver: Namespace, address: str) -> None:
-    payload = os.urandom(8 << 20)
-    with (
-        ThreadPoolExecutor() as executor,
-        sender.create_socket(socket.AF_INET, socket.SOCK_STREAM) as client,
-        receiver.create_socket(socket.AF_INET, socket.SOCK_STREAM) as listener,
-    ):
-        listener.bind((address, 0))
-        listener.listen()
-        client.settimeout(20)
-        client.connect(listener.getsockname())
-        with listener.accept()[0] as server, server.makefile("rb") as reader:
-            server.settimeout(20)
-            executor.submit(client.sendall, payload)
-            check_condition(reader.read(len(payload)) == payload, f"the stream to {address} was damaged")
 
 
 def check_tcp_inside_vxlan(link: FilteredLink, host: Host) -> None:

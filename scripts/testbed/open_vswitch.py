@@ -8,9 +8,22 @@ from pathlib import Path
 from .guest_image import REPOSITORY, PrivateApt
 from .namespaces import Argument, Namespace, wait_until
 
+DPDK_LIBRARIES = (
+    "cryptodev dmadev eal ethdev hash kvargs mbuf mempool mempool-ring meter net pci rcu ring telemetry vhost"
+)
 PACKAGES = (
     *("openvswitch-common", "openvswitch-switch", "ovn-central", "ovn-common", "ovn-host", "ethtool"),
-    *("libbpf1", "libevent-2.1-7", "libnuma1", "libunbound8", "libxdp1"),
+    *(
+        "libbpf1",
+        "libevent-2.1-7",
+        "libnuma1",
+        "libunbound8",
+        "libxdp1",
+        "openvswitch-switch-dpdk",
+        "libbsd0",
+        "libfdt1",
+    ),
+    *(f"librte-{name}23" for name in DPDK_LIBRARIES.split()),
 )
 ROOT = REPOSITORY / "target/open-vswitch"
 HAS_KERNEL_DATAPATH = all(Path("/sys/module", name).exists() for name in ("openvswitch", "geneve"))
@@ -41,7 +54,7 @@ class Daemons:
         self.namespace, self.label, self.directory = namespace, label, namespace.directory / f"{label}-switch"
         self.directory.mkdir()
         variables = [f"{project}_{name}DIR" for project in ("OVS", "OVN") for name in ("RUN", "LOG", "DB", "SYSCONF")]
-        self.launcher = ("env", *(f"{name}={self.directory}" for name in variables))
+        self.launcher = ("env", *(f"{name}={self.directory}" for name in [*variables, "RUNTIME_DIRECTORY"]))
 
     def run_command(self, *command: Argument) -> str:
         return self.namespace.run_command(*self.launcher, *command).strip()
@@ -71,6 +84,16 @@ class Switch(Daemons):
 
     def configure(self, *arguments: Argument) -> str:
         return self.run_command("ovs-vsctl", "--timeout=60", *arguments)
+
+
+def start_dpdk_switch(namespace: Namespace, label: str, cpus: list[int], *settings: str) -> Switch:
+    """It needs no huge pages, and polls on `cpus`. `settings` are keys of `other_config`."""
+    driver = next((ROOT / "usr/lib/x86_64-linux-gnu/dpdk").glob("*/librte_mempool_ring.so.23"))
+    options = f"--no-pci --no-huge -m 1024 --no-shconf --no-telemetry --legacy-mem -d {driver}"
+    mask = sum(1 << cpu for cpu in cpus)
+    settings += ("dpdk-init=true", f'dpdk-extra="{options}"', f"pmd-cpu-mask={mask:x}", "per-port-memory=true")
+    program = ROOT / "usr/lib/openvswitch-switch-dpdk/ovs-vswitchd-dpdk"
+    return Switch(namespace, label, *(f"other_config:{item}" for item in settings), program=program)
 
 
 class OvnCentral(Daemons):

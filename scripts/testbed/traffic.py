@@ -1,12 +1,16 @@
 """Traffic that runs in the background while a check changes the system."""
 
+import os
 import socket
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from .namespaces import check_condition, wait_until
+from .namespaces import Namespace, check_condition, wait_until
+
+STREAM_BYTES = 8 << 20
 
 
 class RepeatingTask:
@@ -63,3 +67,20 @@ class EchoStream:
         self.task.wait_for_progress(f"the {self.name} connection echoes")
         longest_s, self.longest_round_trip_s = self.longest_round_trip_s, 0.0
         return longest_s * 1000
+
+
+def transfer_stream(sender: Namespace, receiver: Namespace, address: str) -> None:
+    payload, family = os.urandom(STREAM_BYTES), socket.AF_INET6 if ":" in address else socket.AF_INET
+    with (
+        ThreadPoolExecutor() as executor,
+        sender.create_socket(family, socket.SOCK_STREAM) as client,
+        receiver.create_socket(family, socket.SOCK_STREAM) as listener,
+    ):
+        listener.bind((address, 0))
+        listener.listen()
+        client.settimeout(20)
+        client.connect(listener.getsockname())
+        with listener.accept()[0] as server, server.makefile("rb") as reader:
+            server.settimeout(20)
+            executor.submit(client.sendall, payload)
+            check_condition(reader.read(len(payload)) == payload, f"the stream to {address} was damaged")

@@ -55,6 +55,7 @@ pub use ports::kernel_device::{DeviceKind, KernelDevice};
 pub use ports::port_id::PortId;
 pub use ports::replay::{CaptureError, read_capture};
 pub use ports::vhost_user::VhostUserDevice;
+pub use ports::vhost_user::front_end::VhostUserFrontEnd;
 pub use ports::vm_port::{PortCounters, PortDevices, PortStatus};
 pub use statistics::{DropRecord, PacketCounters, VmCounters};
 pub use verdict::DropReason;

@@ -92,7 +92,7 @@ async fn lock_interfaces(agent: &AgentClient, vm: &Id, nic: Option<&Id>) -> Resu
 
 fn create_port_spec(spec: &PlugSpec, names: &InterfaceNames) -> PortSpec {
     let (tap, uplink) = (Some(spec.tap.clone()), Some(names.format_uplink()));
-    PortSpec { tap, uplink, vhost_user: None, uplink_vhost_user: None, adopt_connections_ms: None }
+    PortSpec { tap, uplink, ..PortSpec::default() }
 }
 
 impl<'a> Plan<'a> {

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::PortSpec;
-use epochwall_datapath::{AGENT_MARK, KernelDevice, PortDevice, PortDevices, VhostUserDevice};
+use epochwall_datapath::{AGENT_MARK, KernelDevice, PortDevice, PortDevices, VhostUserDevice, VhostUserFrontEnd};
 use epochwall_host_network::{FilterCommand, Interface, list_links, run_filter_command, share_rate_limits};
 use socket2::SockRef;
 
@@ -19,6 +19,7 @@ const MAX_SYMBOLIC_LINKS: usize = 40;
 enum Side {
     Interface(Box<Interface>),
     Socket(PathBuf),
+    Server { path: PathBuf, pair_count: usize },
 }
 
 #[derive(Clone)]
@@ -50,6 +51,7 @@ impl Side {
         Ok(match self {
             Self::Interface(interface) => open_interface(interface)?.into(),
             Self::Socket(path) => VhostUserDevice::new(path.clone())?.into(),
+            Self::Server { path, pair_count } => VhostUserFrontEnd::listen(path.clone(), *pair_count)?.into(),
         })
     }
 }
@@ -58,15 +60,30 @@ impl PortSides {
     /// Runs `ip` for each interface that `known` lacks.
     pub async fn inspect(spec: &PortSpec, known: &[Interface]) -> Result<Self> {
         let [tap, uplink] = [&spec.tap, &spec.uplink].map(Option::as_deref);
-        let [guest_socket, uplink_socket] = [&spec.vhost_user, &spec.uplink_vhost_user].map(Option::as_deref);
+        let [guest_socket, uplink_socket, server_socket] =
+            [&spec.vhost_user, &spec.uplink_vhost_user, &spec.uplink_vhost_user_server].map(Option::as_deref);
+        ensure!(
+            spec.uplink_queues.is_none() || server_socket.is_some(),
+            "uplink_queues needs uplink_vhost_user_server"
+        );
         let sides = Self {
             guest: Side::inspect(tap, guest_socket, "tap and vhost_user", known).await?,
-            uplink: Side::inspect(uplink, uplink_socket, "uplink and uplink_vhost_user", known).await?,
+            uplink: match server_socket {
+                Some(path) => {
+                    ensure!(
+                        uplink.is_none() && uplink_socket.is_none(),
+                        "uplink_vhost_user_server excludes any other uplink"
+                    );
+                    Side::Server { path: path.to_owned(), pair_count: spec.uplink_queues.unwrap_or(1) }
+                }
+                None => Side::inspect(uplink, uplink_socket, "uplink and uplink_vhost_user", known).await?,
+            },
         };
         if let [Some(tap_index), Some(uplink_index)] = sides.get_interface_indexes() {
             ensure!(tap_index != uplink_index, "tap and uplink are both {}", tap.unwrap_or_default());
         }
-        if let Some(path) = guest_socket.filter(|&path| uplink_socket.is_some_and(|other| is_same_socket(path, other)))
+        if let Some(path) = guest_socket
+            .filter(|&path| uplink_socket.or(server_socket).is_some_and(|other| is_same_socket(path, other)))
         {
             bail!("vhost_user and uplink_vhost_user are both {}", path.display());
         }

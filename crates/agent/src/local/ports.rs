@@ -53,7 +53,7 @@ impl PortRecord {
     }
 
     fn iter_sockets(&self) -> impl Iterator<Item = &PathBuf> {
-        self.spec.vhost_user.iter().chain(&self.spec.uplink_vhost_user)
+        self.spec.vhost_user.iter().chain(&self.spec.uplink_vhost_user).chain(&self.spec.uplink_vhost_user_server)
     }
 
     fn shares_side_with(&self, other: &Self) -> bool {
@@ -219,7 +219,10 @@ impl PortRegistry {
     }
 
     async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
+        let own_socket =
+            datapath.get_port_status(id).and_then(|_| file.ports.get(id)?.spec.uplink_vhost_user_server.clone());
         self.write_record(file, id, None)?;
+        own_socket.iter().for_each(|path| _ = fs::remove_file(path));
         adoption::record_detachment(datapath, id);
         self.detached_ports.lock().extend(datapath.has_probe_port().then(|| id.clone()));
         detach_devices(datapath, id).await;

@@ -61,8 +61,7 @@ pub async fn drive_adoptions(load: Arc<Load>, index: usize) {
             vhost_user: Some(directory.join(format!("{name}g"))),
             uplink_vhost_user: Some(directory.join(format!("{name}u"))),
             adopt_connections_ms: Some(PERIOD.as_millis().saturating_as()),
-            tap: None,
-            uplink: None,
+            ..PortSpec::default()
         };
         let services = vec![Service::Kept, Service::Revoked];
         let mut round = Round { load: &load, vm, policy, host, services, random: &mut random };

@@ -76,6 +76,12 @@ pub enum PortCommand {
         /// The vhost-user socket on which a user-space switch listens for this NIC, as a virtio-user front end
         #[arg(long, group = "network", value_name = "SOCKET")]
         uplink_vhost_user: Option<PathBuf>,
+        /// The vhost-user socket on which the agent listens for a switch, such as a dpdkvhostuserclient port of Open vSwitch
+        #[arg(long, group = "network", value_name = "SOCKET")]
+        uplink_vhost_user_server: Option<PathBuf>,
+        /// The pairs of queues of that socket, up to 8 [default: 1]
+        #[arg(long, value_name = "COUNT")]
+        uplink_queues: Option<usize>,
         #[command(flatten)]
         adoption: AdoptionOption,
     },
@@ -201,13 +207,25 @@ impl LocalGroup<PortCommand> {
                     format!("{}: {outcome}", format_nic_id(vm, nic.as_ref()))
                 })
             }
-            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user, adoption } => {
+            PortCommand::Attach {
+                vm,
+                nic,
+                tap,
+                vhost_user,
+                uplink,
+                uplink_vhost_user,
+                uplink_vhost_user_server,
+                uplink_queues,
+                adoption,
+            } => {
                 let resolve_path = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
                 let spec = PortSpec {
                     tap: tap.clone(),
                     vhost_user: resolve_path(vhost_user)?,
                     uplink: uplink.clone(),
                     uplink_vhost_user: resolve_path(uplink_vhost_user)?,
+                    uplink_vhost_user_server: resolve_path(uplink_vhost_user_server)?,
+                    uplink_queues: *uplink_queues,
                     adopt_connections_ms: adoption
                         .adopt_connections
                         .map(|period| period.as_millis().try_into().unwrap_or(u64::MAX)),
@@ -302,7 +320,10 @@ fn format_ports(ports: &[Port]) -> String {
         [
             format_port_id(port),
             format_port_side(&port.spec.tap, &port.spec.vhost_user),
-            format_port_side(&port.spec.uplink, &port.spec.uplink_vhost_user),
+            format_port_side(
+                &port.spec.uplink,
+                &port.spec.uplink_vhost_user.clone().or(port.spec.uplink_vhost_user_server.clone()),
+            ),
             received,
             transmitted,
             transmit_errors,

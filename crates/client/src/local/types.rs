@@ -91,7 +91,7 @@ pub struct OpenQuery {
 }
 
 /// Each side of a port has either an interface or a vhost-user socket.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PortSpec {
     /// The interface that leads to the VM.
@@ -104,6 +104,12 @@ pub struct PortSpec {
     /// The absolute path of the socket on which a user-space switch listens.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_vhost_user: Option<PathBuf>,
+    /// The absolute path of the socket on which the agent listens for a user-space switch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_vhost_user_server: Option<PathBuf>,
+    /// With `uplink_vhost_user_server`: the pairs of queues, 1 by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_queues: Option<usize>,
     /// Only in the request for a NIC's first port: for how long the connections of the running guest get entries.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adopt_connections_ms: Option<u64>,
@@ -127,7 +133,7 @@ pub struct Port {
     pub nic: Option<Id>,
     #[serde(flatten)]
     pub spec: PortSpec,
-    /// The path of each vhost-user socket without a front end, and the name of each interface that is deleted or down, with the reason.
+    /// The path of each vhost-user socket without a peer, and the name of each interface that is deleted or down, with the reason.
     #[serde(default)]
     pub disconnections: Vec<String>,
     /// Why large frames are lost, as with different MTUs. The answer to an attachment also says if the TAP was up without a filter.

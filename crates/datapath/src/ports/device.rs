@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::kernel_device::{DeviceKind, KernelDevice};
 use super::offloads::Offloads;
+use super::vhost_user::front_end::{SavedFrontEnd, VhostUserFrontEnd};
 use super::vhost_user::{SavedVhostUserDevice, VhostUserDevice};
 use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
@@ -18,6 +19,7 @@ use crate::worker::Watcher;
 pub enum PortDevice {
     Kernel(KernelDevice),
     VhostUser(Box<VhostUserDevice>),
+    FrontEnd(Box<VhostUserFrontEnd>),
 }
 
 /// A [`PortDevice`] without its descriptors.
@@ -26,6 +28,7 @@ pub enum SavedDevice {
     PacketSocket,
     Tap,
     VhostUser(Box<SavedVhostUserDevice>),
+    FrontEnd(Box<SavedFrontEnd>),
 }
 
 impl From<KernelDevice> for PortDevice {
@@ -40,6 +43,12 @@ impl From<VhostUserDevice> for PortDevice {
     }
 }
 
+impl From<VhostUserFrontEnd> for PortDevice {
+    fn from(device: VhostUserFrontEnd) -> Self {
+        Self::FrontEnd(Box::new(device))
+    }
+}
+
 impl PortDevice {
     /// Returns what another process needs to continue with this device. Only one of the two may be attached afterwards.
     pub fn save(&self) -> io::Result<(SavedDevice, Vec<OwnedFd>)> {
@@ -51,6 +60,9 @@ impl PortDevice {
             Self::VhostUser(device) => {
                 device.save().map(|(saved, descriptors)| (SavedDevice::VhostUser(Box::new(saved)), descriptors))
             }
+            Self::FrontEnd(device) => {
+                device.save().map(|(saved, descriptors)| (SavedDevice::FrontEnd(Box::new(saved)), descriptors))
+            }
         }
     }
 
@@ -60,13 +72,35 @@ impl PortDevice {
             SavedDevice::PacketSocket => DeviceKind::PacketSocket,
             SavedDevice::Tap => DeviceKind::Tap,
             SavedDevice::VhostUser(saved) => return VhostUserDevice::restore(*saved, take_descriptor).map(Self::from),
+            SavedDevice::FrontEnd(saved) => return VhostUserFrontEnd::restore(*saved, take_descriptor).map(Self::from),
         };
         Ok(KernelDevice::new(kind, take_descriptor()?).into())
     }
 
+    /// Skips the frames that another process has received since [`Self::save`].
+    pub(super) fn restore_position(&self) {
+        if let Self::VhostUser(device) = self {
+            device.restore_position();
+        }
+    }
+
+    /// Serves a vhost-user socket. `has_event` says that a descriptor of the port has become readable.
     #[inline]
-    pub(super) fn get_vhost_user(&mut self) -> Option<&mut VhostUserDevice> {
-        if let Self::VhostUser(device) = self { Some(device) } else { None }
+    pub(super) fn serve_socket(&mut self, now: Duration, has_event: bool) {
+        match self {
+            Self::Kernel(_) => {}
+            Self::VhostUser(device) => device.serve_front_end(now, has_event),
+            Self::FrontEnd(device) => device.serve_switch(now, has_event),
+        }
+    }
+
+    /// Returns why a vhost-user socket has no peer.
+    pub(super) fn describe_disconnection(&self) -> Option<String> {
+        match self {
+            Self::Kernel(_) => None,
+            Self::VhostUser(device) => device.describe_disconnection(),
+            Self::FrontEnd(device) => device.describe_disconnection(),
+        }
     }
 
     /// Makes the device's frames and requests wake the worker of `watcher`.
@@ -74,6 +108,7 @@ impl PortDevice {
         match self {
             Self::Kernel(device) => watcher.watch(device.descriptor.as_fd()),
             Self::VhostUser(device) => device.set_watcher(Some(watcher.clone())),
+            Self::FrontEnd(device) => device.set_watcher(Some(watcher.clone())),
         }
     }
 
@@ -81,6 +116,7 @@ impl PortDevice {
         match self {
             Self::Kernel(device) => watcher.unwatch(device.descriptor.as_fd()),
             Self::VhostUser(device) => device.set_watcher(None).expect("nothing is watched without a watcher"),
+            Self::FrontEnd(device) => device.set_watcher(None).expect("nothing is watched without a watcher"),
         }
     }
 
@@ -97,13 +133,18 @@ impl PortDevice {
         match self {
             Self::Kernel(device) => device.receive_frames(buffers, frame_limit, error_count),
             Self::VhostUser(device) => device.receive_frames(buffers, frame_limit, now, error_count),
+            Self::FrontEnd(device) => device.receive_frames(buffers, frame_limit, now, error_count),
         }
     }
 
     /// Transmits at most one batch, in order. Returns the number of frames that were refused, wholly or in part.
     #[inline]
     pub(super) fn transmit_frames(&self, mut frames: &[&[u8]]) -> usize {
-        let offloads = if let Self::VhostUser(device) = self { device.get_offloads() } else { Offloads::Kernel };
+        let offloads = match self {
+            Self::Kernel(_) => Offloads::Kernel,
+            Self::VhostUser(device) => device.get_offloads(),
+            Self::FrontEnd(device) => device.get_offloads(),
+        };
         let mut refused_count = 0;
         while let Some(index) = frames.iter().position(|frame| !offloads.accepts_frame(frame)) {
             refused_count += self.write_frames(&frames[..index]);
@@ -126,6 +167,7 @@ impl PortDevice {
             _ if frames.is_empty() => 0,
             Self::Kernel(device) => device.write_frames(frames),
             Self::VhostUser(device) => device.write_frames(frames),
+            Self::FrontEnd(device) => device.write_frames(frames),
         }
     }
 
@@ -145,7 +187,11 @@ impl PortDevice {
 
     /// Returns how many buffers the receiver has for transmitted frames, if the device knows it.
     pub(super) fn count_receive_buffers(&self) -> Option<usize> {
-        if let Self::VhostUser(device) = self { device.count_receive_buffers() } else { None }
+        match self {
+            Self::Kernel(_) => None,
+            Self::VhostUser(device) => device.count_receive_buffers(),
+            Self::FrontEnd(device) => device.count_free_descriptors(),
+        }
     }
 
     /// Empties the receive queue. Returns the number of frames in it.
@@ -153,6 +199,7 @@ impl PortDevice {
         match self {
             Self::Kernel(device) => device.discard_frames(),
             Self::VhostUser(device) => device.discard_frames(),
+            Self::FrontEnd(device) => device.discard_frames(),
         }
     }
 
@@ -164,6 +211,10 @@ impl PortDevice {
     /// Call this when the port has found no frames.
     #[inline]
     pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextPoll {
-        if let Self::VhostUser(device) = self { device.prepare_to_sleep(now) } else { NextPoll::Never }
+        match self {
+            Self::Kernel(_) => NextPoll::Never,
+            Self::VhostUser(device) => device.prepare_to_sleep(now),
+            Self::FrontEnd(device) => device.prepare_to_sleep(now),
+        }
     }
 }

@@ -51,7 +51,7 @@ impl PortDevices {
 #[derive(Clone, Debug, Default)]
 pub struct PortStatus {
     pub counters: PortCounters,
-    /// The path of each vhost-user socket without a front end, with the reason.
+    /// The path of each vhost-user socket without a peer, with the reason.
     pub disconnections: Vec<String>,
     /// Of the guest's side and the uplink, if both are interfaces.
     pub mtus: Option<[usize; 2]>,
@@ -99,7 +99,7 @@ pub(crate) struct VmPort {
 
 impl VmPort {
     pub fn new(id: PortId, mut devices: PortDevices, backlogs: PortBacklogs) -> Self {
-        devices.iter_mut().filter_map(PortDevice::get_vhost_user).for_each(|device| device.restore_position());
+        devices.iter_mut().for_each(|device| device.restore_position());
         Self {
             id,
             devices: Some(devices),
@@ -128,7 +128,7 @@ impl VmPort {
     pub fn select_frames(&mut self, is_misses: bool) -> io::Result<()> {
         self.devices.iter_mut().flat_map(PortDevices::iter_mut).try_for_each(|device| match device {
             PortDevice::Kernel(device) => device.select_frames(is_misses),
-            PortDevice::VhostUser(_) => Err(io::Error::other("a vhost-user device has no flow cache")),
+            _ => Err(io::Error::other("a vhost-user device has no flow cache")),
         })
     }
 
@@ -140,7 +140,7 @@ impl VmPort {
         let mut disconnections = Vec::new();
         for device in self.devices.iter_mut().flat_map(PortDevices::iter_mut) {
             self.counters.receive_errors += device.take_overflow_count();
-            disconnections.extend(device.get_vhost_user().and_then(|device| device.describe_disconnection()));
+            disconnections.extend(device.describe_disconnection());
         }
         let (mut counters, cache_hit_count) = (self.counters, self.count_cache_hits());
         counters.received += cache_hit_count.unwrap_or(0);
@@ -224,9 +224,7 @@ impl Port for VmPort {
             return NextPoll::Never;
         };
         let has_event = std::mem::take(has_event);
-        for device in devices.iter_mut().filter_map(PortDevice::get_vhost_user) {
-            device.serve_front_end(pipeline.now, has_event);
-        }
+        devices.iter_mut().for_each(|device| device.serve_socket(pipeline.now, has_event));
         let (vm, nic) = (id.vm.as_str(), id.nic.as_ref().map(Id::as_str));
         let mut forward_frames =
             |pipeline: &mut Pipeline, output: &PortDevice, direction, frames: &[&[u8]], can_hold| {

@@ -23,8 +23,8 @@ use super::descriptors::{FrontEndDescriptors, check_descriptor, check_eventfd, c
 use super::features::PROTOCOL_FEATURES;
 
 /// The request, the flags and the payload's length.
-type MessageHeader = [u32; 3];
-const PROTOCOL_VERSION: u32 = 1;
+pub(super) type MessageHeader = [u32; 3];
+pub(super) const PROTOCOL_VERSION: u32 = 1;
 const CONTROL_LENGTH: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES));
 
 pub(super) struct Connection {

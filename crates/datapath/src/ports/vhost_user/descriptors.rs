@@ -81,8 +81,10 @@ impl Drop for FrontEndDescriptors {
 
 /// Whether `socket` has no unread message, and can receive no further one.
 fn is_at_end_of_stream(socket: &OwnedFd) -> bool {
-    let mut sockets = [PollFd::new(socket, PollFlags::RDHUP)];
-    poll(&mut sockets, Some(&Timespec::default())).is_ok()
-        && sockets[0].revents().contains(PollFlags::RDHUP)
-        && rustix::io::ioctl_fionread(socket) == Ok(0)
+    has_peer_closed(socket.as_fd()) && rustix::io::ioctl_fionread(socket) == Ok(0)
+}
+
+pub(super) fn has_peer_closed(socket: BorrowedFd<'_>) -> bool {
+    let mut sockets = [PollFd::from_borrowed_fd(socket, PollFlags::RDHUP)];
+    poll(&mut sockets, Some(&Timespec::default())).is_ok() && sockets[0].revents().contains(PollFlags::RDHUP)
 }

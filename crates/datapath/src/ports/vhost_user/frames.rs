@@ -12,8 +12,8 @@ use crate::frame::virtio::{HEADER_LENGTH, NEEDS_CHECKSUM};
 use crate::ports::FRAME_CAPACITY;
 
 /// The header of a TAP, and then the number of merged buffers.
-const LONG_HEADER_LENGTH: usize = HEADER_LENGTH + 2;
-const CACHE_LINE_SIZE: usize = 64;
+pub(super) const LONG_HEADER_LENGTH: usize = HEADER_LENGTH + 2;
+pub(super) const CACHE_LINE_SIZE: usize = 64;
 
 fn get_header_length(features: Features) -> usize {
     if features.has_any(features::VERSION_1 | features::MERGED_BUFFERS) { LONG_HEADER_LENGTH } else { HEADER_LENGTH }

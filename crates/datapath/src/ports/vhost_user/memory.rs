@@ -61,7 +61,7 @@ impl SharedMapping {
     }
 
     #[inline(always)]
-    fn get_bytes(&self) -> VolatileSlice<'_> {
+    pub fn get_bytes(&self) -> VolatileSlice<'_> {
         // SAFETY: `mapping` has `extent.size` bytes from `start` for as long as `self` lives, and this process accesses
         // them only through such slices.
         unsafe { VolatileSlice::new(self.mapping.as_mut_ptr().add(self.start), self.extent.size.az::<usize>()) }

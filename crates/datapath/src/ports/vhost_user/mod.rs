@@ -1,7 +1,7 @@
 //! A vhost-user back end for virtio-net: frames pass through rings in the memory of a front end, such as QEMU or DPDK's
 //! virtio-user. The front end listens, and the port connects to it, again after any loss of the connection.
 //!
-//! The worker that has the port also handles the front end's requests, between batches.
+//! The worker that has the port also handles the front end's requests, between batches. [`front_end`] has the opposite role.
 
 mod backend;
 mod bus_error;
@@ -9,12 +9,14 @@ mod connection;
 mod descriptors;
 mod features;
 mod frames;
+pub(crate) mod front_end;
 mod interrupt;
 mod memory;
+mod polling;
 mod ring;
 
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -25,14 +27,14 @@ use serde::{Deserialize, Serialize};
 use self::backend::{Backend, RECEIVE_QUEUE, SavedBackend, TRANSMIT_QUEUE};
 use self::connection::Connection;
 use self::descriptors::FrontEndDescriptors;
+use self::polling::PollTimer;
 use super::offloads::Offloads;
 use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
 use crate::worker::Watcher;
 
 const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
-/// A ring whose last two batches were at most this far apart is polled for as long again, before the port sleeps.
-const POLL_DURATION: Duration = Duration::from_micros(100);
+const SOCKET_FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 const MAX_REQUESTS_PER_TURN: usize = 8;
 
 pub struct VhostUserDevice {
@@ -46,8 +48,7 @@ pub struct VhostUserDevice {
     next_connect_time: Duration,
     /// Why the device is not connected, unless the front end is simply absent.
     last_error: Option<String>,
-    last_batch_time: Duration,
-    poll_deadline: Duration,
+    poll_timer: PollTimer,
 }
 
 /// A [`VhostUserDevice`] without its descriptors.
@@ -60,10 +61,7 @@ pub struct SavedVhostUserDevice {
 impl VhostUserDevice {
     /// The socket at `path` need not exist yet.
     pub fn new(path: PathBuf) -> io::Result<Self> {
-        if !path.is_absolute() || SocketAddrUnix::new(&path).is_err() {
-            let message = format!("socket path {path:.200?} must be absolute, and have at most 108 bytes");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
+        parse_socket_path(&path)?;
         Ok(Self {
             path,
             connection: None,
@@ -72,8 +70,7 @@ impl VhostUserDevice {
             may_have_requests: true,
             next_connect_time: Duration::ZERO,
             last_error: None,
-            last_batch_time: Duration::ZERO,
-            poll_deadline: Duration::ZERO,
+            poll_timer: PollTimer::default(),
         })
     }
 
@@ -165,8 +162,7 @@ impl VhostUserDevice {
             self.next_connect_time = now + CONNECT_INTERVAL;
             return Ok(());
         }
-        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-        let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let socket = create_socket()?;
         rustix::net::connect(&socket, &SocketAddrUnix::new(&self.path)?)?;
         self.connection = Some(Connection::new(FrontEndDescriptors::new(socket), Backend::default())?);
         self.watch_descriptors()
@@ -216,9 +212,7 @@ impl VhostUserDevice {
             ring.set_kicks_enabled(false);
             Some(frames::read_frames(ring, features, count, buffers, error_count))
         })??;
-        if now <= std::mem::replace(&mut self.last_batch_time, now) + POLL_DURATION {
-            self.poll_deadline = now + POLL_DURATION;
-        }
+        self.poll_timer.record_batch(now);
         Some(frames)
     }
 
@@ -262,7 +256,7 @@ impl VhostUserDevice {
     #[inline]
     pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextPoll {
         let Some(connection) = &self.connection else { return NextPoll::At(self.next_connect_time) };
-        if self.may_have_requests || now < self.poll_deadline {
+        if self.may_have_requests || self.poll_timer.is_polling(now) {
             return NextPoll::Immediately;
         }
         let mut backend = connection.lock_backend();
@@ -272,6 +266,17 @@ impl VhostUserDevice {
         });
         if has_frames.unwrap_or(backend.has_faulted) { NextPoll::Immediately } else { NextPoll::Never }
     }
+}
+
+fn parse_socket_path(path: &Path) -> io::Result<SocketAddrUnix> {
+    SocketAddrUnix::new(path).ok().filter(|_| path.is_absolute()).ok_or_else(|| {
+        let message = format!("socket path {path:.200?} must be absolute, and have at most 108 bytes");
+        io::Error::new(io::ErrorKind::InvalidInput, message)
+    })
+}
+
+fn create_socket() -> io::Result<OwnedFd> {
+    Ok(rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None)?)
 }
 
 /// Whether this process lacks a resource, so that its predecessor should keep the port.

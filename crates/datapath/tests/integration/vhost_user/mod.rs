@@ -5,6 +5,7 @@ mod closing;
 mod front_end;
 mod invalid_input;
 mod regions;
+mod switch;
 
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
