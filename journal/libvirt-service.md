@@ -40,15 +40,21 @@ is decided, so the agent repeats an outcome for 60 s after the service's last ca
 With `type='bridge'`, libvirt puts the TAP on the bridge before the `start` hook, so flooded frames could wait in its queue for the guest. Only `ethernet` is accepted.
 A hot-plug has no hook, but an interface's `<script>` runs before QEMU gets the TAP, and can fail it.
 
+**Wrong guess,** from libvirt 9.0's upstream source: that it accepts an existing TAP without `managed='no'`. Debian's build refuses it, so such a TAP is plugged in the `start` hook, after libvirt has created it.
+
 ## Results
 
 `crates/libvirt/tests/tracker_model.rs` visits every order of both hosts' steps, with two stagings or two faults.
 
-`scripts/check_libvirt.py` migrates a filtered guest and one on a bare bridge alternately, ten times each, and takes the longest gap in a ping every 2 ms. It ran on 4 CPUs of a busy 32-core machine, under software emulation.
+`scripts/check_libvirt.py` migrates a filtered guest and one on a bare bridge alternately, and takes the longest gap in a ping every 2 ms. It ran on 4 CPUs of a busy 32-core machine, under software emulation.
 
-| QEMU's downtime limit | Median gap, ms | On a bare bridge | Ratio |
-|---|---|---|---|
-| 300 ms, the default | 202 | 211 | 0.96 |
-| 10 ms | 52 | 62 | 0.83 |
+| QEMU's downtime limit | Migrations of each | Median gap, ms | On a bare bridge | Ratio |
+|---|---|---|---|---|
+| 300 ms, the default | 10 | 202 | 211 | 0.96 |
+| 10 ms | 10 | 52 | 62 | 0.83 |
+| 10 ms, beside a build and the simulation | 10 | 65 | 57 | 1.14 |
+| 10 ms, on 2 CPUs | 10 | 62 | 72 | 0.86 |
+| 10 ms | 30 | 61 | 72 | 0.85 |
 
-Single gaps ranged from 51 to 356 ms with the default limit, so the check uses 10 ms. A ratio below 1 is noise: the release overlaps the last part of the copy, and adds nothing measurable.
+Single gaps ranged from 51 to 356 ms with the default limit, so the check uses 10 ms. They still range from 34 to 158 ms in the longest run, and ten migrations cannot resolve 10%.
+A ratio below 1 is no gain of the firewall. Its cause was not isolated: the filtered guest has more connections, and gets the service's announcement too.

@@ -30,6 +30,7 @@ GUIDE = (REPOSITORY / "docs/libvirt.md").read_text()
 SETUP_COMMANDS, START_COMMANDS, HOT_PLUG_COMMANDS, MIGRATION_COMMANDS = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)
 (INTERFACE_XML,) = re.findall(r"```xml\n(.*?)```", GUIDE, re.DOTALL)
 (UNFILTERED_XML,) = re.findall(r"`(<unfiltered .*?/>)`", GUIDE)
+(PLUG_SCRIPT_XML,) = re.findall(r"<script .*?/>", HOT_PLUG_COMMANDS)
 VM, POLICY, BARE_DOMAIN = "web-1", "web", "bare"
 # For each bridge: the guest's MAC address, its IP address, and the client's.
 NETWORKS = {"br0": ("52:54:00:00:00:05", "10.0.0.5", "10.0.0.1"), "br1": ("52:54:00:00:01:05", "10.1.0.5", "10.1.0.1")}
@@ -222,8 +223,13 @@ class Scenario:
 
     def check_guest(self) -> None:
         self.wait_for_decision()
-        states = [host.try_virsh("domstate", VM).stdout.strip() for host in (self.source, self.target)]
-        check_condition(states == ["running", ""], f"the domain's states on the source and the target are {states}")
+        wait_until(
+            lambda: (
+                [host.try_virsh("domstate", VM).stdout.split() for host in (self.source, self.target)]
+                == [["running"], []]
+            ),
+            f"only {self.source.id} has the domain, and runs it",
+        )
         for stream in self.streams:
             stream.take_longest_round_trip_ms()
         self.probes.wait_for_progress("probes are sent")
@@ -241,9 +247,8 @@ class Scenario:
         self.source.run_virsh("start", BARE_DOMAIN)
         self.connect_booted_guest(GUEST_IP)
 
-    def hot_plug_nics(self) -> None:
-        script = "<script path='/usr/lib/epochwall/libvirt-plug'/>"
-        device = self.write_file(format_interface("ethernet", UNKNOWN_MAC, script))
+    def hot_plug_with_script(self) -> None:
+        device = self.write_file(format_interface("ethernet", UNKNOWN_MAC, PLUG_SCRIPT_XML))
         expect_failure(self.source.try_virsh("attach-device", VM, device), "libvirt-plug")
         # The script needs no service.
         self.source.kill_service()
@@ -251,17 +256,20 @@ class Scenario:
         self.streams.append(self.start_stream(SECOND_GUEST_IP, self.stream_cleanup))
         self.source.start_service()
 
+    def hot_plug_without_script(self) -> None:
         def is_up() -> bool:
             return bool(self.source.namespace.run_command("ip", "link", "show", "dev", "late", "up").strip())
 
-        # Without the script, the TAP is down until its NIC is declared.
         device = self.write_file(format_interface("ethernet", UNKNOWN_MAC, "<target dev='late'/>"))
-        self.source.run_virsh("attach-device", VM, device)
+        self.source.run_virsh("attach-device", VM, device, "--persistent")
         wait_until(lambda: not is_up(), "the TAP of an undeclared NIC is down")
         self.run_guide_commands(f"epochwall vm update {VM} --nic late --mac {UNKNOWN_MAC} --addresses 10.2.0.5")
         self.wait_for_port_count(self.source, 3)
         wait_until(is_up, "the TAP of a declared NIC is up")
-        self.source.run_virsh("detach-interface", VM, "ethernet", "--mac", UNKNOWN_MAC)
+        self.migrate_as_documented()
+        self.check_guest()
+        self.wait_for_port_count(self.source, 3)
+        self.source.run_virsh("detach-interface", VM, "ethernet", "--mac", UNKNOWN_MAC, "--persistent")
         self.wait_for_port_count(self.source, 2)
 
     def stage_vm(self) -> int:
@@ -333,13 +341,36 @@ class Scenario:
         self.run_guide_commands(MIGRATION_COMMANDS.replace("host-1", self.target.id))
         self.source, self.target = self.target, self.source
 
+    def save_and_restore_guest(self) -> None:
+        self.source.run_virsh("managedsave", VM)
+        self.wait_for_port_count(self.source, 0)
+        self.source.run_virsh("start", VM)
+
     def migrate_without_staging(self) -> None:
         expect_failure(self.source.try_virsh(*self.list_migration_arguments(VM)), "placed or staged on this host")
 
+    def boot_on_staged_host(self) -> None:
+        epoch = self.stage_vm()
+        expect_failure(
+            self.target.try_virsh("create", self.write_domain(VM, INTERFACE_XML)), "is not placed on this host"
+        )
+        self.cluster.call_api("POST", f"vms/{VM}/migration/abort", {"epoch": epoch})
+
+    def fail_start_after_script(self) -> None:
+        """The port that the first interface's script has plugged must not stay."""
+        epoch = self.stage_vm()
+        interfaces = format_interface("ethernet", GUEST_MAC, PLUG_SCRIPT_XML)
+        interfaces += format_interface("ethernet", NETWORKS["br1"][0], "<script path='/bin/false'/>")
+        expect_failure(self.target.try_virsh("create", self.write_domain(VM, interfaces)), "/bin/false")
+        self.cluster.call_api("POST", f"vms/{VM}/migration/abort", {"epoch": epoch})
+
     def migrate_with_post_copy(self) -> None:
+        """The source's service is down, so only the target can have it aborted."""
         self.stage_vm()
+        self.source.kill_service()
         arguments = self.list_migration_arguments(VM, "--postcopy", "--postcopy-after-precopy")
         expect_failure(self.source.try_virsh(*arguments), "post-copy migration is not supported")
+        self.source.start_service()
 
     def migrate_paused_guest(self) -> None:
         self.source.run_virsh("suspend", VM)
@@ -475,9 +506,13 @@ def main() -> None:
 
         for run_step in (
             scenario.boot_guests,
-            scenario.hot_plug_nics,
+            scenario.hot_plug_with_script,
             compare_gaps,
+            scenario.hot_plug_without_script,
+            scenario.save_and_restore_guest,
             scenario.migrate_without_staging,
+            scenario.boot_on_staged_host,
+            scenario.fail_start_after_script,
             scenario.migrate_with_post_copy,
             scenario.migrate_paused_guest,
             scenario.kill_source_service,

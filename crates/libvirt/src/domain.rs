@@ -32,6 +32,8 @@ pub struct Interface {
     pub mac: MacAddress,
     /// `None` until libvirt has chosen a name.
     pub tap: Option<String>,
+    /// libvirt creates the TAP, and refuses one that exists.
+    pub is_managed: bool,
     pub is_multi_queue: bool,
     pub mtu: Option<u32>,
 }
@@ -60,6 +62,7 @@ impl Interface {
             kind: node.attribute("type").context("an <interface> has no type")?.to_owned(),
             mac: find_child_attribute(node, "mac", "address").context("an <interface> has no <mac>")?.parse()?,
             tap: find_child_attribute(node, "target", "dev").map(str::to_owned),
+            is_managed: find_child_attribute(node, "target", "managed") != Some("no"),
             is_multi_queue: parse_number("driver", "queues")? > Some(1),
             mtu: parse_number("mtu", "size")?,
         })
@@ -179,7 +182,7 @@ mod tests {
         let devices = "<devices><disk/><interface type='ethernet'><mac address='52:54:00:00:00:05'/><target dev='tap0'/>\
                        <driver queues='2'/><mtu size='9000'/></interface></devices>";
         let (kind, mac, tap) = ("ethernet".into(), "52:54:00:00:00:05".parse().unwrap(), Some("tap0".into()));
-        let expected = Interface { kind, mac, tap, is_multi_queue: true, mtu: Some(9000) };
+        let expected = Interface { kind, mac, tap, is_managed: true, is_multi_queue: true, mtu: Some(9000) };
         assert_eq!(Domain::parse_xml(&format_domain(devices)).unwrap().interfaces, [expected]);
         assert!(Domain::parse_xml(&format_domain("<devices><interface type='user'/></devices>")).is_err());
     }

@@ -178,7 +178,7 @@ impl DomainFollower {
             }
             let plugging = async {
                 let grants = self.host.agent.list_grants(None).await?;
-                self.host.plug_interface(locked, &grants, domain, interface).await
+                self.host.plug_interface(locked, &grants, domain, interface, true).await
             };
             let Err(error) = plugging.await else { continue };
             result = Err(error.context(format!("the interface with mac {} has no port", interface.mac)));

@@ -57,9 +57,9 @@ impl LibvirtHost {
                 self.record_stop(&mut locked)?;
                 locked.record.is_active = true;
                 locked.save()?;
-                self.plug_interfaces(&mut locked, &domain).await
+                self.plug_interfaces(&mut locked, &domain, false).await
             }
-            HookOperation::Start => self.plug_interfaces(&mut locked, &domain).await,
+            HookOperation::Start => self.plug_interfaces(&mut locked, &domain, true).await,
             HookOperation::Started => self.admit_guest(&mut locked).await,
         }
     }
@@ -67,7 +67,7 @@ impl LibvirtHost {
     /// Plugs a TAP that libvirt has created and not yet passed to QEMU. The service adds it to the domain's record.
     pub async fn plug_created_tap(&self, tap: &str) -> Result<()> {
         self.create_record_directory()?;
-        if self.find_recorded_port(|_, port| port.tap == tap && port.is_plugged())?.is_some() {
+        if self.find_port_domain(|_, port| port.tap.as_deref() == Some(tap) && port.is_plugged())?.is_some() {
             return Ok(());
         }
         let path = format!("/sys/class/net/{tap}/address");
@@ -81,7 +81,7 @@ impl LibvirtHost {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
     }
 
-    async fn plug_interfaces(&self, locked: &mut LockedRecord, domain: &Domain) -> Result<()> {
+    async fn plug_interfaces(&self, locked: &mut LockedRecord, domain: &Domain, are_taps_created: bool) -> Result<()> {
         if domain.interfaces.is_empty() {
             return Ok(());
         }
@@ -89,7 +89,7 @@ impl LibvirtHost {
         self.unplug_ports(locked, &domain.interfaces).await?;
         for interface in &domain.interfaces {
             if !locked.record.has_plugged_port(interface) {
-                self.plug_interface(locked, &grants, domain, interface).await?;
+                self.plug_interface(locked, &grants, domain, interface, are_taps_created).await?;
             }
         }
         Ok(())
@@ -106,7 +106,6 @@ impl LibvirtHost {
         if locked.record.ports.is_empty() {
             return Ok(());
         }
-        ensure!(!status.is_post_copy, "post-copy migration is not supported");
         let grants = self.wait_for_grants().await?;
         for vm in locked.record.list_port_vms() {
             match (status.guest, find_placement(&grants, &vm)) {
@@ -118,7 +117,10 @@ impl LibvirtHost {
                 _ => bail!("VM {vm} is not placed on this host"),
             }
         }
-        locked.save()
+        // The attempt is recorded first, so that its refusal has the migration aborted.
+        locked.save()?;
+        ensure!(!status.is_post_copy, "post-copy migration is not supported");
+        Ok(())
     }
 
     fn record_stop(&self, locked: &mut LockedRecord) -> Result<()> {

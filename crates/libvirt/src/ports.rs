@@ -18,12 +18,12 @@ pub fn find_interface_index(name: &str) -> Option<u32> {
 
 impl PortRecord {
     pub fn is_for_interface(&self, interface: &Interface) -> bool {
-        self.mac == interface.mac && Some(&self.tap) == interface.tap.as_ref()
+        self.mac == interface.mac && self.tap == interface.tap
     }
 
     /// Returns whether the TAP that was plugged still exists.
     pub fn is_plugged(&self) -> bool {
-        self.tap_index.is_some() && self.tap_index == find_interface_index(&self.tap)
+        self.tap_index.is_some() && self.tap_index == self.tap.as_deref().and_then(find_interface_index)
     }
 }
 
@@ -34,29 +34,34 @@ impl DomainRecord {
 }
 
 impl LibvirtHost {
-    /// Only checks an interface whose TAP has no name yet.
+    /// Only records the port while libvirt has yet to create its TAP.
     pub(crate) async fn plug_interface(
         &self,
         locked: &mut LockedRecord,
         grants: &HostGrants,
         domain: &Domain,
         interface: &Interface,
+        are_taps_created: bool,
     ) -> Result<()> {
         let (vm, nic) = find_interface_nic(grants, domain, interface)?;
-        let Some(tap) = &interface.tap else { return Ok(()) };
+        let Interface { mac, ref tap, is_managed, is_multi_queue, mtu, .. } = *interface;
         let is_same_nic = |port: &PortRecord| port.vm == *vm && port.nic == nic.id;
-        if let Some((name, port)) = self.find_recorded_port(|name, port| {
+        if let Some(name) = self.find_port_domain(|name, port| {
             is_same_nic(port) && (name != locked.domain_name || !port.is_for_interface(interface))
         })? {
-            bail!("the NIC of VM {vm} with mac {} is in use by {} of domain {name}", port.mac, port.tap);
+            bail!("the NIC of VM {vm} with mac {mac} is in use by domain {name}");
         }
-        let port =
-            PortRecord { vm: vm.clone(), nic: nic.id.clone(), mac: interface.mac, tap: tap.clone(), tap_index: None };
         locked.record.ports.retain(|port| !is_same_nic(port));
         let index = locked.record.ports.len();
-        locked.record.ports.push(port);
+        locked.record.ports.push(PortRecord {
+            vm: vm.clone(),
+            nic: nic.id.clone(),
+            mac,
+            tap: tap.clone(),
+            tap_index: None,
+        });
         locked.save()?;
-        let (is_multi_queue, mtu) = (interface.is_multi_queue, interface.mtu);
+        let Some(tap) = tap.as_ref().filter(|_| are_taps_created || !is_managed) else { return Ok(()) };
         self.plug_nic((vm, nic), PlugSpec { tap: tap.clone(), is_multi_queue, mtu, ..PlugSpec::default() }).await?;
         locked.record.ports[index].tap_index = find_interface_index(tap);
         locked.save()
@@ -82,8 +87,10 @@ impl LibvirtHost {
         let is_unused = |port: &PortRecord| !kept_interfaces.iter().any(|interface| port.is_for_interface(interface));
         while let Some(index) = locked.record.ports.iter().position(is_unused) {
             let PortRecord { vm, nic, tap, .. } = &locked.record.ports[index];
-            // The plugging may have been refused because the NIC has another port.
-            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(|attached| attached.as_ref() == Some(tap)) {
+            // The NIC may have an operator's port. One whose TAP is gone is from the script of a start that failed.
+            let is_own =
+                |attached: String| Some(&attached) == tap.as_ref() || find_interface_index(&attached).is_none();
+            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(|attached| attached.is_some_and(is_own)) {
                 unplug_port(&self.agent, vm, nic.as_ref()).await?;
                 tracing::info!(%vm, tap, "unplugged a port");
             }
@@ -93,15 +100,11 @@ impl LibvirtHost {
         Ok(())
     }
 
-    /// Returns the first port, with its domain's name, for which `is_match` is true.
-    pub(crate) fn find_recorded_port(
-        &self,
-        is_match: impl Fn(&str, &PortRecord) -> bool,
-    ) -> Result<Option<(String, PortRecord)>> {
+    /// Returns the name of a domain that has a recorded port for which `is_match` is true.
+    pub(crate) fn find_port_domain(&self, is_match: impl Fn(&str, &PortRecord) -> bool) -> Result<Option<String>> {
         for name in list_recorded_domains(&self.record_directory)? {
-            let ports = DomainRecord::read_file(&self.record_directory, &name)?.ports;
-            if let Some(port) = ports.into_iter().find(|port| is_match(&name, port)) {
-                return Ok(Some((name, port)));
+            if DomainRecord::read_file(&self.record_directory, &name)?.ports.iter().any(|port| is_match(&name, port)) {
+                return Ok(Some(name));
             }
         }
         Ok(None)

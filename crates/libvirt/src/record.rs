@@ -33,7 +33,8 @@ pub struct PortRecord {
     pub vm: Id,
     pub nic: Option<Id>,
     pub mac: MacAddress,
-    pub tap: String,
+    /// `None` until libvirt has chosen a name.
+    pub tap: Option<String>,
     /// The interface index that the TAP had when it was plugged.
     pub tap_index: Option<u32>,
 }
