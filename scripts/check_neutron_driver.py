@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""Runs the Neutron driver's tests in a real Neutron, against a development cluster."""
+
+import argparse
+import sys
+
+from cloud import installation, services
+from testbed.cluster import add_binary_option
+
+TIMEOUT_S = 900
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_binary_option(parser)
+    parser.add_argument("--install-only", action="store_true", help="install the packages and run nothing")
+    parser.add_argument("patterns", nargs="*", help="run only the tests whose names contain one of these")
+    arguments = parser.parse_args()
+    installation.require_root()
+    installation.install_debian_packages(*services.DEBIAN_PACKAGES)
+    installation.install_python_packages(["python-openstackclient"])
+    if not arguments.install_only:
+        discovery = [
+            "discover",
+            "--verbose",
+            "--failfast",
+            "--start-directory",
+            str(installation.PACKAGE_DIRECTORY / "tests"),
+        ]
+        patterns = [f"-k{pattern}" for pattern in arguments.patterns]
+        command = ["timeout", str(TIMEOUT_S), "python", "-u", "-m", "unittest", *discovery, *patterns]
+        sys.exit(installation.start_isolated(command, arguments.binary).wait())
+
+
+if __name__ == "__main__":
+    main()

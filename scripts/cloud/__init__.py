@@ -1,0 +1,1 @@
+"""OpenStack services for the checks of the Neutron driver."""
