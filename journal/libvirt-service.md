@@ -54,6 +54,8 @@ A hot-plug has no hook, but an interface's `<script>` runs before QEMU gets the 
 | 10 ms | 10 | 52 | 62 | 0.83 |
 | 10 ms, beside a build and the simulation | 10 | 65 | 57 | 1.14 |
 | 10 ms, on 2 CPUs | 10 | 62 | 72 | 0.86 |
+| 10 ms | 10 | 72 | 98 | 0.73 |
+| 10 ms, beside four busy loops | 9 | 64 | 56 | 1.14 |
 | 10 ms | 30 | 61 | 72 | 0.85 |
 
 Single gaps ranged from 51 to 356 ms with the default limit, so the check uses 10 ms. They still range from 34 to 158 ms in the longest run, and ten migrations cannot resolve 10%.

@@ -16,9 +16,14 @@ pub fn find_interface_index(name: &str) -> Option<u32> {
     rustix::net::netdevice::name_to_index(UnixDatagram::unbound().ok()?, name).ok()
 }
 
+/// Returns whether a port that has `attached_tap` is the one for `tap`, or has lost its TAP.
+fn is_replaceable(attached_tap: Option<&str>, tap: Option<&str>) -> bool {
+    attached_tap.is_some_and(|attached| Some(attached) == tap || find_interface_index(attached).is_none())
+}
+
 impl PortRecord {
     pub fn is_for_interface(&self, interface: &Interface) -> bool {
-        self.mac == interface.mac && self.tap == interface.tap
+        self.mac == interface.mac && (self.tap.is_none() || self.tap == interface.tap)
     }
 
     /// Returns whether the TAP that was plugged still exists.
@@ -50,6 +55,11 @@ impl LibvirtHost {
             is_same_nic(port) && (name != locked.domain_name || !port.is_for_interface(interface))
         })? {
             bail!("the NIC of VM {vm} with mac {mac} is in use by domain {name}");
+        }
+        // Otherwise the failure of this start would unplug that port.
+        let attached_tap = self.find_attached_tap(vm, nic.id.as_ref()).await?;
+        if attached_tap.is_some_and(|attached| !is_replaceable(attached.as_deref(), tap.as_deref())) {
+            bail!("the NIC of VM {vm} with mac {mac} already has another port");
         }
         locked.record.ports.retain(|port| !is_same_nic(port));
         let index = locked.record.ports.len();
@@ -87,10 +97,10 @@ impl LibvirtHost {
         let is_unused = |port: &PortRecord| !kept_interfaces.iter().any(|interface| port.is_for_interface(interface));
         while let Some(index) = locked.record.ports.iter().position(is_unused) {
             let PortRecord { vm, nic, tap, .. } = &locked.record.ports[index];
-            // The NIC may have an operator's port. One whose TAP is gone is from the script of a start that failed.
+            // A script has plugged a port without a recorded TAP. Any other may be that of a later hot-plug.
             let is_own =
-                |attached: String| Some(&attached) == tap.as_ref() || find_interface_index(&attached).is_none();
-            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(|attached| attached.is_some_and(is_own)) {
+                |attached: Option<String>| tap.is_none() || is_replaceable(attached.as_deref(), tap.as_deref());
+            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(is_own) {
                 unplug_port(&self.agent, vm, nic.as_ref()).await?;
                 tracing::info!(%vm, tap, "unplugged a port");
             }
