@@ -113,7 +113,7 @@ pub struct LostSource {
 pub enum Event<'a> {
     Restore(&'a Restore),
     Write(&'a Write, Commit),
-    /// No recorded call issued this epoch of the VM, which a read, a list of connections or a gate first showed at this time.
+    /// No recorded call issued this epoch of the VM, which a read, a list of connections, a flow record or a gate first showed at this time.
     Recovery(&'a Id, Time),
 }
 
@@ -214,6 +214,7 @@ pub fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
     let probed_epochs =
         history.probes.iter().filter_map(|probe| Some((probe.get_open_reply()?.epoch, &probe.vm, probe.received)));
     let listed_epochs = history.listings.iter().map(|listing| (listing.epoch, &listing.vm, listing.received));
+    let logged_epochs = history.flows.iter().map(|flow| (flow.epoch, &flow.vm, history.end));
     let read_epochs = history.reads.iter().filter_map(|read| match &read.value {
         ReadValue::Vm(value) => {
             Some([value.epoch, value.latest_epoch].map(|epoch| (epoch, &read.object, read.received)))
@@ -222,6 +223,7 @@ pub fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
     });
     let mut recoveries: Vec<_> = probed_epochs
         .chain(listed_epochs)
+        .chain(logged_epochs)
         .chain(read_epochs.flatten())
         .filter(|(epoch, ..)| !revisions.contains(epoch))
         .collect();

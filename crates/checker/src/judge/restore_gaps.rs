@@ -48,11 +48,19 @@ impl RestoredTables {
         let intact_grant = owner.filter(is_intact).map(|grant| (grant.host.clone(), grant.revision));
         let intact_host = intact_grant.as_ref().map(|(host, _)| host);
         let has_table = |grant: &&Grant| grant.fenced_from > restore.sent && Some(&grant.host) != intact_host;
+        let earlier_hosts =
+            vm.restores.last().into_iter().flat_map(|last| last.list_unclaimed_hosts(vm, restore.revision));
         Self {
             revision: restore.revision,
             sent: restore.sent,
             known_from: first_acknowledgement.saturating_add(UDP_STREAM_TIMEOUT),
-            stale_hosts: vm.grants.values().filter(has_table).map(|grant| grant.host.clone()).collect(),
+            stale_hosts: vm
+                .grants
+                .values()
+                .filter(has_table)
+                .map(|grant| grant.host.clone())
+                .chain(earlier_hosts)
+                .collect(),
             intact_grant,
         }
     }
@@ -100,14 +108,24 @@ impl RestoredTables {
     /// Whether `grant` is of a later VM with the same id, on the host whose intact table the restored store never named. That
     /// host cannot tell it from its running guest, whose creation an orchestrator has repeated.
     fn replaces_unclaimed_table(&self, vm: &VmModel, grant: &Grant) -> bool {
-        // A staging can end before its target has seen it.
-        let is_claim = |other: &Grant| {
-            other.host == grant.host
-                && (other.confirmed_open.is_some() || other.staging.is_none_or(|staging| staging.confirmed != NEVER))
-        };
         grant.incarnation != self.revision
             && self.is_intact_host(&grant.host)
-            && !vm.grants.range(self.revision..grant.revision).any(|(_, other)| is_claim(other))
+            && !self.is_claimed(vm, &grant.host, grant.revision)
+    }
+
+    /// Whether `host` has had a grant between this restore and the revision `end`, which has taken or replaced its table.
+    fn is_claimed(&self, vm: &VmModel, host: &Id, end: u64) -> bool {
+        // A staging can end before its target has seen it.
+        vm.grants.range(self.revision..end).any(|(_, grant)| {
+            grant.host == *host
+                && (grant.confirmed_open.is_some() || grant.staging.is_none_or(|staging| staging.confirmed != NEVER))
+        })
+    }
+
+    /// Returns the hosts that still have their table from before this restore at the revision `end`.
+    fn list_unclaimed_hosts(&self, vm: &VmModel, end: u64) -> impl Iterator<Item = Id> {
+        let hosts = self.stale_hosts.iter().chain(self.intact_grant.iter().map(|(host, _)| host));
+        hosts.filter(move |host| !self.is_claimed(vm, host, end)).cloned()
     }
 }
 

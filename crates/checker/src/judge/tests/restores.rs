@@ -103,6 +103,21 @@ fn an_unplacement_excuses_a_drop_after_a_restore_only_if_it_follows_that() {
 }
 
 #[test]
+fn a_table_that_no_restore_has_claimed_gives_a_new_vm_on_its_host_a_gap() {
+    // The VM has moved to `b`, and both restores have it on `a`.
+    for (host, expected) in [("b", &[][..]), ("c", &[P2])] {
+        assert_doctored(expected, |history| {
+            restore_history(history);
+            history.restores.push(Restore { source_revision: 101, revision: 200, sent: 8000 });
+            history.add_write(9000, 201, Operation::DeleteVm);
+            history.add_write(9100, 202, create_put_vm(&["web"]));
+            history.add_write(9200, 203, create_placement(host, None));
+            history.add_probe(9300, host, crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (203, 202));
+        });
+    }
+}
+
+#[test]
 fn a_read_after_a_restore_shows_the_backup() {
     for (value, expected) in [(create_policy_value(1, 80), &[][..]), (create_policy_value(4, 81), &[Linearizability])] {
         assert_doctored(expected, |history| {
