@@ -25,7 +25,13 @@ pub struct RestoredTables {
 
 impl RestoredTables {
     /// `vm` has no grant of the new history yet. `incarnation` is that of the VM in the restore's source.
-    pub fn new(vm: &VmModel, restore: &Restore, incarnation: Option<u64>, first_acknowledgement: Time) -> Self {
+    pub fn new(
+        vm: &VmModel,
+        restore: &Restore,
+        incarnation: Option<u64>,
+        first_acknowledgement: Time,
+        faults: &[Fault],
+    ) -> Self {
         let last = vm.grants.values().next_back();
         let staging = last.and_then(|grant| grant.staging).filter(|staging| staging.resolution.is_none());
         // Until its release, the source of a staged VM has the guest.
@@ -47,7 +53,10 @@ impl RestoredTables {
         };
         let intact_grant = owner.filter(is_intact).map(|grant| (grant.host.clone(), grant.revision));
         let intact_host = intact_grant.as_ref().map(|(host, _)| host);
-        let has_table = |grant: &&Grant| grant.fenced_from > restore.sent && Some(&grant.host) != intact_host;
+        let has_table = |grant: &&Grant| {
+            (grant.fenced_from > restore.sent || may_have_kept_table(vm, grant, faults))
+                && Some(&grant.host) != intact_host
+        };
         let earlier_hosts =
             vm.restores.last().into_iter().flat_map(|last| last.list_unclaimed_hosts(vm, restore.revision));
         Self {
@@ -127,6 +136,21 @@ impl RestoredTables {
         let hosts = self.stale_hosts.iter().chain(self.intact_grant.iter().map(|(host, _)| host));
         hosts.filter(move |host| !self.is_claimed(vm, host, end)).cloned()
     }
+}
+
+/// Whether a fault may have kept the host of the ended `grant` from handing on or dropping its table.
+fn may_have_kept_table(vm: &VmModel, grant: &Grant, faults: &[Fault]) -> bool {
+    let mut later_grants = vm.grants.range(grant.revision + 1..).map(|(_, later)| later);
+    let next = later_grants.clone().next().filter(|next| next.incarnation == grant.incarnation);
+    let from = next.map_or(NEVER, |next| next.sent).min(grant.may_close_from);
+    let is_involved = |host: &Id| *host == grant.host || next.is_some_and(|next| next.host == *host);
+    later_grants.all(|later| later.host != grant.host)
+        && faults.iter().any(|fault| {
+            fault.effect != Effect::Transparent
+                && fault.nodes.iter().chain(&fault.peers).any(is_involved)
+                && fault.start <= grant.fenced_from
+                && from <= fault.recovered
+        })
 }
 
 /// Returns when the first migration from `source` was staged.

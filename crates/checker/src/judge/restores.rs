@@ -2,7 +2,7 @@
 
 use super::model::{Content, Grant, Model, ObjectState, Staging, Unplacement, VmModel, VmState};
 use super::restore_gaps::RestoredTables;
-use crate::history::{Commit, History, NEVER, Operation, Restore, Time, VmSpecification, Write};
+use crate::history::{Commit, Fault, History, NEVER, Operation, Restore, Time, VmSpecification, Write};
 use crate::rules::VmRules;
 
 impl Model {
@@ -17,7 +17,7 @@ impl Model {
             history.writes.iter().filter(|write| write.commit.is_some_and(|commit| commit.revision > revision));
         let first_acknowledgement = new_writes.filter_map(|write| write.acknowledged).min().unwrap_or(NEVER);
         for vm in self.vms.values_mut() {
-            vm.restore_state(restore, first_acknowledgement);
+            vm.restore_state(restore, first_acknowledgement, &history.faults);
         }
         self.rebuild_dependencies();
     }
@@ -39,7 +39,7 @@ impl Model {
 }
 
 impl VmModel {
-    fn restore_state(&mut self, restore: &Restore, first_acknowledgement: Time) {
+    fn restore_state(&mut self, restore: &Restore, first_acknowledgement: Time, faults: &[Fault]) {
         let &Restore { source_revision, revision, sent } = restore;
         self.allow_closing(sent);
         self.grants.values_mut().for_each(|grant| grant.fenced_from = grant.fenced_from.min(first_acknowledgement));
@@ -48,7 +48,7 @@ impl VmModel {
         }
         let source = self.states.iter().rfind(|state| state.revision <= source_revision);
         let source_incarnation = source.and_then(|state| state.incarnation);
-        let tables = RestoredTables::new(self, restore, source_incarnation, first_acknowledgement);
+        let tables = RestoredTables::new(self, restore, source_incarnation, first_acknowledgement, faults);
         let (specification, rules) =
             source.map(|state| (VmSpecification::clone(&state.specification), state.rules.clone())).unwrap_or_default();
         self.restores.push(tables);

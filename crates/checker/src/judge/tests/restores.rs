@@ -1,5 +1,7 @@
 //! Changes that no call makes: restores, recoveries of a migration's source, and probation.
 
+use epochwall_policy::Action;
+
 use super::fixture::*;
 use crate::history::Promise::*;
 use crate::history::{Effect, History, Operation, Probation, Restore};
@@ -113,6 +115,20 @@ fn a_table_that_no_restore_has_claimed_gives_a_new_vm_on_its_host_a_gap() {
             history.add_write(9100, 202, create_put_vm(&["web"]));
             history.add_write(9200, 203, create_placement(host, None));
             history.add_probe(9300, host, crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (203, 202));
+        });
+    }
+}
+
+#[test]
+fn a_former_host_has_an_old_table_at_a_restore_only_if_a_fault_has_disturbed_its_handoff() {
+    for (fault_start, expected) in [(2900, &[][..]), (3500, &[P2])] {
+        assert_doctored(expected, |history| {
+            history.add_fault("b", fault_start, fault_start + 200);
+            history.restores.push(Restore { source_revision: 8, revision: 100, sent: 6000 });
+            history.add_write(7000, 101, create_put_vm(&["web"]));
+            history.add_write(7100, 102, create_placement("a", None));
+            history.add_write(7200, 103, Operation::PatchPolicy { rules: vec![create_connection_rule(Action::Allow)] });
+            history.add_probe(7300, "a", crate::packet::Packet::create_connection(3), CONNECTION_REVOKED, (102, 103));
         });
     }
 }
