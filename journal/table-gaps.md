@@ -195,6 +195,9 @@ The judge had excused a UDP drop after observe mode for every VM that had ever m
 but only in a table that lacks entries. `judge/gaps.rs` now follows the table, and knows which faults lose one. A migration between healthy hosts, and a pause, partition or crash of a host whose VM stays, excuse nothing.
 The judge expects the loss of one restore to outlast the next, which it had reported.
 
+Runs with two and three restores then showed new VMs with a gap, because their host still had a table with their id. One that only waited to pass on late entries is now dropped at the restore.
+One whose handoff is unconfirmed stays, since a lost revert may have left its guest there, and the judge expects that after a fault of either host.
+
 ## A placement of a running guest
 
 A placement told a host that its guest has no connections. A tester, a model, placed a running guest that a restore had lost, on a host that had lost its tables too, and a revoked outbound flow continued as an inbound one

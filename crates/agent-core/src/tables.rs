@@ -56,6 +56,13 @@ impl TableLabel {
         *self.is_permitted == Some(true)
     }
 
+    /// Whether the next host has the guest and the table, and this copy waits only for late entries to pass on.
+    fn is_only_relayed(&self) -> bool {
+        self.delivery.is_none()
+            && self.predecessors.undecided_target.is_none()
+            && self.relay.as_ref().is_some_and(|relay| relay.handoff.epoch > self.epoch)
+    }
+
     fn is_same_vm(&self, view: &VmView) -> bool {
         self.existence_revision
             .is_some_and(|version| get_existence_revision(view) <= version.max(self.epoch.to_revision()))
@@ -248,6 +255,8 @@ impl<I: RuleIndex> Agent<I> {
         let (mut obsolete_deliveries, mut returns, mut departed_vms) = (Vec::new(), Vec::new(), Vec::new());
         for (id, record) in &mut self.table_records {
             let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
+            // No late entries follow a restore, so such a table would only give a new VM with its id a gap.
+            record.state.is_orphan &= !(record.is_from_other_history(history) && record.state.label.is_only_relayed());
             if own.is_none() {
                 record.is_running = false;
                 if record.state.label.history == history && record.state.label.is_permitted() {
@@ -322,7 +331,9 @@ impl<I: RuleIndex> Agent<I> {
                         _ => {
                             may_have_connections(&vm.view, own, arrival, session_id)
                                 || arrival_epoch.to_revision() < previous_end.unwrap_or(session_id.to_revision())
-                                || record.as_ref().is_some_and(|record| record.is_from_other_history(history))
+                                || record.as_ref().is_some_and(|record| {
+                                    record.is_from_other_history(history) && !record.state.label.is_only_relayed()
+                                })
                         }
                     };
                     let lost_table_time = self

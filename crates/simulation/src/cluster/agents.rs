@@ -146,6 +146,11 @@ impl Cluster {
         (machine.table_files, machine.has_every_table) = Default::default();
     }
 
+    /// Removes one table of the stopped agent of `node`, as if that had crashed before it created the file.
+    pub fn remove_table_file(&mut self, node: NodeId, vm: &str) {
+        self.get_agent_node(node).table_files.remove(vm);
+    }
+
     /// Discards every later write of the staged VMs of `node`, as a stalled disk or a crash before the write does.
     pub fn stall_staging_file(&mut self, node: NodeId) {
         self.get_agent_node(node).is_staging_file_stalled = true;

@@ -245,6 +245,28 @@ fn table_that_is_lost_at_a_recovery_has_unknown_rules() {
     }
 }
 
+#[test]
+fn table_that_only_waits_for_late_entries_gives_no_new_vm_a_gap_after_a_restore() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        let (backup, epoch) = (scenario.take_backup(), scenario.stage(target));
+        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(TIMEOUT, target);
+        scenario.migrate(target, third);
+        scenario.wait(LEASE);
+        assert!(scenario.get_table_label(target, "vm").may_deliver_table());
+        scenario.restore_with_attestation(backup);
+        scenario.repair_all();
+        scenario.wait_for_convergence();
+        delete_vm(scenario);
+        scenario.accept(put_vm("vm", &["web"]));
+        scenario.place("vm", target);
+        scenario.wait_for_gate(TIMEOUT, target);
+        assert!(!has_gap(scenario, target));
+    });
+}
+
 fn is_source_table_outdated(scenario: &Scenario) -> bool {
     scenario.has_outdated_table(scenario.source, "vm")
 }

@@ -38,6 +38,23 @@ fn vm_of_an_earlier_session_without_a_table_has_a_gap() {
 }
 
 #[test]
+fn vm_whose_file_alone_is_missing_has_a_gap() {
+    for is_staged in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let source = scenario.source;
+            let epoch = is_staged.then(|| scenario.stage(scenario.target));
+            scenario.inject(Fault::Stopped(source, Exit::Crash));
+            scenario.remove_table_file(source, "vm");
+            scenario.repair_all();
+            scenario.wait(LEASE * 3);
+            epoch.into_iter().for_each(|epoch| _ = scenario.finish(epoch, Abort));
+            scenario.wait_for_gate(LEASE * 3, source);
+            assert!(scenario.count_table_losses(source, "vm") > 0, "is_staged={is_staged}");
+        });
+    }
+}
+
+#[test]
 fn placement_on_a_stopped_host_leaves_no_gap() {
     run_scenario(Config::default(), |scenario| {
         let target = scenario.target;
