@@ -200,9 +200,11 @@ fn staged_copy_has_a_gap_if_its_vm_is_placed_there_after_a_restore() {
         scenario.stage(target);
         scenario.restore_with_attestation(backup);
         scenario.wait_for_convergence();
-        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
+        assert!(!has_gap(scenario, source));
+        // The target ignores the source's table, and its handoff ends the late gap.
         scenario.place("vm", target);
         scenario.wait_for_gate(TIMEOUT, target);
+        scenario.wait(LEASE);
         assert!(has_gap(scenario, target));
     });
 }
