@@ -15,7 +15,7 @@ use epochwall_state::command::Command;
 use super::Leader;
 use crate::host_routes::Route;
 use crate::shard::ToShard;
-use crate::shard::messages::{Receipt, ShardCommand};
+use crate::shard::messages::{Receipt, ReceiptDetails, ShardCommand};
 use crate::{Replica, StoreAction};
 
 type Timings = Arc<[(Revision, RelayTiming)]>;
@@ -165,16 +165,13 @@ impl Leader {
         self.host_levels.record_report(state, host, &report);
         self.outcomes.record_report(host, &report);
         self.routes.record_session(host, route, report.session.id);
-        let receipt = Receipt {
-            host,
-            route,
-            session: report.session.id,
-            received: report.received,
-            lagging: report.lagging.clone(),
-            preparing: report.preparing.clone(),
-            timings: timings.clone(),
-        };
-        self.shards.send_for_host(host, ShardCommand::Report(Box::new(receipt)));
+        let has_details = !report.lagging.is_empty() || !report.preparing.is_empty() || !timings.is_empty();
+        let details = has_details.then(|| {
+            let (lagging, preparing) = (report.lagging.clone(), report.preparing.clone());
+            Box::new(ReceiptDetails { lagging, preparing, timings: timings.clone() })
+        });
+        let receipt = Receipt { host, route, session: report.session.id, received: report.received, details };
+        self.shards.send_for_host(host, ShardCommand::Report(receipt));
         if self.reports.record_report(host, report) {
             self.returns.record_report(host, self.reports.get_fetching_hosts().contains(&host), now);
             self.watches.check_host(state, &self.reports, host);

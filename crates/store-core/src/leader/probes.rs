@@ -101,7 +101,7 @@ impl Probes {
                     deferral: deferral.clone(),
                     long_wait,
                 };
-                shards.send_command(partition.index, ShardCommand::Probe(probe));
+                shards.send_command(partition.index, ShardCommand::Probe(Box::new(probe)));
             }
         }
         if self.is_round_slow {

@@ -228,7 +228,10 @@ impl Deliveries {
 
     /// Like [`Self::resume_host`], for a host or a relay that is merely late.
     pub fn hedge_host(&mut self, host: HostIndex, now: Time) {
-        self.retransmit_within_budget(host, 0, now);
+        match self.has_budget(host, now) {
+            true => self.retransmit_and_charge(host, 0, now),
+            false => self.start_timer(host, now, 0),
+        }
     }
 
     /// Sends a whole state on every route, because any of them may lead to the process that opened a session. A large one
@@ -280,19 +283,28 @@ impl Deliveries {
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let hedge_at = self.hedges.first_key_value().map(|((time, _), _)| *time);
-        hedge_at.into_iter().chain(self.retransmission_timers.peek().map(|Reverse((time, _))| *time)).min()
+        let budget_at = self.retransmission_budget.get_available_time(RETRANSMISSION_BURST);
+        hedge_at
+            .into_iter()
+            .chain(self.retransmission_timers.peek().map(|Reverse((time, _))| budget_at.max(*time)))
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        // Without budget, the due hosts wait in order. So none starves, and after a burst none waits longer than the budget does.
+        while let Some(&Reverse((due_at, host))) = self.retransmission_timers.peek().filter(|timer| timer.0.0 <= now) {
+            let retransmission = self.retransmissions.get(&host).filter(|it| it.due_at == due_at).copied();
+            if retransmission.is_some() && !self.has_budget(host, now) {
+                break;
+            }
+            self.retransmission_timers.pop();
+            if let Some(retransmission) = retransmission {
+                self.retransmit_and_charge(host, retransmission.attempt_count, now);
+            }
+        }
         while let Some(hedge) = self.hedges.first_entry().filter(|hedge| hedge.key().0 <= now) {
             let hedge = hedge.remove();
             self.hedge_entry(hedge, now);
-        }
-        while let Some(&Reverse((due_at, host))) = self.retransmission_timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.retransmission_timers.pop();
-            if let Some(retransmission) = self.retransmissions.get(&host).filter(|it| it.due_at == due_at) {
-                self.retransmit_within_budget(host, retransmission.attempt_count, now);
-            }
         }
     }
 
@@ -318,13 +330,14 @@ impl Deliveries {
         }
     }
 
-    fn retransmit_within_budget(&mut self, host: HostIndex, attempt_count: u32, now: Time) {
-        if self.retransmission_budget.is_available(RETRANSMISSION_BURST, now) || self.is_current(host) {
-            let effect_count = self.retransmit_effects(host, attempt_count, now);
-            self.charge_retransmission(effect_count, now);
-        } else {
-            self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT, attempt_count);
-        }
+    /// Returns whether a retransmission to `host` may start now.
+    fn has_budget(&self, host: HostIndex, now: Time) -> bool {
+        self.retransmission_budget.is_available(RETRANSMISSION_BURST, now) || self.is_current(host)
+    }
+
+    fn retransmit_and_charge(&mut self, host: HostIndex, attempt_count: u32, now: Time) {
+        let effect_count = self.retransmit_effects(host, attempt_count, now);
+        self.charge_retransmission(effect_count, now);
     }
 
     /// The shards have equal parts of the budget.

@@ -50,7 +50,7 @@ pub(crate) enum ShardCommand {
         host: HostIndex,
         route: Route,
     },
-    Report(Box<Receipt>),
+    Report(Receipt),
     Confirmations(Arc<Confirmations>),
     /// Has the shard send a whole state on every route, and resume the host if it has not confirmed that after `timeout`.
     SendState {
@@ -64,7 +64,7 @@ pub(crate) enum ShardCommand {
     KeepBacklog(HostIndex, usize),
     /// Has the shard resume the host after this time, unless it is current by then.
     RetryAfter(HostIndex, Duration),
-    Probe(Probe),
+    Probe(Box<Probe>),
 }
 
 #[derive(Clone, Debug)]
@@ -99,6 +99,12 @@ pub(crate) struct Receipt {
     pub route: Route,
     pub session: SessionId,
     pub received: Revision,
+    /// `None` if they are empty, as in nearly all of the reports that a new leader reads.
+    pub details: Option<Box<ReceiptDetails>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReceiptDetails {
     pub lagging: Vec<RangeInclusive<Revision>>,
     pub preparing: Vec<Revision>,
     pub timings: Arc<[(Revision, RelayTiming)]>,

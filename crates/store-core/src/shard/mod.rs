@@ -168,7 +168,7 @@ impl ActiveShard {
             ShardCommand::RetryAfter(host, timeout) => deliveries.retry_after(host, timeout, now),
             ShardCommand::Probe(probe) => {
                 self.preparations.expire_waits(deliveries, now);
-                let answer = self.answer_probe(probe, now);
+                let answer = self.answer_probe(*probe, now);
                 self.deliveries.events.push_back(ShardEvent::LateHosts(answer));
             }
         }
@@ -193,9 +193,11 @@ impl ActiveShard {
 
     fn handle_receipt(&mut self, receipt: &Receipt, now: Time) {
         let &Receipt { host, route, session, received, .. } = receipt;
-        self.served_since = self.served_since.min(self.waits.confirm_changes(host, received, &receipt.lagging));
-        self.preparations.confirm_host(host, received, &receipt.preparing);
-        self.report_host_completions(host, self.deliveries.routes.get_link(route.relay), &receipt.timings);
+        let (lagging, preparing, timings) = (receipt.details.as_ref())
+            .map_or_else(Default::default, |it| (&it.lagging[..], &it.preparing[..], &it.timings[..]));
+        self.served_since = self.served_since.min(self.waits.confirm_changes(host, received, lagging));
+        self.preparations.confirm_host(host, received, preparing);
+        self.report_host_completions(host, self.deliveries.routes.get_link(route.relay), timings);
         self.deliveries.record_received(host, received, now);
         match self.deliveries.routes.record_session(host, route, session) {
             Some(candidate) if candidate.is_primary => self.deliveries.resume_host(host, now),
