@@ -41,6 +41,14 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 /// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::wait_for_pool`].
 const MAX_POOL_WAITER_COUNT: usize = 32;
 
+fn create_provider() -> rustls::crypto::CryptoProvider {
+    #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange, and builds without CMake")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The first group gets the key share. Any other than the server's choice costs a round trip.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider
+}
+
 /// Returns a TLS configuration that trusts only the certificates in `ca_file`.
 pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientError> {
     let load = || -> Result<_, Box<dyn Error>> {
@@ -51,11 +59,7 @@ pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientErr
         if roots.is_empty() {
             return Err("it holds no PEM certificate".into());
         }
-        #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange, and builds without CMake")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // The first group gets the key share. Any other than the server's choice costs a round trip.
-        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
-        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider));
+        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(create_provider()));
         Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
     };
     load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))
@@ -87,6 +91,8 @@ pub(crate) struct Node {
     probe_lock: tokio::sync::Mutex<()>,
     /// Lets them share its timeout too.
     silence: Notify,
+    /// When `silence` was notified, unless the node has answered since.
+    notified_at: Mutex<Option<Instant>>,
     last_silence: Mutex<Option<Instant>>,
     last_retirement: Mutex<Option<Instant>>,
     /// When the node was last outpaced. Holding the lock lets all outstanding requests share one comparison.
@@ -109,6 +115,7 @@ impl Node {
             monitor_lock: tokio::sync::Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
             silence: Notify::new(),
+            notified_at: Mutex::default(),
             last_silence: Mutex::default(),
             last_retirement: Mutex::default(),
             last_outpaced: tokio::sync::Mutex::default(),
@@ -157,6 +164,7 @@ impl Node {
     pub fn record_progress(&self) {
         *self.last_response.lock() = Some(Instant::now());
         *self.probed_since.lock() = None;
+        *self.notified_at.lock() = None;
     }
 
     /// Lets calls return to a node that was only slow. Its followers would pass them on to it anyway.
@@ -175,10 +183,19 @@ impl Node {
             () = self.probe_until_timeout(timeout_factor) => {
                 self.retire_silent_connection();
                 if self.last_silence.lock().replace(Instant::now()).is_none_or(|time| time.elapsed() >= HEDGE_INTERVAL) {
+                    *self.notified_at.lock() = Some(Instant::now());
                     self.silence.notify_waiters();
                 }
             }
-            () = self.silence.notified(), if timeout_factor == 1 => {}
+            () = self.wait_for_notified_silence(), if timeout_factor == 1 => {}
+        }
+    }
+
+    /// A call may choose this node just before the notification, and be sent just after it. Its own probe would take [`MAX_PROBE_TIMEOUT`].
+    async fn wait_for_notified_silence(&self) {
+        let notification = self.silence.notified();
+        if self.notified_at.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {
+            notification.await;
         }
     }
 
@@ -361,4 +378,24 @@ pub(crate) async fn wait_for_first<T>(
         if first.is_some() || futures.is_empty() { Poll::Ready(first) } else { Poll::Pending }
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn call_that_is_sent_just_after_a_timeout_shares_it_until_the_node_answers() {
+        // It accepts no connection.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let tls_config = rustls::ClientConfig::builder_with_provider(Arc::new(create_provider()));
+        let tls_config = tls_config.with_safe_default_protocol_versions().unwrap();
+        let tls_config = tls_config.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+        let node = Node::new(&format!("https://{}", listener.local_addr().unwrap()), tls_config).unwrap();
+        let is_silent = async || timeout(PROBE_INTERVAL / 2, node.wait_until_silent(1)).await.is_ok();
+        node.wait_until_silent(1).await;
+        assert!(is_silent().await);
+        node.record_progress();
+        assert!(!is_silent().await);
+    }
 }
