@@ -96,3 +96,23 @@ A control with the same events and no fault showed that the 200 to 400 ms of the
 | Relay paused | A prepared body is fetched on the link without updates, which is the paused relay's, and was checked every 1.28 s | Ping both links after 40 ms, and move only if the other alone answers | 2,673; 190 |
 | Leader killed | An attachment waited just after the killed node restarted. By reading, relays fetched from it while it applied its log | Prefer a follower whose link is 10 s old | 402; did not recur |
 | Rack silent | Its changes completed late, which lowered the backlog limit, and other changes got 429 | Do not count a change that ended by a fence or an expiry | 103 and 132 refusals; none in three runs |
+
+## A paused leader in the swarm
+
+At 100,000 hosts a paused leader cost 706 ms and a killed one 425 to 488. The goal is the election, which takes 300 ms after a pause, plus 150.
+These runs had 25,000 hosts at 1,000 changes a second, on eight reserved CPUs of a busy machine. Each figure is the slowest change around one fault, in ms.
+
+| Attempt, with those above it | Paused | Killed |
+|---|---|---|
+| None | 469, 759, 509, 844 | 179 |
+| 1. A retransmission that finds the budget spent is tried again after 20, 80 and 320 ms, not 500. And 2. an ordinary report reaches its shard without an allocation | 477, 482, 492, 460 | 165 |
+| 3. In place of 1, such retransmissions wait in order | 481, 575, 751, 851 | 155 |
+| 4. A call that is sent just after the client has found its node silent is repeated at once | Not run | Not run |
+
+**The goal is still missed,** and no difference in that table exceeds the noise. The ordinary cost is 460 to 570 ms: the election, 30 to 130 for the commits that have gathered, and about 100 for the routes and the effects.
+
+The outliers of 750 to 850 ms first came with a spent budget, so attempts 1 and 3 aimed at that. It was the wrong guess. The outliers whose hops were printed were one or two calls, sent 200 to 300 ms after the pause, that the new leader served in under 5 ms.
+By reading, they chose the paused node just before the client notified its waiting calls, and missed the notification. A node that has just been silent gets a probe timeout of 900 ms. A unit test shows that race and its fix.
+
+Attempt 3 stays because the earlier rule was a lottery, in which a lost effect could starve behind needless retransmissions. Attempt 2 removed the allocator from the top of the main thread's profile, where it had been about a sixth of reading the routes.
+That still takes about 1.5 µs for each, or 150 ms for the primary routes of 100,000 hosts. Reading only the awaited hosts' reports first would save about 90 ms by arithmetic, and is not built.

@@ -61,3 +61,19 @@ So the next wide change was late on every host too. While a shard was slow, the 
 - A query names at most 2,048 hosts, an answer that decides nothing is only stored, and a slow round keeps its interval.
 
 With 2,000 late hosts that reconnect over 20 s, the leader examines at most 512 in a round, instead of all. Hosts that do need floors, such as those of a dead zone, are still examined and queried together.
+
+In the swarm, with 25,000 hosts whose relays were down, the longest gap between the leader's ticks of 25 ms fell from 86 to 30 ms. The 8,400 hosts of a dead zone were fenced as soon as before.
+
+## Fewer handshakes: not kept
+
+The real fleet took 13 s to reconnect, and repeated 40,000 handshakes. A host that has its first link opens its second at once, in competition with the hosts that have none.
+So a host whose attempts had been pending for over 200 ms postponed its second link by a multiple of that time. These are means of 20 simulated runs, with 24 hosts and five relays that each complete one handshake a second.
+
+| Multiple | Every host has a change after | Handshakes for each host: until then; in all |
+|---|---|---|
+| 0, as it is | 11.3 s | 2.3; 3.4 |
+| 2 | 9.8 s | 2.0; 3.3 |
+| 4 | 9.4 s | 1.9; 3.3 |
+| One handshake each, by arithmetic | 5.8 s | 1; 2 |
+
+A sixth of the time is not worth seconds on a single link, and changes now wait for the reconnections safely.

@@ -42,3 +42,18 @@ Not built: counting a host as confirmed until its state has been sent. That need
 | A zone returns: every gate open within two leases | **Missed** in the swarm, where one thread does the work of 4,000 hosts and their relays, and completes about 40 a second. Of 600 real agents, the 200 of one zone had every gate open 3.1 s after the restart began |
 
 The latencies of that run on real agents are useless, because its control took up to 1.8 s. It had no failed operation, violation or drop on a healthy host.
+
+## A zone of 8,300 hosts
+
+These single runs had 25,000 hosts, 102 relays and 1,000 changes a second on eight CPUs, which the return saturated. They ended about 23 s after the return.
+
+| Attempt | Changes during the return: p50 / p99, ms | Failed operations | Hosts with every gate open; their median |
+|---|---|---|---|
+| As above; a retransmission without budget backs off | 210 / 2,344 | 1,386, of which 14 were not refusals | 7,251; 20.0 s |
+| The same, and a relay's window is 32 instead of 128 while a change has waited for 100 ms | 178 / 1,261 | 82 | All 8,328; 12.6 s |
+| The window of 128, and [retransmissions wait in order](leader-failover.md#a-paused-leader-in-the-swarm) | 181 / 1,974 | 759, all refusals | 7,511; 16.8 s |
+
+**Both goals are still missed.** A returning host fetches about 100 bodies, and the cluster served 30,000 to 40,000 a second, with a flat profile of which the swarm was 57%. That alone takes over 20 s.
+
+The smaller window was better in every column, because hosts that share a saturated relay all finish late. It is not kept. One dead host or a wide change triggers it too, and where the hosts' own builds are the slowest stage,
+it would open the gates five times later. It needs a signal of the relay's own queue, and a run on separate machines.
