@@ -6,7 +6,7 @@ and the [index](README.md) leads to the measurements behind each.
 ## Floors
 
 When over 1% of the hosts, and over four, have no route or have waited for a quarter of a lease, the relays or the leader have a **backlog**. A host that renews then gets its floor only
-one lease after the last of its peers has reconnected, or received or enforced its change. Its peers are the hosts of that backlog whose waits began at most a lease after its own.
+one lease after the last of its peers has reconnected or enforced its change. Its peers are the hosts of that backlog whose waits began at most a lease after its own.
 So changes wait for as long as the backlog drains, and a host that is cut off meanwhile costs two to three more leases.
 Of a mass of late hosts, the leader examines a sample, those that are silent or revoked, and those whose floors are due within half a lease.
 
