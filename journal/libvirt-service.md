@@ -38,7 +38,10 @@ is decided, so the agent repeats an outcome for 60 s after the service's last ca
 ## Interface types
 
 With `type='bridge'`, libvirt puts the TAP on the bridge before the `start` hook, so flooded frames could wait in its queue for the guest. Only `ethernet` is accepted.
-A hot-plug has no hook, but an interface's `<script>` runs before QEMU gets the TAP, and can fail it.
+A hot-plug has no hook, but an interface's `<script>` runs before QEMU gets the TAP, and sets it down.
+
+**Wrong guess:** that a MAC address identifies a NIC if only one VM of the host has it. An independent tester, a model, started a domain whose own VM was not placed, and it got the port of another tenant's
+stopped VM. So the domain or its TAP must name the VM. The script at first plugged the port itself, but libvirt tells it only the TAP.
 
 **Wrong guess,** from libvirt 9.0's upstream source: that it accepts an existing TAP without `managed='no'`. Debian's build refuses it, so such a TAP is plugged in the `start` hook, after libvirt has created it.
 

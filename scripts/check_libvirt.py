@@ -30,7 +30,7 @@ GUIDE = (REPOSITORY / "docs/libvirt.md").read_text()
 SETUP_COMMANDS, START_COMMANDS, HOT_PLUG_COMMANDS, MIGRATION_COMMANDS = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)
 (INTERFACE_XML,) = re.findall(r"```xml\n(.*?)```", GUIDE, re.DOTALL)
 (UNFILTERED_XML,) = re.findall(r"`(<unfiltered .*?/>)`", GUIDE)
-(PLUG_SCRIPT_XML,) = re.findall(r"<script .*?/>", HOT_PLUG_COMMANDS)
+(SCRIPT_XML,) = re.findall(r"<script .*?/>", HOT_PLUG_COMMANDS)
 VM, POLICY, BARE_DOMAIN = "web-1", "web", "bare"
 # For each bridge: the guest's MAC address, its IP address, and the client's.
 NETWORKS = {"br0": ("52:54:00:00:00:05", "10.0.0.5", "10.0.0.1"), "br1": ("52:54:00:00:01:05", "10.1.0.5", "10.1.0.1")}
@@ -242,19 +242,18 @@ class Scenario:
         self.run_guide_commands(START_COMMANDS)
         interface = format_interface("bridge", "52:54:00:00:00:06", "<source bridge='br0'/>")
         expect_failure(self.source.try_virsh("create", self.write_domain("other", interface)), "use type 'ethernet'")
-        expect_failure(self.source.try_virsh("create", self.write_domain("other", INTERFACE_XML)), "is in use")
+        expect_failure(self.source.try_virsh("create", self.write_domain("other", INTERFACE_XML)), "named by domain")
         self.source.run_virsh("define", self.write_domain(BARE_DOMAIN, interface, BARE_IP, UNFILTERED_XML))
         self.source.run_virsh("start", BARE_DOMAIN)
         self.connect_booted_guest(GUEST_IP)
 
     def hot_plug_with_script(self) -> None:
-        device = self.write_file(format_interface("ethernet", UNKNOWN_MAC, PLUG_SCRIPT_XML))
-        expect_failure(self.source.try_virsh("attach-device", VM, device), "libvirt-plug")
-        # The script needs no service.
         self.source.kill_service()
         self.run_guide_commands(HOT_PLUG_COMMANDS)
-        self.streams.append(self.start_stream(SECOND_GUEST_IP, self.stream_cleanup))
+        links = self.source.namespace.run_command("ip", "link", "show", "up")
+        check_condition(NETWORKS["br1"][0][2:] not in links, f"a TAP is up without a port: {links}")
         self.source.start_service()
+        self.streams.append(self.start_stream(SECOND_GUEST_IP, self.stream_cleanup))
 
     def hot_plug_without_script(self) -> None:
         def is_up() -> bool:
@@ -357,9 +356,9 @@ class Scenario:
         self.cluster.call_api("POST", f"vms/{VM}/migration/abort", {"epoch": epoch})
 
     def fail_start_after_script(self) -> None:
-        """The port that the first interface's script has plugged must not stay."""
+        """It fails between the hooks `prepare` and `start`, and must leave no port or record."""
         epoch = self.stage_vm()
-        interfaces = format_interface("ethernet", GUEST_MAC, PLUG_SCRIPT_XML)
+        interfaces = format_interface("ethernet", GUEST_MAC, SCRIPT_XML)
         interfaces += format_interface("ethernet", NETWORKS["br1"][0], "<script path='/bin/false'/>")
         expect_failure(self.target.try_virsh("create", self.write_domain(VM, interfaces)), "/bin/false")
         self.cluster.call_api("POST", f"vms/{VM}/migration/abort", {"epoch": epoch})

@@ -1,28 +1,26 @@
 //! The service's work for one domain: it performs the actions of its trackers, and keeps its ports equal to its interfaces.
 
 use std::collections::BTreeMap;
-use std::process::Stdio;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use epochwall_policy::Id;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tokio::process::Command;
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_local};
 
 use crate::LibvirtHost;
 use crate::domain::Domain;
 use crate::nics::find_placement;
+use crate::program::{run_program, set_interface_down};
 use crate::record::{DomainRecord, LockedRecord};
 use crate::tracker::{Action, GuestState, Observation, Placement, Tracker};
 
 /// The agent sends no events, so unfinished work is tried again at intervals that double from the first to the second.
 const RETRY_INTERVALS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(250));
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-const PROGRAM_TIMEOUT: Duration = Duration::from_secs(10);
 const ANNOUNCE_COMMAND: &str =
     r#"{"execute": "announce-self", "arguments": {"initial": 50, "max": 550, "rounds": 5, "step": 100}}"#;
 
@@ -35,14 +33,6 @@ pub struct DomainFollower {
     announced_epochs: GateEpochs,
     /// `virsh` can wait for a job of libvirt, which must not delay a release. It returns the epochs that it has announced.
     virsh_task: Option<JoinHandle<Result<GateEpochs>>>,
-}
-
-async fn run_program(program: &str, arguments: &[&str]) -> Result<()> {
-    let output = Command::new(program).args(arguments).stdin(Stdio::null()).kill_on_drop(true).output();
-    let output = async { anyhow::Ok(tokio::time::timeout(PROGRAM_TIMEOUT, output).await??) };
-    let output = output.await.with_context(|| format!("cannot run {program} {}", arguments.join(" ")))?;
-    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
 }
 
 impl DomainFollower {
@@ -183,7 +173,7 @@ impl DomainFollower {
             let Err(error) = plugging.await else { continue };
             result = Err(error.context(format!("the interface with mac {} has no port", interface.mac)));
             if let Some(tap) = &interface.tap {
-                run_program("ip", &["link", "set", "dev", tap, "down"]).await?;
+                set_interface_down(tap).await?;
             }
         }
         result

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::{GrantState, HostGrants};
-use epochwall_host_network::PlugSpec;
 
 use crate::LibvirtHost;
 use crate::domain::Domain;
-use crate::nics::{find_placement, find_tap_nic};
+use crate::nics::find_placement;
+use crate::program::set_interface_down;
 use crate::record::LockedRecord;
 use crate::tracker::{GuestState, Placement};
 
@@ -64,16 +64,14 @@ impl LibvirtHost {
         }
     }
 
-    /// Plugs a TAP that libvirt has created and not yet passed to QEMU. The service adds it to the domain's record.
-    pub async fn plug_created_tap(&self, tap: &str) -> Result<()> {
+    /// Sets a TAP down that libvirt has created and not yet passed to QEMU. libvirt does not say which domain it is for, so
+    /// the `start` hook or the service plugs it.
+    pub async fn isolate_tap(&self, tap: &str) -> Result<()> {
         self.create_record_directory()?;
-        if self.find_port_domain(|_, port| port.tap.as_deref() == Some(tap) && port.is_plugged())?.is_some() {
-            return Ok(());
+        match self.find_port_domain(|_, port| port.tap.as_deref() == Some(tap) && port.is_plugged())? {
+            Some(_) => Ok(()),
+            None => set_interface_down(tap).await,
         }
-        let path = format!("/sys/class/net/{tap}/address");
-        let mac = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?.trim().parse()?;
-        let grants = self.wait_for_grants().await?;
-        self.plug_nic(find_tap_nic(&grants, mac)?, PlugSpec { tap: tap.to_owned(), ..PlugSpec::default() }).await
     }
 
     pub(crate) fn create_record_directory(&self) -> Result<()> {

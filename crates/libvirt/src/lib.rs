@@ -11,6 +11,7 @@ mod follower;
 mod hook;
 mod nics;
 mod ports;
+mod program;
 mod record;
 mod service;
 pub mod tracker;

@@ -1,8 +1,8 @@
-//! Finds the NIC for an interface by its MAC address, among the VMs that are placed or staged on the host.
+//! Finds the NIC for an interface, among the VMs that are placed or staged on the host.
 
 use anyhow::{Result, bail, ensure};
 use epochwall_client::local::{GrantState, GuestNic, HostGrants, VmGrant};
-use epochwall_policy::{Id, MacAddress};
+use epochwall_policy::Id;
 
 use crate::domain::{Domain, Interface};
 use crate::tracker::{Grant, Placement};
@@ -19,8 +19,8 @@ pub fn find_placement(grants: &HostGrants, vm: &Id) -> Placement {
     }
 }
 
-/// MAC addresses are unique only on one network. Among several NICs, the VM's id must be the domain's name or UUID, or
-/// begin with what follows `tap` in the TAP's name, as under OpenStack.
+/// Another tenant's VM can have the same MAC address. So the VM's id must also be the domain's name or UUID, or begin with
+/// what follows `tap` in the TAP's name, as under OpenStack.
 pub fn find_interface_nic<'a>(grants: &'a HostGrants, domain: &Domain, interface: &Interface) -> Result<FoundNic<'a>> {
     let Interface { kind, mac, tap, .. } = interface;
     ensure!(
@@ -32,27 +32,14 @@ pub fn find_interface_nic<'a>(grants: &'a HostGrants, domain: &Domain, interface
         let vm = vm.as_str();
         vm == domain.name || vm == domain.uuid || id_prefix.is_some_and(|prefix| vm.starts_with(prefix))
     };
-    let mut nics = list_nics(grants, |other| other == *mac);
-    if nics.iter().any(|(vm, _)| is_named(vm)) {
-        nics.retain(|(vm, _)| is_named(vm));
-    }
-    select_only_nic(nics, &mac.to_string())
-}
-
-/// libvirt gives a TAP the guest's address with another first byte.
-pub fn find_tap_nic(grants: &HostGrants, tap_mac: MacAddress) -> Result<FoundNic<'_>> {
-    select_only_nic(list_nics(grants, |mac| mac.0[1..] == tap_mac.0[1..]), &format!("*{}", &tap_mac.to_string()[2..]))
-}
-
-fn list_nics(grants: &HostGrants, is_match: impl Fn(MacAddress) -> bool) -> Vec<FoundNic<'_>> {
-    let held_grants = grants.grants.iter().filter(|grant| grant.gate.grant != GrantState::Revoked);
+    let held_grants =
+        grants.grants.iter().filter(|grant| grant.gate.grant != GrantState::Revoked && is_named(&grant.gate.vm));
     let nics = held_grants.flat_map(|grant| grant.nics.iter().map(|nic| (&grant.gate.vm, nic)));
-    nics.filter(|(_, nic)| nic.mac.is_some_and(&is_match)).collect()
-}
-
-fn select_only_nic<'a>(nics: Vec<FoundNic<'a>>, mac: &str) -> Result<FoundNic<'a>> {
-    match nics[..] {
-        [] => bail!("no VM that is placed or staged on this host has a NIC with mac {mac}"),
+    match Vec::from_iter(nics.filter(|(_, nic)| nic.mac == Some(*mac)))[..] {
+        [] => bail!(
+            "no VM that is placed or staged on this host, and named by domain {} or its TAP, has a NIC with mac {mac}",
+            domain.name
+        ),
         [nic] => Ok(nic),
         [(first, _), (second, _), ..] => bail!("a NIC of VM {first} and one of VM {second} both have mac {mac}"),
     }
@@ -80,17 +67,20 @@ mod tests {
     }
 
     #[test]
-    fn an_interface_belongs_to_the_one_vm_that_may_run_here() {
-        assert_eq!(find_vm(&[("a", "revoked"), ("b", "staged")], "ethernet", "tap0"), "b");
-        assert!(find_vm(&[("a", "revoked")], "ethernet", "tap0").starts_with("no VM"));
-        assert!(find_vm(&[("a", "active")], "bridge", "tap0").contains("use type 'ethernet'"));
+    fn an_interface_belongs_to_the_vm_that_its_domain_or_tap_names() {
+        let vms = [("0a1b2c3d-4e5f", "active"), ("db", "active"), ("web", "staged")];
+        assert_eq!(find_vm(&vms, "ethernet", "tap0"), "web");
+        assert_eq!(find_vm(&vms[..2], "ethernet", "tap0a1b2c3d-4e"), "0a1b2c3d-4e5f");
+        assert_eq!(find_vm(&[("1", "active")], "ethernet", "tap0"), "1");
+        assert!(find_vm(&vms, "ethernet", "tap0a1b2c3d-4e").contains("both have mac"));
+        assert!(find_vm(&vms, "bridge", "tap0").contains("use type 'ethernet'"));
     }
 
     #[test]
-    fn equal_macs_need_a_name_that_identifies_the_vm() {
-        let vms = [("0a1b2c3d-4e5f", "active"), ("db", "active"), ("web", "active")];
-        assert!(find_vm(&vms[..2], "ethernet", "tap0").contains("both have mac"));
-        assert_eq!(find_vm(&vms[..2], "ethernet", "tap0a1b2c3d-4e"), "0a1b2c3d-4e5f");
-        assert_eq!(find_vm(&vms, "ethernet", "tap0"), "web");
+    fn another_vm_with_the_same_mac_does_not_replace_one_that_is_not_here() {
+        let vms = [("0a1b2c3d-4e5f", "active"), ("web", "revoked")];
+        for tap in ["tap0", "tapffffffff-ff"] {
+            assert!(find_vm(&vms, "ethernet", tap).starts_with("no VM"), "{tap}");
+        }
     }
 }

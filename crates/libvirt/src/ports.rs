@@ -78,8 +78,8 @@ impl LibvirtHost {
     }
 
     /// Fills in the bridge of `spec`.
-    pub(crate) async fn plug_nic(&self, (vm, nic): FoundNic<'_>, spec: PlugSpec) -> Result<()> {
-        // A hot-plug that failed after its script has left a port without a TAP.
+    async fn plug_nic(&self, (vm, nic): FoundNic<'_>, spec: PlugSpec) -> Result<()> {
+        // `plug_port` refuses a NIC that has a port with another TAP, even a deleted one.
         let attached_tap = self.find_attached_tap(vm, nic.id.as_ref()).await?.flatten();
         if attached_tap.is_some_and(|tap| tap != spec.tap && find_interface_index(&tap).is_none()) {
             unplug_port(&self.agent, vm, nic.id.as_ref()).await?;
@@ -97,9 +97,8 @@ impl LibvirtHost {
         let is_unused = |port: &PortRecord| !kept_interfaces.iter().any(|interface| port.is_for_interface(interface));
         while let Some(index) = locked.record.ports.iter().position(is_unused) {
             let PortRecord { vm, nic, tap, .. } = &locked.record.ports[index];
-            // A script has plugged a port without a recorded TAP. Any other may be that of a later hot-plug.
-            let is_own =
-                |attached: Option<String>| tap.is_none() || is_replaceable(attached.as_deref(), tap.as_deref());
+            // An operator may have replaced the port.
+            let is_own = |attached: Option<String>| is_replaceable(attached.as_deref(), tap.as_deref());
             if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(is_own) {
                 unplug_port(&self.agent, vm, nic.as_ref()).await?;
                 tracing::info!(%vm, tap, "unplugged a port");

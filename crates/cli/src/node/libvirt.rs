@@ -52,8 +52,8 @@ pub struct LibvirtArgs {
 enum Callback {
     /// Run one operation of libvirt's QEMU hook, with the domain's XML on standard input
     Hook { operation: String },
-    /// Plug a TAP that libvirt has just created, as the script of its interface
-    Plug { tap: String },
+    /// Keep a TAP that libvirt has just created down until it has a port, as the script of its interface
+    Isolate { tap: String },
 }
 
 fn parse_network_bridge(text: &str) -> Result<(Id, String)> {
@@ -77,7 +77,7 @@ pub async fn run_libvirt(arguments: LibvirtArgs) -> Result<()> {
             Some(operation) => host.run_hook(operation, &std::io::read_to_string(std::io::stdin())?).await,
             None => Ok(()),
         },
-        Some(Callback::Plug { tap }) => host.plug_created_tap(&tap).await,
+        Some(Callback::Isolate { tap }) => host.isolate_tap(&tap).await,
         None => {
             start_logging(arguments.log_format, arguments.log_level);
             let stop_signal = watch_stop_signals()?;
