@@ -245,7 +245,7 @@ class Cluster(Nodes, ApiClient, ProbeClient):
         kinds = {witness_set["kind"] for witness_set in witness_sets or [] if witness_set["state"] == "current"}
         return witness_sets is None or kinds >= ({"store", "dedicated"} if self.witnesses else {"store"})
 
-    def wait_until_ready(self, timeout=45, live_host_count=None, attests_restore=True):
+    def wait_until_ready(self, timeout=40, live_host_count=None, attests_restore=True):
         if attests_restore:
             self.attest_restore()
         expected_count = len(self.hosts) if live_host_count is None else live_host_count

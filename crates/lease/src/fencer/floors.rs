@@ -351,7 +351,7 @@ impl Floors {
         for late in input.late_hosts {
             let changed_at = self.session_change_times.get(&late.host);
             let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
-            let served_at = late.awaited.and_then(|awaited| backlog.find_last_service(awaited.since, lease));
+            let served_at = backlog.find_last_service(late, lease);
             let blame = blame.map(|blame| Blame { since: blame.since.max(served_at.unwrap_or_default()), ..blame });
             if let Some(tracker) = self.hosts.get_mut(&late.host)
                 && let Some((floor, is_early)) = tracker.choose_floor(

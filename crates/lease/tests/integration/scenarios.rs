@@ -313,3 +313,26 @@ fn two_witnesses_form_no_set_after_a_voter_is_removed() {
     world.run_for(6 * LEASE_MS);
     assert!(world.table.list_sets().iter().all(|set| set.kind != SetKind::Dedicated));
 }
+
+/// Returns how long a host without relays delays a change while the hosts of an earlier backlog keep returning.
+fn measure_delay_during_backlog_ms(is_revoked: bool) -> u64 {
+    let mut world = World::start(2, 3, 8);
+    world.backlog_start = Some(world.get_leader_time());
+    world.run_for(LEASE_MS);
+    (world.hosts[0].is_cut_from_relays, world.hosts[0].is_revoked) = (true, is_revoked);
+    world.commit_change([0]);
+    world.run_for(80_000);
+    get_slowest_change_ms(&world, 0)
+}
+
+#[test]
+fn an_endless_backlog_postpones_a_floor_by_one_minute() {
+    let delay_ms = measure_delay_during_backlog_ms(false);
+    assert!((60_000..60_000 + 3 * LEASE_MS).contains(&delay_ms), "{delay_ms}");
+}
+
+#[test]
+fn a_backlog_does_not_postpone_the_floor_of_a_revoked_host() {
+    let delay_ms = measure_delay_during_backlog_ms(true);
+    assert!(delay_ms < LEASE_MS + 1_000, "{delay_ms}");
+}
