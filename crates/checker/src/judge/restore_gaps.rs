@@ -10,6 +10,8 @@ use crate::history::{Effect, Fault, NEVER, Probe, Reply, Restore, Time};
 pub const CONNECTION_REVOKED: u8 = 5;
 /// The revocations before a restore are unknown for the longest timeout of a UDP flow.
 const UDP_STREAM_TIMEOUT: Time = 180_000_000;
+/// How long after a restored store's first acknowledgement a healthy host may still lack a session.
+const SESSION_DELAY: Time = 3_000_000;
 
 /// Where the connections of one VM were at a restore.
 pub struct RestoredTables {
@@ -17,6 +19,8 @@ pub struct RestoredTables {
     sent: Time,
     /// From then on, every rule that can have allowed an unexpired flow is one of the new history.
     known_from: Time,
+    /// From then on, every healthy host has a session in the new history.
+    connected_from: Time,
     /// The host that had the restored VM's table and the right to forward, and its epoch.
     intact_grant: Option<(Id, u64)>,
     /// The other hosts that can still have a table under the VM's id.
@@ -63,6 +67,7 @@ impl RestoredTables {
             revision: restore.revision,
             sent: restore.sent,
             known_from: first_acknowledgement.saturating_add(UDP_STREAM_TIMEOUT),
+            connected_from: first_acknowledgement.saturating_add(SESSION_DELAY),
             stale_hosts: vm
                 .grants
                 .values()
@@ -124,11 +129,13 @@ impl RestoredTables {
 
     /// Whether `host` has had a grant between this restore and the revision `end`, which has taken or replaced its table.
     fn is_claimed(&self, vm: &VmModel, host: &Id, end: u64) -> bool {
-        // A staging can end before its target has seen it.
-        vm.grants.range(self.revision..end).any(|(_, grant)| {
-            grant.host == *host
-                && (grant.confirmed_open.is_some() || grant.staging.is_none_or(|staging| staging.confirmed != NEVER))
-        })
+        // Any other grant can have ended before its host has seen it.
+        let is_seen = |grant: &Grant| match grant.staging {
+            _ if grant.confirmed_open.is_some() => true,
+            Some(staging) => staging.confirmed != NEVER,
+            None => grant.revision == self.revision && grant.may_close_from > self.connected_from,
+        };
+        vm.grants.range(self.revision..end).any(|(_, grant)| grant.host == *host && is_seen(grant))
     }
 
     /// Returns the hosts that still have their table from before this restore at the revision `end`.

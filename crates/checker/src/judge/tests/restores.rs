@@ -134,6 +134,26 @@ fn a_former_host_has_an_old_table_at_a_restore_only_if_a_fault_has_disturbed_its
 }
 
 #[test]
+fn a_vm_that_is_deleted_before_its_host_has_a_session_leaves_its_table_there() {
+    for (time, expected) in [(8000, &[][..]), (4_000_000, &[P2])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(4);
+            restore_history(history);
+            history.add_write(time, 102, Operation::DeleteVm);
+            history.add_write(time + 100, 103, create_put_vm(&["web"]));
+            history.add_write(time + 200, 104, create_placement("a", None));
+            history.add_probe(
+                time + 300,
+                "a",
+                crate::packet::Packet::create_connection(3),
+                CONNECTION_REVOKED,
+                (104, 103),
+            );
+        });
+    }
+}
+
+#[test]
 fn a_read_after_a_restore_shows_the_backup() {
     for (value, expected) in [(create_policy_value(1, 80), &[][..]), (create_policy_value(4, 81), &[Linearizability])] {
         assert_doctored(expected, |history| {
