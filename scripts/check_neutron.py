@@ -176,6 +176,9 @@ def check_cloud(parts: list[str], migration_count: int) -> None:
             host.namespace.connect_namespace("trunk", client, host.id, bridge=BRIDGE)
             host.namespace.run_ip(f"link set trunk master {BRIDGE}")
         cluster.control.run_ip(f"address add {CLOUD_ADDRESS}/32 dev lo")
+        # Removing a namespace kills the processes in it, so this one leaves it first.
+        original_namespace = testbed.cleanup.enter_context(open("/proc/self/ns/net"))
+        testbed.cleanup.callback(enter_network_namespace, original_namespace.fileno())
         with open(f"/run/netns/{cluster.control.name}") as namespace:
             enter_network_namespace(namespace.fileno())
         ca_file, token = str(cluster.certificates / "ca.pem"), cluster.token_file.read_text().strip()
