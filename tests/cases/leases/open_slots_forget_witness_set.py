@@ -15,7 +15,7 @@ import sys
 from driver.case import IS_CONTROL, run_case
 from driver.cluster import Cluster
 from driver.errors import require
-from driver.rules import ALLOW_RULE, ALLOWED_PORT
+from driver.rules import ALLOW_RULE, ALLOWED_PORT, EGRESS_RULE
 from driver.waiting import wait_until
 
 SUSPENSION_SECONDS = 15
@@ -62,7 +62,8 @@ def check_rollback(cluster):
         cluster.start_nodes(*cluster.witnesses)
         cluster.run_client(*re.search(r"`epochwall ([^`]*)`", cluster.get_status()["suspension"])[1].split())
         require(wait_until(is_serving, 30) is not None, f"the store does not serve: {cluster.get_status()}")
-    cluster.create_vm("vm", "host-1", [ALLOW_RULE])
+    # host-1 has lost its tables, so a placed guest has a gap, which drops a UDP flow unless its reverse is permitted too.
+    cluster.create_vm("vm", "host-1", [ALLOW_RULE, EGRESS_RULE])
     forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]
     return [f"the VM is forwarded by {forwarders}"] * (forwarders != ["host-1"])
 
