@@ -46,3 +46,54 @@ The run found three faults that the swarm had hidden or left untraced:
 3. **Many late hosts saturated the leader, without any fault.** A second load replaced the block list and about 10,000 policies, which kept the agents' machines busy. One change then took 118 s, and the leader took all of its relays for silent about 20 times.
 
 The guess before the run was that the swarm had caused the second. It had not.
+
+## Second run: 944bae7c
+
+This commit has the [new admission](admission.md#a-slow-network-is-not-overload) and the [fixes for late fleets](reconnection-storms.md). The witnesses had four cores, and the lease was 15 s again.
+**These machines were more disturbed than the first.** The agents' lost 1.4 to 1.8 cores on average, a third of them over two, and the driver's about three. No machine was replaced, and the two runs do not compare.
+
+Epochwall and the floor took turns, with 15 s of 1,000 narrow changes a second and a wide change every 2 s. The floor ran beside the idle agents. One machine was still ending the floor's processes during Epochwall's second turn.
+
+| Turn | Narrow | The floor's | Ratio of the p99s | Wide, p50 / maximum | The floor's |
+|---|---|---|---|---|---|
+| 1 | 281 / 7,754 / 11,232, and 1,029 refusals | 311 / 1,400 / 1,988 | 5.5 | 7,892 / 11,427 | 555 / 1,475 |
+| 2 | 235 / 6,446 / 11,272 | 129 / 569 / 978 | 11 | 4,487 / 11,346 | 448 / 872 |
+| 3 | 130 / 885 / 1,972 | 70 / 489 / 627 | 1.8 | 761 / 2,396 | 331 / 627 |
+
+**The goal of 1.5 is missed in every turn.** The first run's single pair met it, at 0.53. In the first two turns the tail waited for retransmissions and fences, so for hosts that did not answer for seconds.
+An agent's update costs several times a floor host's, so a machine that loses most of its cores falls behind with Epochwall first. That is inferred; the agents' machines were not profiled.
+
+| Phase | Accepted/s | Failed | Narrow | Wide, p50 / maximum |
+|---|---|---|---|---|
+| 1,000/s | 989 | 0 | 92 / 305 / 601 | |
+| 3,000/s | 2,949 | 0 | 239 / 677 / 1,082 | |
+| `calm` | 1,381 | 0 | 303 / 1,485 / 2,244 | 1,217 / 2,737 |
+| `rule-burst` | 2,783 | 19,861 | 1,526 / 3,031 / 4,949 | 2,346 / 4,157 |
+| 10,000/s for 30 s | 3,986 | 146,970 | 8,134 / 18,256 / 19,748 | |
+| `refresh` | 361 | 9,633 | 1,844 / 5,877 / 10,159 | 6,884 / 11,769 |
+| `vm-burst` | 190 | 28,036 | 4,283 / 9,250 / 11,520 | 8,704 / 13,602 |
+
+The driver itself was late: by 200 ms at the median of all operations. At 10,000/s most of the latency was in its hop.
+The load took 254 s. 1,000,010 probes found no wrong verdict, stale version or second forwarder. **Twelve found a closed gate, and 199 hosts dropped 3,212 VM-seconds without an injected fault,** 59% of them after a late renewal.
+
+**The new admission did not end the refusals of `rule-burst` here,** so only the simulation shows its gain.
+
+With a lease of 5 s and one fleet-wide patch a second, every relay was then killed and started again:
+
+| | First run | Second run |
+|---|---|---|
+| Slowest patch | 46 s | 22 s |
+| Hosts that had a new patch at the client's first report, 10 to 25 s after the restart | 1 to 82 | 75,000 to 96,000 |
+| The leader took all of its relays for silent afterwards | Once | Never |
+| Hosts that dropped traffic; VM-seconds | 2,772; 275,000 | 4,416; 470,000 |
+
+So the leader no longer collapses, and **hosts still drop traffic.** Four of the 60 machines had about 3,700 of those hosts, and each of the four at times lost half of its cores or more to other tenants in that minute, while its 1,667 agents made their handshakes.
+A real host makes only its own. That does not show that real hosts are spared, so it stays a known issue.
+
+## The answers
+
+1. Not shown. On these machines even the floor's p99 varies between 489 and 1,400 ms, and Epochwall's was 0.5 to 11 times that.
+2. The product caused the collapse, and that part is fixed. The drops are not.
+3. Yes, they fail, with 208 agents on each core. In `refresh` the agents' machines were the busiest, and the leader used under half of its cores. A fleet with fewer agents to a core would answer it better, at several times the cost.
+
+The two runs used about 405 core-hours.
