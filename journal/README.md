@@ -169,6 +169,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The death of a zone, with shared witnesses](zone-failure.md)
 - [The region's final runs, and a collapse after every relay restarts](region-final-runs.md)
 - [Reconnection storms: the cause of that collapse](reconnection-storms.md)
+- [The final comparison of 0.4 with earlier releases and peers](final-comparison-0.4.md)
 - [Measurements of the API, the commands, the links and the store](interface-benchmarks.md)
 - [Measurements of the packet path](packet-measurements.md)
 - [What closing the wrong answers cost](cost-of-closing-the-wrong-answers.md)

@@ -1,6 +1,6 @@
 # The region's final runs, and a collapse after every relay restarts
 
-Every run behind the figures of commit `97cb5c31` in [Performance](../docs/performance.md#100000-simulated-hosts), which has the commands. The machine was a virtual one with 32 AMD EPYC cores, and the build had no link-time optimization.
+Every run of commit `97cb5c31`. [Later runs](final-comparison-0.4.md) supersede them. The machine was a virtual one with 32 AMD EPYC cores, and the build had no link-time optimization.
 Two schedules alternated: A with 1,000 real hosts, and B with 100 and faults. The baseline did not run again, and no change's own gain is separated.
 
 **Only three of six runs finished.** The others were stopped after 400 s, before their report, so their failures, violations and drops are unknown.
