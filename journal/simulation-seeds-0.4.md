@@ -38,3 +38,8 @@ and the test requires 20 of each. A dense seed takes about as long as another. T
 
 Later changes of the workload left the first 500 seeds with exactly 20 deliveries beyond the smallest window, and 24 refused handoffs. The 24 hosts had spread over the store nodes' relays, so the unrestricted dense seeds
 now give those no capacity. More releases after an abort did not raise the second count (22 and 24). A handoff that is delayed until after the abort does. The counts are now 72 and 62, and no path has under 59.
+
+## Hosts that decide migrations
+
+Once hosts reported a hypervisor's outcome, 3 of 100,000 seeds failed: 18439, 25862 and 50153. In each, a host had reported a migration as failed, and the leader logged that abort just before the run's last step tried to cut the same epoch over.
+The store was right to refuse the second decision. That step now accepts the refusal only for an epoch whose failure a hypervisor has reported, and the run still migrates every VM afterwards.

@@ -5,12 +5,14 @@ mod faults;
 mod operations;
 mod zones;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwall_lease::FencerConfig;
-use epochwall_protocol::Time;
-use epochwall_state::command::Request;
+use epochwall_policy::Id;
+use epochwall_protocol::{Epoch, Time};
+use epochwall_state::Decision;
+use epochwall_state::command::{Refusal, Request};
 use epochwall_store_core::leader::Suspension;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -79,6 +81,8 @@ struct Run {
     /// an effect for two hosts or more.
     is_dense: bool,
     operation_count: u64,
+    /// The migrations whose failure a hypervisor has reported.
+    failed_migrations: BTreeSet<(Id, Epoch)>,
     requests: Vec<Request>,
     /// Of the current log.
     backup: Option<Backup>,
@@ -123,6 +127,7 @@ fn run_with_layout(
         reference_probability: if is_dense { 0.9 } else { choose(&mut random, &[0.0, 0.5, 0.9]) },
         is_dense,
         operation_count: 0,
+        failed_migrations: BTreeSet::new(),
         requests: Vec::new(),
         backup: None,
         restored_backup: None,
@@ -313,6 +318,12 @@ impl Run {
         for list_commands in [Self::list_cutovers, Self::list_final_commands, Self::list_cutovers] {
             for command in list_commands(self) {
                 let result = self.cluster.execute(command.clone(), RECOVERY_TIMEOUT)?;
+                // A host's report of that failure can still be on its way, and the first decision stands.
+                if let Err(Refusal::AlreadyDecided { vm, epoch, decision: Decision::Abort }) = &result
+                    && self.failed_migrations.remove(&(vm.clone(), *epoch))
+                {
+                    continue;
+                }
                 result.map_err(|refusal| format!("liveness: {command:?} is refused after recovery: {refusal}"))?;
             }
             self.wait_for_convergence()?;

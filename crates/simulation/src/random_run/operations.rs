@@ -190,9 +190,9 @@ impl Run {
                 // Some hypervisors also decide the migration. Any host may report either outcome.
                 if epoch.0 % 4 < 2 {
                     let reporters = hosts.filter(|node| !(*node as u64 + self.operation_count).is_multiple_of(3));
-                    reporters.for_each(|node| {
-                        cluster.report_migration_outcome(node, &id, *epoch, epoch.0.is_multiple_of(2))
-                    });
+                    let has_arrived = epoch.0.is_multiple_of(2);
+                    reporters.for_each(|node| cluster.report_migration_outcome(node, &id, *epoch, has_arrived));
+                    self.failed_migrations.extend((!has_arrived).then_some((id, *epoch)));
                 }
                 None
             }
