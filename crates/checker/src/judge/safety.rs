@@ -118,10 +118,29 @@ fn may_answer_observed_flow(vm: &VmModel, probe: &Probe, reply: Reply, probes: &
                 && (other.packet.is_reply || has_second_nic)
         })
     };
+    // A flow that opens in a gap in observe mode needs both rules until its entry expires, which can be after the gap's end.
+    let has_entry_with_both_origins = || {
+        let get_incarnation = |epoch| vm.grants.get(&epoch).map(|grant| grant.incarnation);
+        let is_observed =
+            |version| vm.find_state_index(version).is_some_and(|index| vm.states[index].specification.is_observed);
+        probes.iter().filter(|other| other.packet == probe.packet).any(|other| {
+            other.sent <= probe.received
+                && probe.sent < other.received.saturating_add(UDP_LIFETIME)
+                && other.get_open_reply().is_some_and(|opening| {
+                    opening.verdict == 0
+                        && is_observed(opening.version)
+                        && get_incarnation(opening.epoch) == get_incarnation(reply.epoch)
+                        && may_have_gap(vm, opening.epoch, other.received, outages)
+                })
+        })
+    };
     (reply.verdict, probe.packet.protocol) == (CONNECTION_REVOKED, protocol::UDP)
         && recent_states.any(|state| state.specification.is_observed)
         && vm.find_state_index(reply.version).is_some_and(is_reverse_denied)
-        && (!outages.is_complete || may_have_gap(vm, reply.epoch, probe.received, outages) || has_conflicting_entry())
+        && (!outages.is_complete
+            || may_have_gap(vm, reply.epoch, probe.received, outages)
+            || has_conflicting_entry()
+            || has_entry_with_both_origins())
 }
 
 /// Returns what caused the reported version, if the VM's previous version would have given the other verdict.

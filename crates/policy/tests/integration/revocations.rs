@@ -66,3 +66,18 @@ fn timeline_stays_short_and_never_overstates_a_revision() {
         }
     }
 }
+
+/// A known issue: thinned checkpoints make a gap consider rules that were removed more than one UDP timeout ago.
+#[test]
+#[should_panic(expected = "overestimates the UDP timeout")]
+fn timeline_resolves_the_udp_timeout_within_two_seconds() {
+    const UDP_TIMEOUT_MS: u64 = 180_000;
+    let mut timeline = RevisionTimeline::default();
+    let mut max_error_ms = 0;
+    for time_ms in (0..=600_000).step_by(100) {
+        timeline.add_checkpoint(time_ms, time_ms);
+        let oldest_packet_time_ms = time_ms.saturating_sub(UDP_TIMEOUT_MS);
+        max_error_ms = max_error_ms.max(oldest_packet_time_ms - timeline.find_revision(oldest_packet_time_ms));
+    }
+    assert!(max_error_ms <= 2_000, "the timeline overestimates the UDP timeout by up to {max_error_ms} ms");
+}

@@ -92,6 +92,35 @@ fn end_of_observe_mode_excuses_a_udp_drop_only_with_a_denied_reverse_and_a_possi
 }
 
 #[test]
+fn udp_flow_that_opened_in_a_gap_in_observe_mode_may_be_cut_after_the_gap() {
+    const SECOND: u64 = 1_000_000;
+    let packet = Packet { protocol: protocol::UDP, ..create_packet(80) };
+    // The table loss causes a gap until 182 s. Observe mode ends at 100 s, and `packet` is dropped at 200 s.
+    let assert_drop = |expected: &[Promise], has_table_loss: bool, opening: Option<(u64, Packet, u64)>| {
+        assert_doctored(expected, |history| {
+            edit_specification(history, |specification| specification.is_observed = true);
+            history.writes.truncate(3);
+            history.add_write(100 * SECOND, 4, create_put_vm(&["web"]));
+            if has_table_loss {
+                history.add_fault("a", 700, 800).effect = Effect::TableLoss;
+            }
+            if let Some((time_s, opening_packet, version)) = opening {
+                history.add_probe(time_s * SECOND, "a", opening_packet, FORWARDED, (3, version));
+            }
+            history.add_probe(200 * SECOND, "a", packet, 5, (3, 4));
+        });
+    };
+    assert_drop(&[], true, Some((90, packet, 2)));
+    assert_drop(&[P2], true, None);
+    assert_drop(&[P2], false, Some((90, packet, 2)));
+    assert_drop(&[P2], true, Some((90, Packet { source_port: packet.source_port + 1, ..packet }, 2)));
+    // The entry has expired.
+    assert_drop(&[P2], true, Some((10, packet, 2)));
+    // The flow opened after the end of observe mode.
+    assert_drop(&[P2], true, Some((110, packet, 4)));
+}
+
+#[test]
 fn end_of_observe_mode_may_cut_a_udp_flow_only_if_it_started_in_a_gap() {
     // The flow starts on the migration's target in observe mode, which write 7 ends.
     for (fault_start, expected) in [(None, &[Connections][..]), (Some(2500), &[]), (Some(3600), &[Connections])] {
