@@ -97,3 +97,17 @@ A real host makes only its own. That does not show that real hosts are spared, s
 3. Yes, they fail, with 208 agents on each core. In `refresh` the agents' machines were the busiest, and the leader used under half of its cores. A fleet with fewer agents to a core would answer it better, at several times the cost.
 
 The two runs used about 405 core-hours.
+
+## The history check with power losses
+
+`epochwall check` of 6e2ad50d then ran for 461 s on 13 of the same machines, with 500 hosts and seed 2873594786. It had nine power losses: of a store node, an agents' machine, a zone (twice), all store nodes (twice), all relays, all witnesses and all hosts.
+Each killed the processes, dropped the unsynchronized writes and cleared the runtime directories. The kernel's boot id stayed, so an agent saw a loss of its tables where a real reboot would have ended its guests.
+
+It judged 93,491 writes, 80,965 reads and 1,939,260 probes, and the longest recovery took 7.6 s. No packet was wrongly allowed, and no write was lost. **The check failed, with 269 drops:**
+
+| Reports | Finding |
+|---|---|
+| 233 of P2 | A gap dropped new UDP flows of about 25 VMs whose observe mode had ended 182 to 370 s earlier. That is safe and needless. By reading, the revision timeline is too coarse at 180 s, and restarted store nodes and agents lose it; 205 were on hosts that restarted after the store did. It is a known issue |
+| 24 of P2 | An error of the judge: a flow that opens in a gap in observe mode needs both rules for its life, and not only while the gap lasts. Corrected |
+| 1 of P2 | Not explained. It came during an abort, 0.17 s after the end of observe mode |
+| 11 of P6 | Probes without an answer, all sent within 0.23 s to one machine, whose other answers then took up to 436 ms. The history cannot tell the tunnel from the host |
