@@ -53,7 +53,7 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             let first_specification = &vm.states[vm.find_state_index(first_reply.version)?].specification;
             let is_same_network = first_specification.get_network(opening.packet.is_on_second_nic)
                 == state.specification.get_network(probe.packet.is_on_second_nic);
-            (first_grant.incarnation == grant.incarnation && is_same_network).then_some((
+            (vm.has_inherited_table(grant.incarnation, first_grant.incarnation) && is_same_network).then_some((
                 opening,
                 first_reply.epoch,
                 first_grant,

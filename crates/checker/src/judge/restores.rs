@@ -39,6 +39,13 @@ impl Model {
 }
 
 impl VmModel {
+    /// Whether `incarnation` is `earlier`, or has its table through restores that each found that table intact.
+    pub fn has_inherited_table(&self, incarnation: u64, earlier: u64) -> bool {
+        let tables = self.restores.iter().find(|tables| tables.revision == incarnation);
+        let intact_grant = tables.and_then(RestoredTables::get_intact_epoch).map(|epoch| &self.grants[&epoch]);
+        incarnation == earlier || intact_grant.is_some_and(|grant| self.has_inherited_table(grant.incarnation, earlier))
+    }
+
     fn restore_state(&mut self, restore: &Restore, first_acknowledgement: Time, faults: &[Fault]) {
         let &Restore { source_revision, revision, sent } = restore;
         self.allow_closing(sent);
@@ -55,7 +62,7 @@ impl VmModel {
         self.states.push(VmState {
             revision,
             sent,
-            // Every session ends, and its connections with it.
+            // Only the connections of an intact table outlast this; see `has_inherited_table`.
             incarnation: source_incarnation.map(|_| revision),
             cause: "restore",
             specification: VmSpecification { is_observed: false, ..specification }.into(),

@@ -211,3 +211,21 @@ fn a_partition_between_two_hosts_loses_no_connection_that_was_staged() {
         });
     }
 }
+
+#[test]
+fn a_connection_outlasts_a_restore_only_in_an_intact_table() {
+    let (opening, reply) = (crate::packet::Packet::create_connection(20), create_reply(20));
+    for (is_opened, is_deleted, expected) in [(true, false, &[][..]), (false, false, &[P5]), (true, true, &[P5])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(4);
+            if is_opened {
+                history.add_probe(1500, "a", opening, FORWARDED, (3, 4));
+            }
+            if is_deleted {
+                history.add_write(2000, 5, Operation::DeleteVm);
+            }
+            restore_history(history);
+            history.add_probe(7100, "a", reply, FORWARDED, (100, 101));
+        });
+    }
+}
