@@ -368,3 +368,17 @@ Reserving capacity for hosts below their floors would cover both, and was not bu
 
 On one machine, `ba7f881` had no violation with 500 hosts and 260 faults in 30 minutes (seed 3403679489; 338,280 acknowledged writes, 281,870 reads, 7,229,375 probes).
 Nor had `2279cee`, which has the fix, with 40 hosts and seeds 321 to 323 (35 faults each; in all 79,385 writes, 89,315 reads, 1,924,179 probes).
+
+## 500 hosts for 30 minutes, on release 0.4
+
+6e2ad50d ran on 12 reserved cores with seed 3046052091 and 200 faults, five of which ended in a restore. It had 336,238 writes, 287,769 reads and 7,386,948 probes. **The check failed, with 1,339 reports.**
+
+| Reports | Finding |
+|---|---|
+| 732 of P5: a reply on no connection | The judge still assumed that a restore ends every connection. It now follows a table that the restore found intact, and none of these remains |
+| 1 of P5: a denied packet | In observe mode its reply had overtaken it, and opened the flow in the other direction. Only one of the judge's two modules knew that |
+| 2 of durability | A VM write repeated one that was sent before a restore and committed after it. The judge compared their times, and not their revisions |
+| 1 of live state | A cold move's table arrived after a complete list. The manual now says that it can |
+| 603 of P2 | Permitted UDP flows were dropped as `connection_revoked`. They were not traced, and look like the [needless drops of gaps](region-on-many-machines.md#the-history-check-with-power-losses) on separate machines |
+
+The short runs in CI had met none of the four errors of the judge. Each correction has a test. The check was not run again for 30 minutes.

@@ -110,7 +110,10 @@ fn merge_unchanged_vm_writes(history: &mut History) {
             if let Some(previous) = previous_indexes.get(&write.object).map(|index: &usize| &mut writes[*index])
                 && matches!((&previous.operation, &write.operation), (Operation::PutVm(left), Operation::PutVm(right)) if left == right)
                 && previous.commit.is_some_and(|other| other.revision == commit.revision)
-                && !history.restores.iter().any(|restore| (previous.sent..commit.received).contains(&restore.sent))
+                && !history
+                    .restores
+                    .iter()
+                    .any(|restore| restore.revision > commit.revision && restore.sent < commit.received)
             {
                 previous.acknowledged = previous.acknowledged.into_iter().chain(write.acknowledged).min();
                 continue;

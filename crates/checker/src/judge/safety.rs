@@ -39,7 +39,7 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], faults: &[Fault], outages: 
         }
         let is_in_gap = is_dropped_by_restore(vm, probe, reply, faults);
         let is_drop_excused = || is_in_gap || may_answer_observed_flow(vm, probe, reply, probes, outages);
-        let violations = [check_grant(vm, probe, reply), check_rules(vm, probe, reply, is_drop_excused)];
+        let violations = [check_grant(vm, probe, reply), check_rules(vm, probe, reply, probes, is_drop_excused)];
         violations.into_iter().flatten().for_each(|(promise, reason)| add_violation(promise, &reason));
         report.counts.restore_gap_drops += u64::from(is_in_gap);
         report.counts.forwarded_probes += u64::from(reply.verdict == 0);
@@ -77,6 +77,7 @@ fn check_rules(
     vm: &VmModel,
     probe: &Probe,
     reply: Reply,
+    probes: &[&Probe],
     is_drop_excused: impl Fn() -> bool,
 ) -> Option<(Promise, String)> {
     let state = vm.find_state_index(reply.version).map(|index| &vm.states[index]);
@@ -89,8 +90,21 @@ fn check_rules(
     if probe.sent > state.obsolete_from {
         return Some((Promise::P1, format!("a later change was acknowledged at {}", format_time(state.obsolete_from))));
     }
+    // In observe mode, a reply that overtakes the first packet opens a UDP flow in the other direction.
+    let answers_early_reply = || {
+        state.rules.is_observed
+            && probe.packet.opens_connection()
+            && probe.packet.protocol == protocol::UDP
+            && state.rules.is_permitted(&probe.packet.to_reverse_flow())
+            && probes.iter().any(|other| {
+                other.packet.is_reply
+                    && other.sent <= probe.received
+                    && get_connection_key(other) == get_connection_key(probe)
+                    && other.reply.is_none_or(|reply| reply.verdict == 0)
+            })
+    };
     match (reply.verdict == 0, state.rules.is_permitted(&probe.packet)) {
-        (true, false) if !state.rules.admits_unsolicited_reply(&probe.packet) => {
+        (true, false) if !state.rules.admits_unsolicited_reply(&probe.packet) && !answers_early_reply() => {
             Some((Promise::P5, "the rules of this version deny the packet".into()))
         }
         // Whether a reply has a tracked connection is judged in `connections`.

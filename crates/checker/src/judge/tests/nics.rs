@@ -135,3 +135,14 @@ fn end_of_observe_mode_may_cut_a_udp_flow_only_if_it_started_in_a_gap() {
         });
     }
 }
+
+#[test]
+fn first_packet_that_an_operator_policy_denies_passes_only_behind_its_own_reply() {
+    for (reply_index, expected) in [(3, &[][..]), (5, &[P5])] {
+        assert_doctored(expected, |history| {
+            edit_specification(history, |it| (it.is_observed, it.operator_count) = (true, 1));
+            history.add_probe(4400, "b", create_reply(reply_index), FORWARDED, (5, 7));
+            history.add_probe(4500, "b", Packet::create_connection(3), FORWARDED, (5, 7));
+        });
+    }
+}

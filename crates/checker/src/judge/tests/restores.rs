@@ -229,3 +229,15 @@ fn a_connection_outlasts_a_restore_only_in_an_intact_table() {
         });
     }
 }
+
+#[test]
+fn a_vm_write_may_repeat_one_that_was_sent_before_a_restore_only_if_that_committed_after_it() {
+    for (revision, expected) in [(102, &[][..]), (8, &[Durability])] {
+        assert_doctored(expected, |history| {
+            restore_history(history);
+            let write = history.add_write(5900, revision, create_put_vm(&[]));
+            (write.commit.as_mut().unwrap().received, write.acknowledged) = (7200, Some(7200));
+            history.add_write(7300, revision, create_put_vm(&[]));
+        });
+    }
+}
