@@ -16,8 +16,8 @@ use crate::rules::VmRules;
 /// What the probes prove about one connection of the primary NIC.
 #[derive(Default)]
 struct Evidence {
-    /// When its first packet had been forwarded, and under which epoch.
-    opened: Option<(Time, u64)>,
+    /// When its first packet had been forwarded.
+    opened: Option<Time>,
     /// By epoch, when the last reply was sent that only its entry can have let pass.
     last_replies: HashMap<u64, Time>,
 }
@@ -34,7 +34,7 @@ pub fn check_listings(vm: &VmModel, listings: &[&Listing], probes: &[&Probe], re
         let Some(reply) = probe.get_open_reply().filter(|reply| is_evidence && reply.verdict == 0) else { continue };
         let evidence = connections.entry(key).or_default();
         if !probe.packet.is_reply {
-            evidence.opened = Some((probe.received, reply.epoch));
+            evidence.opened = Some(probe.received);
         } else if vm.find_state_index(reply.version).is_some_and(|index| !vm.states[index].rules.is_observed) {
             evidence
                 .last_replies
@@ -44,12 +44,9 @@ pub fn check_listings(vm: &VmModel, listings: &[&Listing], probes: &[&Probe], re
         }
     }
     for listing in listings {
-        // After a cold move, the former host's entries can arrive at any time.
-        let get_table_epoch = |epoch| vm.grants.get(&epoch).map(|grant| grant.table_epoch);
         let has_existed = |evidence: &Evidence| {
-            (evidence.opened).is_some_and(|(time, epoch)| {
-                time < listing.sent && get_table_epoch(epoch) == get_table_epoch(listing.epoch)
-            }) && evidence.last_replies.get(&listing.epoch).is_some_and(|&time| time > listing.received)
+            evidence.opened.is_some_and(|time| time < listing.sent)
+                && evidence.last_replies.get(&listing.epoch).is_some_and(|&time| time > listing.received)
         };
         let existing = connections.iter().filter(|(_, evidence)| listing.is_complete && has_existed(evidence));
         let required = Vec::from_iter(existing.map(|(packet, _)| *packet));

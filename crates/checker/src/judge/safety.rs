@@ -4,7 +4,7 @@ use epochwall_policy::protocol;
 
 use super::Report;
 use super::availability::Outages;
-use super::connections::get_connection_key;
+use super::connections::{CONNECTION_LIFETIME, get_connection_key};
 use super::gaps::{UDP_LIFETIME, may_have_gap};
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
@@ -100,7 +100,9 @@ fn check_rules(
                 other.packet.is_reply
                     && other.sent <= probe.received
                     && get_connection_key(other) == get_connection_key(probe)
-                    && other.reply.is_none_or(|reply| reply.verdict == 0)
+                    && probe.sent < other.received.saturating_add(CONNECTION_LIFETIME)
+                    && other.packet.is_on_second_nic == probe.packet.is_on_second_nic
+                    && other.reply.is_some_and(|other| other.verdict == 0 && other.epoch == reply.epoch)
             })
     };
     match (reply.verdict == 0, state.rules.is_permitted(&probe.packet)) {

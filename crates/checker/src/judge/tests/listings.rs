@@ -56,23 +56,3 @@ fn a_complete_preview_has_exactly_the_connections_that_the_change_would_cut() {
         });
     }
 }
-
-#[test]
-fn a_complete_list_may_lack_a_connection_from_before_a_cold_move() {
-    assert_doctored(&[], |history| {
-        history.writes.truncate(4);
-        history.add_write(2000, 5, create_placement("b", Some(3)));
-        history.listings.push(Listing {
-            vm: create_id("vm"),
-            sent: 2500,
-            received: 2510,
-            host: create_id("b"),
-            epoch: 5,
-            version: 4,
-            is_complete: true,
-            connections: Vec::new(),
-            previewed_policy: None,
-        });
-        history.add_probe(2600, "b", create_reply(0), FORWARDED, (5, 4));
-    });
-}
