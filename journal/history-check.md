@@ -378,7 +378,7 @@ Nor had `2279cee`, which has the fix, with 40 hosts and seeds 321 to 323 (35 fau
 | 732 of P5: a reply on no connection | The judge still assumed that a restore ends every connection. It now follows a table that the restore found intact, and none of these remains |
 | 1 of P5: a denied packet | In observe mode its reply had overtaken it, and opened the flow in the other direction. Only one of the judge's two modules knew that |
 | 2 of durability | A VM write repeated one that was sent before a restore and committed after it. The judge compared their times, and not their revisions |
-| 1 of live state | **Open.** A list said that it was complete, and the entries of the VM's former host arrived a second later, after a cold move. An excuse was written, and an independent reader, a model, rejected it |
+| 1 of live state | **The product's.** A list said that it was complete, and the entries of the VM's former host arrived a second later, after a cold move. An excuse was written, and an independent reader, a model, rejected it. Lists and previews are now incomplete until those entries have arrived |
 | 603 of P2 | Permitted UDP flows were dropped as `connection_revoked`. They were not traced, and look like the [needless drops of gaps](region-on-many-machines.md#the-history-check-with-power-losses) on separate machines |
 
 The short runs in CI had met none of the three errors of the judge. Each correction has a test. The check was not run again for 30 minutes.

@@ -414,6 +414,13 @@ impl<I: RuleIndex> Agent<I> {
         self.cache.get_content(&DependencyId::Policy(policy.clone()))?.as_rules().cloned()
     }
 
+    /// Whether the host that `vm` left in a cold move may still deliver entries. They cause no gap, unlike a migration's.
+    pub fn awaits_table_of_cold_move(&self, vm: &Id, now: Time) -> bool {
+        self.vms.get(vm).map(|vm| &vm.grants.predecessors).is_some_and(|predecessors| {
+            predecessors.staged_epoch.is_none() && predecessors.get_delivery_deadline().is_some_and(|end| now < end)
+        })
+    }
+
     fn reconcile(&mut self, now: Time) {
         self.vms.add_versions(&self.cache);
         self.derive_actions(now);

@@ -3,6 +3,7 @@
 use epochwall_client::types::{
     Connection, ConnectionPage, ConnectionState, ConnectionVerdict, RuleHitCount, RuleHitPage,
 };
+use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{CopyRange, Gate, JudgedConnection, OpenGates, TableCopy};
 use epochwall_flow_log::FlowVerdict;
 use epochwall_policy::{Id, RuleSet};
@@ -17,6 +18,7 @@ pub(crate) struct SelectedGate {
     pub gate: Gate,
     pub policies: Vec<(Id, RuleSet)>,
     pub is_for_tenant: bool,
+    pub awaits_table: bool,
 }
 
 impl AgentNode {
@@ -30,12 +32,13 @@ impl AgentNode {
         policy_ids.sort_unstable();
         policy_ids.dedup();
         let policies = policy_ids.into_iter().filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?)));
-        Some(SelectedGate { policies: policies.collect(), gate, is_for_tenant: selector.is_for_tenant })
+        let awaits_table = core.agent.awaits_table_of_cold_move(&selector.vm, read_lease_clock());
+        Some(SelectedGate { policies: policies.collect(), gate, is_for_tenant: selector.is_for_tenant, awaits_table })
     }
 
     pub(crate) fn list_connections(
         &self,
-        SelectedGate { gate, policies, is_for_tenant }: SelectedGate,
+        SelectedGate { gate, policies, is_for_tenant, awaits_table }: SelectedGate,
         cursor: Option<ConnectionCursor>,
         entry_limit: usize,
     ) -> Option<Result<ConnectionPage, StaleCursor>> {
@@ -52,7 +55,7 @@ impl AgentNode {
             host: self.endpoint.get_identity().id,
             epoch: gate.epoch,
             version: copy.get_gate().version,
-            is_complete: !copy.has_gap,
+            is_complete: !copy.has_gap && !awaits_table,
         }))
     }
 

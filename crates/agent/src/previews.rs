@@ -68,7 +68,7 @@ impl PreviewJob {
     fn preview_vm(
         &mut self,
         host: Id,
-        SelectedGate { mut policies, .. }: SelectedGate,
+        SelectedGate { mut policies, awaits_table, .. }: SelectedGate,
         copy: &TableCopy,
     ) -> Option<VmPreview> {
         if self.change.is_none() {
@@ -85,13 +85,15 @@ impl PreviewJob {
         let cuts =
             copy.find_cut_connections((policy, &self.candidate.as_ref()?.1), &new_sets, MAX_PREVIEW_SAMPLE_COUNT)?;
         policies.insert(0, (policy.clone(), delta.added.clone()));
+        let is_complete = !copy.has_gap && !awaits_table;
         Some(VmPreview {
             vm: gate.vm.clone(),
             host: Some(host),
             epoch: Some(gate.epoch),
             version: Some(gate.version),
-            is_complete: !copy.has_gap,
-            incomplete_reason: copy.has_gap.then(|| "its table is late, or has lost or evicted connections".to_owned()),
+            is_complete,
+            incomplete_reason: (!is_complete)
+                .then(|| "its table is late, or has lost or evicted connections".to_owned()),
             has_stateless_rules: gate.policies.iter().any(|(_, index)| index.has_stateless_rule()),
             connection_count: cuts.passing_count,
             cut_connection_count: cuts.cut_count,
