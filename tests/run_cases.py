@@ -87,6 +87,7 @@ def main():
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))
     os.environ.setdefault("EPOCHWALL_0_3_BINARY", str(REPOSITORY / "target/release-17fa28e8/epochwall"))
+    os.environ.setdefault("EPOCHWALL_0_4_BINARY", str(REPOSITORY / "target/release-9319c84f/epochwall"))
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:
         if arguments.cases or arguments.fixed:
             checks = [

@@ -14,7 +14,7 @@ from .dev_cluster import ApiConnection, DevCluster, start_dev_cluster
 from .guest_image import REPOSITORY
 from .namespaces import Argument, JsonValue, Namespace, Testbed, check_condition, enter_network_namespace, wait_until
 
-RELEASE_COMMITS = {"0.1": "6bbaf7d", "0.2": "c273afd", "0.3": "17fa28e8"}
+RELEASE_COMMITS = {"0.1": "6bbaf7d", "0.2": "c273afd", "0.3": "17fa28e8", "0.4": "9319c84f"}
 
 
 def build_released_binary(release: str) -> Path:

@@ -9,7 +9,11 @@ use epochwall_encoding::{Extension, tags};
 pub type FeatureLevel = u32;
 
 /// The highest level that this release supports, and that of a new cluster.
-pub const FEATURE_LEVEL: FeatureLevel = LEVEL_4;
+pub const FEATURE_LEVEL: FeatureLevel = LEVEL_5;
+
+/// The level of release 0.5. Every result that differs from release 0.4 requires it, as does every command or stored field that
+/// release 0.4 lacks.
+pub const LEVEL_5: FeatureLevel = 5;
 
 /// The level of release 0.4. Entries can have extension fields, and every result that differs from release 0.3 requires it.
 pub const LEVEL_4: FeatureLevel = 4;

@@ -76,7 +76,7 @@ def check_promise():
         statuses += [send_staging(), get_status(epoch)]
         exit_code = cluster.run_cli("vm", "migrate", "web", "--to", "host-1", "--hook", "/bin/true").returncode
         statuses.append(send_staging())
-        is_upgraded = wait_until(lambda: cluster.get_status()["feature_level"] == 4, 10) is not None
+        is_upgraded = wait_until(lambda: cluster.get_status()["feature_level"] == 5, 10) is not None
         is_correct = statuses == [200, 504, 404, 200, 410, 200] and version > epoch and exit_code == 0 and is_upgraded
         return not is_correct, f"{statuses=}, {version=}, {epoch=}, {exit_code=}, {is_upgraded=}"
 
