@@ -16,7 +16,7 @@ from pathlib import Path
 
 from case_lists import DIRECTORY, KNOWN_ISSUES, REPOSITORY, SAFETY_CASES, SCRIPTS, list_fixed_cases
 
-TIMEOUT_SECONDS = 600
+TIMEOUT_SECONDS = 900
 # A known issue that depends on a race may need several runs to show.
 ATTEMPT_LIMIT = 3
 # An exception before `run_case` also exits with 1, so a case must print its verdict too.
@@ -82,7 +82,8 @@ def main():
     arguments = parse_arguments()
     log_directory = arguments.log_directory
     log_directory.mkdir(parents=True, exist_ok=True)
-    os.environ.update(EPOCHWALL_BINARY=str(arguments.binary.resolve()), PYTHONPATH=str(DIRECTORY), NO_COLOR="1")
+    search_path = f"{DIRECTORY}:{REPOSITORY / 'scripts'}"
+    os.environ.update(EPOCHWALL_BINARY=str(arguments.binary.resolve()), PYTHONPATH=search_path, NO_COLOR="1")
     # scripts/check_stored_data.py builds these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# The highest level that the binary under test supports.
+FEATURE_LEVEL = 5
 
 
 def get_binary():
