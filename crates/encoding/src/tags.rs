@@ -76,6 +76,7 @@ define_tags! {
     EDIT_CLEARED_NETWORKS = 199,
     ADDED_FIELD_ANSWERS = 200,
     QUERY_NIC = 201,
+    QUERY_TENANT = 202,
 
     // Bodies and delivery, from 120.
 
@@ -97,6 +98,7 @@ define_tags! {
     SOURCE_REVISIONS = 360,
     AUDIT_USER = 361,
     VM_DETACHED_EPOCH = 362,
+    SOURCE_IS_FROM_TENANT_TOKEN = 363,
     // Hypervisors, from 380.
     MIGRATION_OUTCOMES = 380,
 }
