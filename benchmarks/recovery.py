@@ -95,6 +95,7 @@ class Cluster:
                 run_command(f"{issue} {role} {' '.join(nodes)}")
         voters = " ".join(f"--voter {store}={get_address(store)}:7400" for store in STORES)
         files = f"--data-directory {STORES[0]} --token-file token --from-backup {backup} --confirm-stopped"
+        files += " --resume-with-old-rules"
         output = subprocess.check_output(f"{binary} store init --id {STORES[0]} {files} {voters}".split(), text=True)
         self.history = int(output.removeprefix("Created history ").split()[0])
 

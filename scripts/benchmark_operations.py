@@ -158,7 +158,8 @@ class Benchmark:
         os.kill(store["pid"], signal.SIGKILL)
         shutil.rmtree(store["data_directory"])
         arguments = ["--data-directory", store["data_directory"], "--id", store["id"], "--from-backup", backup]
-        init = [self.binary, "store", "init", *arguments, "--confirm-stopped", "--voter", f"{store['id']}={address}"]
+        arguments += ["--confirm-stopped", "--resume-with-old-rules"]
+        init = [self.binary, "store", "init", *arguments, "--voter", f"{store['id']}={address}"]
         start = time.monotonic()
         wait_until("the backup is restored", lambda: subprocess.run(init, check=False).returncode == 0)
         with subprocess.Popen(store["command"], stderr=subprocess.DEVNULL) as process:

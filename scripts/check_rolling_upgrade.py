@@ -299,7 +299,7 @@ def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path
     cluster.namespace.run_command(
         *(binary, "store", "init", "--data-directory", cluster.nodes[stores[0]]["data_directory"], "--id", stores[0]),
         *(f"--voter={store}={cluster.nodes[store]['machine']}:{cluster.nodes[store]['port']}" for store in stores),
-        *("--from-backup", backup, "--confirm-stopped"),
+        *("--from-backup", backup, "--confirm-stopped", "--resume-with-old-rules"),
     )
     for node in stopped_nodes:
         cluster.start_node(node)

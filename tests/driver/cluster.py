@@ -30,6 +30,7 @@ from driver.probes import ProbeClient
 from driver.waiting import read_clock, wait_until
 
 WITNESSES = list_node_ids("witness", 3)
+RESUME_FLAG = "--resume-with-old-rules"
 
 
 class Cluster(Nodes, ApiClient, ProbeClient):
@@ -84,6 +85,8 @@ class Cluster(Nodes, ApiClient, ProbeClient):
         self.node_flags, self.node_environments = node_flags or {}, node_environments or {}
         self.relay_seeds = relay_seeds or {}
         self.is_restoring = False
+        # A restore has held the sessions by default, and `wait_until_ready` has not released them.
+        self.awaits_release = False
         # The operator token that a restore has suspended, until `approve_tokens`.
         self.source_token = None
 
@@ -201,12 +204,18 @@ class Cluster(Nodes, ApiClient, ProbeClient):
     def list_slot_witnesses(self):
         """Returns the witnesses that `store init` names. Without any, and with an earlier release, the slots are open."""
         witnesses = WITNESSES if self.has_witness_slots else self.witnesses
-        is_supported = len(witnesses) in (3, 5) and "--witness " in self.run_command("store", "init", "--help").stdout
-        return witnesses if is_supported else []
+        return witnesses if len(witnesses) in (3, 5) and self.has_init_flag("--witness ") else []
+
+    def has_init_flag(self, flag):
+        return flag in self.run_command("store", "init", "--help").stdout
 
     def initialize_store(self, *flags, **options):
         first = self.stores[0]
         self.is_restoring = "--from-backup" in flags or "--from-data-directory" in flags
+        # Up to release 0.4, a restore resumes by default.
+        holds_by_default = self.is_restoring and self.has_init_flag(RESUME_FLAG)
+        flags = [flag for flag in flags if holds_by_default or flag != RESUME_FLAG]
+        self.awaits_release = holds_by_default and RESUME_FLAG not in flags and "--hold-sessions" not in flags
         members = [f"--voter={voter}" for voter in format_members(self.stores)]
         if not self.is_restoring:
             members += [f"--witness={slot}" for slot in format_members(self.list_slot_witnesses())]
@@ -246,8 +255,12 @@ class Cluster(Nodes, ApiClient, ProbeClient):
         return witness_sets is None or kinds >= ({"store", "dedicated"} if self.witnesses else {"store"})
 
     def wait_until_ready(self, timeout=40, live_host_count=None, attests_restore=True):
+        """Also completes a restore through step 8, unless the case has passed --hold-sessions to run that step itself."""
         if attests_restore:
             self.attest_restore()
+            if self.awaits_release:
+                self.run_client("cluster", "release-sessions")
+                self.awaits_release = False
         expected_count = len(self.hosts) if live_host_count is None else live_host_count
         if wait_until(lambda: self.is_serving(expected_count), timeout) is None:
             raise SetupError(f"the cluster was not ready within {timeout} s: {self.get_status()}")
@@ -286,7 +299,7 @@ class Cluster(Nodes, ApiClient, ProbeClient):
         return path
 
     def restore_backup(self, backup_file, *flags, restarted_nodes=None, **options):
-        """Steps 1 to 4 of "Back up and restore" in docs/operations.md. `wait_until_ready` attests.
+        """Steps 1 to 4 of "Back up and restore" in docs/operations.md. `wait_until_ready` attests, and releases the sessions.
 
         `restarted_nodes`, by default the witnesses, stop and start with the store nodes.
         """

@@ -112,7 +112,7 @@ class FaultInjector:
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         for store in cluster.stores:
             cluster.replace_disk(store)
-        cluster.initialize_store("--from-backup", backup_file)
+        cluster.initialize_store("--from-backup", backup_file, "--resume-with-old-rules")
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)
         cluster.attest_restore()
         cluster.wait_until_ready(timeout=60)

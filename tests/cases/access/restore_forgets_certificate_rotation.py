@@ -40,7 +40,7 @@ def list_violations():
         cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
         cluster.run_client("host", "remove", "host-0")
         if not IS_CONTROL:
-            cluster.restore_backup(backup_file, "--confirm-stopped")
+            cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
             cluster.attest_restore()
             is_served = lambda: cluster.run_cli("policy", "apply", "acme.web", "-", input_text="[]").returncode == 0
             require(wait_until(is_served, 60, 0.3) is not None, "the restored store serves no write")

@@ -30,7 +30,7 @@ def check_revocation():
         backup_file = cluster.take_backup("backup")
         # Its first renewal, which is also a report, is due after 60 s or more.
         rotate_certificate(cluster, "180s")
-        cluster.restore_backup(cluster.take_backup("backup") if IS_CONTROL else backup_file)
+        cluster.restore_backup(cluster.take_backup("backup") if IS_CONTROL else backup_file, "--resume-with-old-rules")
         cluster.wait_until_ready()
         time.sleep(5)
         [listed_serial] = cluster.list_serials("agent/host-0")

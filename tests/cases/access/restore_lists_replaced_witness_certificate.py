@@ -29,7 +29,7 @@ def list_violations():
         serials = {node: cluster.get_serial(node) for node in nodes}
         require(wait_until(lambda: not list_outdated_nodes(cluster, serials), 20) is not None, "no rotation is listed")
         cluster.isolate_nodes("host-0")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         time.sleep(0 if IS_CONTROL else 150)
         cluster.block_links([])
         require(

@@ -39,7 +39,7 @@ def list_violations():
         for path in set(cluster.directory.rglob("*.revoked")) - {host_list}:
             path.unlink()
         cluster.start_nodes(*cluster.relays)
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         require(not cluster.is_revoked(serial), "a server remembered the revocation")
 

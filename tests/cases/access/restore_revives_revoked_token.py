@@ -32,7 +32,7 @@ def check_case():
         shutil.rmtree(store["data_directory"])
         restore = run_command(
             f"store init --data-directory {store['data_directory']} --id store-0 --from-backup {backup} "
-            f"--confirm-stopped --voter store-0={store['machine']}:{store['port']}"
+            f"--confirm-stopped --resume-with-old-rules --voter store-0={store['machine']}:{store['port']}"
         )
         print(restore.stdout, restore.stderr, sep="", end="")
         run_command(f"dev up {directory}")

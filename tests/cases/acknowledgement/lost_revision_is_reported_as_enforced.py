@@ -27,7 +27,7 @@ def check_promise():
         status, change = cluster.send_request("PUT", "/v1/policies/acme.web?wait=false", {"rules": []})
         require(status == 202, f"the revocation got {status}: {change}")
         if IS_CONTROL:
-            cluster.restore_backup(backup, "--confirm-stopped")
+            cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         else:
             cluster.stop_nodes(*cluster.stores)
             cluster.clear_runtime_directories(*cluster.stores)

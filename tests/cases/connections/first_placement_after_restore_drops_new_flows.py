@@ -28,7 +28,7 @@ def list_violations():
         cluster.call_api("POST", "/v1/vms/vm/migration/cutover", {"epoch": epoch})
         cluster.call_api("DELETE", "/v1/vms/vm")
         cluster.block_links([])
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-0"})
         verdict = cluster.send_probe("host-0", "vm", PORT)[0]

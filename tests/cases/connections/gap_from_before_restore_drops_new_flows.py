@@ -30,7 +30,7 @@ def list_violations():
         cluster.clear_runtime_directories(*["host-0"] * (not IS_CONTROL))
         cluster.start_nodes("host-0")
         require(open_flow(1) == 0, "the flow was dropped before the restore")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         verdict = open_flow(2)
         return [f"a new flow that the rules permit got verdict {verdict}"] * (verdict != 0)

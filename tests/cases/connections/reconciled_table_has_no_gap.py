@@ -29,7 +29,9 @@ def list_violations():
         require(cluster.send_probe("host-1", "vm", 4999, EGRESS)[0] == FORWARDED, "no flow opened")
         # host-0 drops its table once the store has removed its grant.
         time.sleep(2)
-        cluster.restore_backup(cluster.take_backup("after") if IS_CONTROL else backup_file, "--confirm-stopped")
+        cluster.restore_backup(
+            cluster.take_backup("after") if IS_CONTROL else backup_file, "--confirm-stopped", "--resume-with-old-rules"
+        )
         cluster.wait_until_ready()
         wait_for_gate("host-1" if IS_CONTROL else "host-0")
         require(cluster.run_reconciliation().returncode == 0, "the reconciliation failed")

@@ -37,7 +37,7 @@ def list_violations():
             require(is_open, "no flow opened")
             time.sleep(1)
         start_time = time.monotonic()
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         cluster.run_reconciliation()
         require(wait_until(lambda: send_request(VM_PORT + 1)[1], 30) is not None, "the gate did not open")

@@ -50,7 +50,7 @@ def list_violations():
                 )
             time.sleep(1)
         start_time = time.monotonic()
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         violations = list_drops("sold", VM_PORT + 2)
         cluster.run_reconciliation()

@@ -24,7 +24,7 @@ def list_violations():
         cluster.create_vm("vm", "host-0", [build_rule("udp", PORT)])
         backup_file = cluster.take_backup("backup")
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready(live_host_count=1)
 
         def stage_vm():

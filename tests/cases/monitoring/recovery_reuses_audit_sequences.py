@@ -28,7 +28,7 @@ def check_promise():
             cluster.call_api("PUT", f"/v1/policies/acme.unused-{index}", {"rules": []})
         cursor = cluster.call_api("GET", "/v1/audit")["next"]
         if IS_CONTROL:
-            cluster.restore_backup(backup, "--confirm-stopped")
+            cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         else:
             cluster.stop_nodes(*cluster.stores)
             cluster.clear_runtime_directories(*cluster.stores)

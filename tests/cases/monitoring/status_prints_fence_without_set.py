@@ -18,7 +18,7 @@ def list_violations():
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         if not IS_CONTROL:
             cluster.witnesses = []
-        cluster.start_new_history("--from-backup", backup_file, "--confirm-stopped")
+        cluster.start_new_history("--from-backup", backup_file, "--confirm-stopped", "--resume-with-old-rules")
         deadline = time.monotonic() + 120
         while time.monotonic() < deadline:
             time.sleep(5)

@@ -20,7 +20,7 @@ def check_promise():
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("deny", 1000, "deny")]})
         backup = cluster.take_backup("backup")
         cluster.run_client("vm", "update", "web", "--operator-policies", "quarantine")
-        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
 
         if not IS_CONTROL:

@@ -15,7 +15,7 @@ from driver.rules import build_rule
 
 
 def restore_and_reconcile(cluster, backup_file):
-    cluster.restore_backup(backup_file, "--confirm-stopped")
+    cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
     cluster.wait_until_ready()
     result = cluster.run_reconciliation()
     print(result.stderr, result.stdout, f"exit code {result.returncode}")

@@ -27,7 +27,7 @@ def list_violations():
         cluster.isolate_nodes("host-0")
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
         cluster.call_api("DELETE", "/v1/vms/deleted")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])

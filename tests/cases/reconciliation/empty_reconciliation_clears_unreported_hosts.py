@@ -22,7 +22,7 @@ def list_violations():
         backup_file = cluster.take_backup("backup")
         cluster.isolate_nodes("host-0")
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])
@@ -31,7 +31,7 @@ def list_violations():
         require(plan["unreported_hosts"] and not plan["differences"], f"the plan is {plan}")
         if not IS_CONTROL:
             cluster.call_api("POST", "/v1/reconciliation", {key: plan[key] for key in ("history_id", "differences")})
-        cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped")
+        cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         result = cluster.run_reconciliation()
         print(result.stderr, result.stdout, f"exit code {result.returncode}")

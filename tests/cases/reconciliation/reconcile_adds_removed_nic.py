@@ -23,7 +23,7 @@ def check_promise():
         cluster.create_vm("web", "host-0", [])
         backup = cluster.take_backup("backup")
         cluster.run_client(*"vm update web --nic a --mac 52:54:00:00:01:01 --addresses 10.0.1.1".split())
-        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
 
         reconcile_command = "cluster reconcile {} {}".format(*cluster.build_acceptance_flags())

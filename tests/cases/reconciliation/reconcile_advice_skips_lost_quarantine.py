@@ -29,7 +29,7 @@ def list_violations():
         place_vm(cluster, "host-1")
         if not IS_CONTROL:
             cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])

@@ -59,7 +59,8 @@ def check_reconciliation():
                 ("--from-backup", backup)
                 if IS_CONTROL
                 else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
-            )
+            ),
+            "--resume-with-old-rules",
         )
         cluster.wait_until_ready()
         plan = json.loads(cluster.run_cli("cluster", "reconcile", "--dry-run", "--json").stdout)

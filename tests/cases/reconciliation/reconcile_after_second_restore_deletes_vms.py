@@ -31,7 +31,7 @@ def check_reconciliation():
         expected = describe_vms(cluster)
 
         for backup in [newest_backup] if IS_CONTROL else [old_backup, newest_backup]:
-            cluster.restore_backup(backup)
+            cluster.restore_backup(backup, "--resume-with-old-rules")
             cluster.wait_until_ready()
         if describe_vms(cluster) != expected:
             raise RuntimeError(f"the newest backup holds {describe_vms(cluster)}, expected {expected}")

@@ -39,7 +39,7 @@ def list_violations():
         if is_cut_off:
             cluster.isolate_nodes("host-1")
         cluster.stop_nodes(*cluster.witnesses)
-        cluster.restore_backup(backup_file, restarted_nodes=cluster.relays)
+        cluster.restore_backup(backup_file, "--resume-with-old-rules", restarted_nodes=cluster.relays)
         cluster.start_nodes(*cluster.witnesses)
         cluster.wait_until_ready(live_host_count=2 - is_cut_off)
         if IS_RELOAD and not IS_CONTROL:

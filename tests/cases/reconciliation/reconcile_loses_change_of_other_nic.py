@@ -19,7 +19,7 @@ def check_case():
         update_vm("--nic b --mac 52:54:00:00:01:02 --addresses 10.0.2.1 --source-check false")
         backup = cluster.take_backup("backup")
         update_vm("--nic b --source-check true")
-        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
 
         update_vm("--addresses 10.0.1.9" if IS_CONTROL else "--nic a --addresses 10.0.1.9")

@@ -23,7 +23,7 @@ def check_quarantine():
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
         if cluster.is_forwarded("host-0", "web", 1000):
             raise RuntimeError("the quarantine does not deny port 1000")
-        cluster.restore_backup(backup)
+        cluster.restore_backup(backup, "--resume-with-old-rules")
         cluster.wait_until_ready()
         if not IS_CONTROL:
             status, reply = cluster.send_request(

@@ -22,7 +22,7 @@ def check_later_write():
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         backup = cluster.take_backup("backup")
         cluster.call_api("PATCH", "/v1/vms/web", {"policies": ["acme.web", "acme.debug"]})
-        cluster.restore_backup(backup)
+        cluster.restore_backup(backup, "--resume-with-old-rules")
         cluster.wait_until_ready()
 
         expected_policies = ["acme.web", "acme.empty"] if IS_CONTROL else ["acme.web"]

@@ -24,13 +24,13 @@ def list_violations():
         cluster.call_api("PUT", "/v1/vms/other", {"tenant": "acme", "policies": ["acme.web"]})
         cluster.call_api("POST", "/v1/vms/other/place", {"host": "host-0"})
         if not IS_CONTROL:
-            cluster.restore_backup(backup_file, "--confirm-stopped")
+            cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
             cluster.wait_until_ready()
             require(run_reconcile(cluster) == 0, "the first restore was not reconciled")
         backup_file = cluster.take_backup("second-backup")
         cluster.migrate_vm("web", "host-1")
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         require(run_reconcile(cluster) == 0, "the first run after the second restore did not exit with 0")
         vm = cluster.list_vms()["web"]

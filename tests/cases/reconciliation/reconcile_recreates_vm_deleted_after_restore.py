@@ -32,7 +32,7 @@ def check_deletion():
             create_worker()
         if not cluster.is_forwarded("host-0", "database", 1000):
             raise RuntimeError("the group rule does not admit the worker's address")
-        cluster.restore_backup(backup)
+        cluster.restore_backup(backup, "--resume-with-old-rules")
         cluster.wait_until_ready()
         status, reply = cluster.send_request("DELETE", "/v1/vms/worker")
         if status not in (200, 404):

@@ -22,7 +22,7 @@ def check_case():
         backup = cluster.take_backup("backup")
         update_vm(f"{nic_flag} --addresses 10.0.3.1,10.0.3.2")
         cluster.run_client("vm", "migrate", "web", "--to", "host-1")
-        cluster.restore_backup(backup, "--confirm-stopped")
+        cluster.restore_backup(backup, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
 
         for _ in range(2):

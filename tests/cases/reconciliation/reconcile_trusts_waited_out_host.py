@@ -40,13 +40,13 @@ def list_violations():
         for vm in deleted_vms:
             print(cluster.call_api("DELETE", f"/v1/vms/{vm}"))
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
-        cluster.start_new_history("--from-backup", backup_file, "--confirm-stopped")
+        cluster.start_new_history("--from-backup", backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])
         cluster.wait_until_ready()
         if "--second-restore" in sys.argv:
-            cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped")
+            cluster.restore_backup(cluster.take_backup("second-backup"), "--confirm-stopped", "--resume-with-old-rules")
             cluster.wait_until_ready()
         flags = [] if "--only-host" in sys.argv else cluster.build_acceptance_flags()
         result = cluster.run_cli("cluster", "reconcile", *flags, input_text="yes\n")

@@ -39,7 +39,7 @@ def list_violations():
             epoch = cluster.list_vms()[vm]["latest_epoch"]
             cluster.call_api("POST", f"/v1/vms/{vm}/place", {"host": "host-1", "expected_epoch": epoch})
             cluster.call_api("PATCH", f"/v1/vms/{vm}", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])

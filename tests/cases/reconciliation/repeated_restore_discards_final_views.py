@@ -23,7 +23,7 @@ def list_violations():
         cluster.call_api("PUT", "/v1/policies/quarantine", {"rules": [build_rule("block", 1000, "deny")]})
         backup_file = cluster.take_backup("backup")
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         views_file = cluster.get_data_directory("host-0") / "final-views"
         require(wait_until(views_file.exists, 15) is not None, "the agent did not write final-views")
         if not IS_CONTROL:
@@ -31,7 +31,7 @@ def list_violations():
             cluster.start_nodes("host-0")
         time.sleep(12)
         require(cluster.get_status().get("suspension"), "the first restore is no longer suspended")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         plan = json.loads(cluster.run_client("cluster", "reconcile", "--dry-run", "--json").stdout)
         print(f"unreported: {plan['unreported_hosts']}; final-views has {views_file.stat().st_size} bytes")

@@ -19,7 +19,7 @@ def check_reconciliation():
         cluster.call_api("POST", "/v1/vms/later/place", {"host": "host-0"})
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
         for _ in range(1 if IS_CONTROL else 2):
-            cluster.restore_backup(backup)
+            cluster.restore_backup(backup, "--resume-with-old-rules")
             cluster.wait_until_ready()
         result = cluster.run_reconciliation()
         print(f"{result.stderr}\n{result.stdout}exit code {result.returncode}")

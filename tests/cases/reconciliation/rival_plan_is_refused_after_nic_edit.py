@@ -27,7 +27,7 @@ def list_violations():
         cluster.call_api("POST", "/v1/vms/web/place", {"host": "host-1", "expected_epoch": epoch})
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
         update_nic("storage", "--addresses", "10.1.0.6")
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])

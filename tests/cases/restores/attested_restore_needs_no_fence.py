@@ -18,7 +18,7 @@ RESTORE_TIMEOUT_SECONDS = 45
 def list_violations():
     with Cluster(witness_count=3, lease_ms=2000, settle_seconds=1) as cluster:
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
-        cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped")
+        cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped", "--resume-with-old-rules")
         time.sleep(2 * cluster.lease)
         if wait_until(lambda: cluster.is_forwarded("host-0", "web", 1000), RESTORE_TIMEOUT_SECONDS) is None:
             return [f"no traffic passes; the suspension is {cluster.get_status().get('suspension')!r}"]

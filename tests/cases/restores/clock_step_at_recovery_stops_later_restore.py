@@ -34,7 +34,9 @@ def check_promise():
         cluster.create_vm("web", "host-0", [])
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
-        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        cluster.restore_backup(
+            backup_file, "--confirm-stopped", "--resume-with-old-rules", restarted_nodes=cluster.relays
+        )
         cluster.wait_until_ready(timeout=40)
         cluster.run_client("cluster", "backup", backup_file)
 
@@ -50,7 +52,9 @@ def check_promise():
         cluster.signal_nodes(signal.SIGSTOP, "host-0")
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        cluster.restore_backup(
+            backup_file, "--confirm-stopped", "--resume-with-old-rules", restarted_nodes=cluster.relays
+        )
         require(wait_until(cluster.get_status, 20) is not None, "the second restore has no leader")
         time.sleep(PAUSE_SECONDS)
         cluster.signal_nodes(signal.SIGCONT, "host-0")

@@ -53,7 +53,7 @@ def list_violations():
         time.sleep(2 * cluster.lease)
         if not IS_CONTROL:
             cluster.moved_stores = frozenset()
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         # The partition outlasts the link timeout of 10 s, so that TCP retransmits no queued change to host-0.
         time.sleep(15)
         cluster.block_links([])

@@ -31,7 +31,9 @@ def check_promise():
         backup_file = cluster.directory / "backup"
         cluster.run_client("cluster", "backup", backup_file)
         prefix = build_faketime_prefix("+1h")
-        cluster.restore_backup(backup_file, "--confirm-stopped", prefix=prefix, restarted_nodes=cluster.relays)
+        cluster.restore_backup(
+            backup_file, "--confirm-stopped", "--resume-with-old-rules", prefix=prefix, restarted_nodes=cluster.relays
+        )
         cluster.wait_until_ready(timeout=40)
         cluster.call_api("PUT", "/v1/vms/web", {"tenant": "acme", "policies": []})
 
@@ -39,7 +41,9 @@ def check_promise():
             cluster.signal_nodes(signal.SIGSTOP, "host-0")
         cluster.stop_nodes(*cluster.stores)
         cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        cluster.restore_backup(
+            backup_file, "--confirm-stopped", "--resume-with-old-rules", restarted_nodes=cluster.relays
+        )
         require(wait_until(cluster.get_status, 20) is not None, "the second restore has no leader")
         if HAS_SERVED:
             cluster.attest_restore()

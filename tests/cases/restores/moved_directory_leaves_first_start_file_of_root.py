@@ -58,7 +58,7 @@ def list_violations():
         if IS_CONTROL:
             cluster.create_store_directory()
         cluster.stores = ["store-0", "store-1", "store-3"]
-        cluster.initialize_store(*source_flags, "--confirm-stopped")
+        cluster.initialize_store(*source_flags, "--confirm-stopped", "--resume-with-old-rules")
         cluster.start_nodes(*cluster.stores)
         if wait_until(lambda: cluster.get_status().get("leader"), 30) is not None:
             return []

@@ -66,6 +66,7 @@ def check_new_history():
                 else ("--from-data-directory", old_directory, "--confirm-other-disks-lost")
             ),
             "--confirm-stopped",
+            "--resume-with-old-rules",
         )
         wait_until(lambda: cluster.get_status().get("live_host_count"), 45)
         print("suspension:", cluster.get_status().get("suspension"))

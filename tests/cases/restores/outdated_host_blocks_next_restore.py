@@ -29,14 +29,14 @@ def list_violations():
         if not IS_CONTROL:
             cluster.isolate_nodes("host-0")
         time.sleep(2 * cluster.lease)
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.block_links([])
         cluster.wait_until_ready()
         require(run_reconcile(cluster, "--ignore-unreported-hosts") == 0, "the first restore was not reconciled")
 
         backup_file = cluster.take_backup("second-backup")
         cluster.call_api("PATCH", "/v1/vms/web", {"operator_policies": ["quarantine"]})
-        cluster.restore_backup(backup_file, "--confirm-stopped")
+        cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.wait_until_ready()
         exit_codes = [run_reconcile(cluster), run_reconcile(cluster, "--ignore-unreported-hosts")]
         violations = [f"the exit codes are {exit_codes}"] * any(exit_codes)

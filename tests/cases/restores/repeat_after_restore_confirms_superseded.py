@@ -31,7 +31,7 @@ def check_promise():
         cluster.start_nodes("host-1")
         cluster.wait_until_ready()
         if not IS_CONTROL:
-            cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped")
+            cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped", "--resume-with-old-rules")
             cluster.wait_until_ready()
         status, reply = place_vm()
         if status == 202:

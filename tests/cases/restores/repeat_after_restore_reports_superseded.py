@@ -30,7 +30,7 @@ def find_violation():
             for store in cluster.stores:
                 shutil.move(cluster.get_data_directory(store), cluster.directory / f"old-{store}")
                 flags += ["--from-data-directory", cluster.directory / f"old-{store}"]
-            cluster.initialize_store(*flags)
+            cluster.initialize_store(*flags, "--resume-with-old-rules")
         cluster.start_nodes(*cluster.stores)
         cluster.wait_until_ready(timeout=60, attests_restore=False)
         if wait_until(lambda: cluster.is_forwarded("host-1", "vm", 80), 20) is None:

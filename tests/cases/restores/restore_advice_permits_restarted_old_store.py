@@ -32,13 +32,13 @@ def list_violations():
         cluster.run_client("cluster", "backup", backup_file)
         cluster.block_both_directions([*FIRST_SITE, "host-0"], [*SECOND_SITE, "host-1"])
         cluster.stop_nodes(*FIRST_SITE)
-        restore_on_site(cluster, SECOND_SITE, backup_file, "--confirm-stopped")
+        restore_on_site(cluster, SECOND_SITE, backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.add_host()
         cluster.wait_until_ready(timeout=60, live_host_count=1)
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
         cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
 
-        restore_on_site(cluster, FIRST_SITE, backup_file)
+        restore_on_site(cluster, FIRST_SITE, backup_file, "--resume-with-old-rules")
         get_suspension = lambda: cluster.get_status().get("suspension") or ""
         require(
             wait_until(lambda: "fence-witnesses" in get_suspension(), 30) is not None, "no attestation is requested"

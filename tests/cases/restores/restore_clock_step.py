@@ -25,13 +25,16 @@ def check_case():
         cluster.run_client("cluster", "backup", backup_file)
         cluster.restore_backup(
             backup_file,
+            "--resume-with-old-rules",
             prefix=build_faketime_prefix(offset),
             restarted_nodes=cluster.relays,
         )
         cluster.wait_until_ready(timeout=40)
         first_epoch = cluster.send_probe("host-0", "web", 22)[1]
 
-        cluster.restore_backup(backup_file, "--confirm-stopped", restarted_nodes=cluster.relays)
+        cluster.restore_backup(
+            backup_file, "--confirm-stopped", "--resume-with-old-rules", restarted_nodes=cluster.relays
+        )
         # The old history's lease lasts a few more seconds.
         has_new_epoch = lambda: cluster.send_probe("host-0", "web", 22)[1] > first_epoch
         outage_seconds = wait_until(

@@ -48,7 +48,7 @@ def check_damaged_source():
         if not IS_CONTROL:
             flip_bit(old_directory)
         result = cluster.initialize_store(
-            "--from-data-directory", old_directory, "--confirm-other-disks-lost", check=False
+            "--from-data-directory", old_directory, "--confirm-other-disks-lost", "--resume-with-old-rules", check=False
         )
         print(f"store init: exit code {result.returncode}, stdout {result.stdout!r}, stderr {result.stderr!r}")
         if not IS_CONTROL and (result.returncode != 0 or result.stderr.strip() or "damage" in result.stdout):

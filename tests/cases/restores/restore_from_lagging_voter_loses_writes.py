@@ -40,12 +40,14 @@ def list_violations():
 
         cluster.stop_nodes(*cluster.stores, *cluster.witnesses)
         old_directory = shutil.move(cluster.get_data_directory("store-0"), cluster.directory / "old")
-        result = cluster.initialize_store("--from-data-directory", old_directory, "--confirm-stopped", check=False)
+        result = cluster.initialize_store(
+            "--from-data-directory", old_directory, "--confirm-stopped", "--resume-with-old-rules", check=False
+        )
         print(f"store init: exit code {result.returncode}\n{result.stdout}{result.stderr}")
         if result.returncode != 0:
             sources = ["--from-data-directory", old_directory]
             sources += ["--from-data-directory", cluster.get_data_directory("store-1")]
-            cluster.initialize_store(*sources, "--confirm-stopped")
+            cluster.initialize_store(*sources, "--confirm-stopped", "--resume-with-old-rules")
         for store in cluster.stores[1:]:
             cluster.replace_disk(store)
         cluster.start_nodes(*cluster.stores, *cluster.witnesses)

@@ -40,7 +40,7 @@ def list_violations():
         cluster.stop_nodes(*cluster.stores)
         if not IS_CONTROL:
             cluster.clear_runtime_directories(*cluster.stores)
-        cluster.restore_backup(backup_file, restarted_nodes=cluster.relays)
+        cluster.restore_backup(backup_file, "--resume-with-old-rules", restarted_nodes=cluster.relays)
         cluster.start_nodes("host-0")
         wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 45)
         forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]

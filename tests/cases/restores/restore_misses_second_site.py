@@ -31,7 +31,7 @@ def list_violations():
         cluster.block_both_directions([*FIRST_SITE, "host-0"], [*SECOND_SITE, "host-1"])
         cluster.stop_nodes(*FIRST_SITE)
 
-        restore_on_site(cluster, SECOND_SITE, backup_file, "--confirm-stopped")
+        restore_on_site(cluster, SECOND_SITE, backup_file, "--confirm-stopped", "--resume-with-old-rules")
         cluster.add_host()
         cluster.wait_until_ready(timeout=60, live_host_count=1)
         epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
@@ -39,7 +39,7 @@ def list_violations():
         if IS_CONTROL:
             cluster.stop_nodes(*SECOND_SITE)
 
-        restore_on_site(cluster, FIRST_SITE, backup_file)
+        restore_on_site(cluster, FIRST_SITE, backup_file, "--resume-with-old-rules")
         wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 45)
         forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]
         status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=5000", {"rules": []})

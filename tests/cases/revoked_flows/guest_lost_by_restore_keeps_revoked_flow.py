@@ -46,7 +46,7 @@ def list_violations():
                 require(end_time is not None, "the session did not end")
             cluster.start_nodes("host-0")
         else:
-            cluster.restore_backup(backup_file, "--confirm-stopped")
+            cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
             cluster.start_nodes("host-0")
             cluster.wait_until_ready()
             if "--restart" in sys.argv:

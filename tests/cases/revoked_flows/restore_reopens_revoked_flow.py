@@ -35,7 +35,7 @@ def list_violations():
         if IS_CONTROL:
             time.sleep(40)
         else:
-            cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped")
+            cluster.restore_backup(cluster.take_backup("backup"), "--confirm-stopped", "--resume-with-old-rules")
             cluster.wait_until_ready()
         require(wait_until(lambda: send_reply(VM_PORT + 1), 30) is not None, "the gate did not open")
         is_reopened = send_reply(VM_PORT) and cluster.is_forwarded("host-0", "vm", VM_PORT)

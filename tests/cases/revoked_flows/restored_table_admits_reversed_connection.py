@@ -30,7 +30,7 @@ def open_connection(host, origin, reverse):
 
 
 def restore_backup(cluster, backup_file, host):
-    cluster.restore_backup(backup_file, "--confirm-stopped")
+    cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
     cluster.wait_until_ready()
     is_open = wait_until(lambda: cluster.send_probe(host, "vm", UDP_PORT + 1, EGRESS)[1], 30) is not None
     require(is_open, f"the gate on {host} did not open")

@@ -48,7 +48,7 @@ def restore_store(cluster, is_control):
     backup_file = cluster.take_backup("backup")
     cluster.migrate_vm("vm", "host-1")
     cluster.open_stream("host-1")
-    cluster.restore_backup(backup_file, "--confirm-stopped")
+    cluster.restore_backup(backup_file, "--confirm-stopped", "--resume-with-old-rules")
     cluster.wait_until_ready()
     time.sleep(0 if is_control else 62)
     if "--restart" in sys.argv and not is_control:

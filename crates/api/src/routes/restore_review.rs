@@ -51,7 +51,7 @@ pub async fn accept_lost_changes(Extension(call): CallExtension) -> Result<Respo
     commit_decision(&call, Command::AcceptLostChanges).await
 }
 
-/// Lets hosts open sessions, and so their gates, after `store init --hold-sessions`.
+/// Lets hosts open sessions, and so their gates, after a restore.
 #[utoipa::path(post, path = "/v1/cluster/release-sessions", tag = "cluster",
     responses((status = 200, description = "The sessions are not held.", body = Change)))]
 pub async fn release_sessions(Extension(call): CallExtension) -> Result<Response> {

@@ -172,7 +172,7 @@ impl<'a> Injector<'a> {
 
     /// Runs `store init` with `source` for `store`, and starts the nodes that [`Self::stop_control_plane`] stopped.
     async fn start_history(&mut self, store: &Id, source: &[&OsStr], source_revision: u64) -> Result<()> {
-        let arguments = [source, &["--confirm-stopped".as_ref()]].concat();
+        let arguments = [source, &["--confirm-stopped".as_ref(), "--resume-with-old-rules".as_ref()]].concat();
         let revision = block_in_place(|| self.cluster.restore_store(store.as_str(), &arguments))?;
         let sent = self.load.recorder.read_clock();
         self.load.recorder.append(Record::Restore(Restore { source_revision, revision, sent }));

@@ -32,7 +32,7 @@ pub enum ClusterCommand {
     Backup { file: PathBuf },
     /// After a restore, list the VMs that were created, moved, changed or deleted since the backup, and apply that
     Reconcile(super::reconcile::ReconcileArgs),
-    /// Let the hosts open their gates after `store init --hold-sessions`
+    /// Let the hosts open their gates after a restore. First reconcile, and repeat the lost changes
     ReleaseSessions,
     /// Make a running store node a voter
     AddVoter { node: Id },

@@ -78,9 +78,14 @@ pub struct InitArgs {
     /// Attest that this old store node is stopped, although its machine does not answer. Repeat it for each such node
     #[arg(long, requires = "source", value_name = "ID")]
     confirm_unreachable: Vec<Id>,
-    /// Keep every gate closed until `cluster release-sessions`, so that you can first repeat the lost changes
+    /// Keep every gate closed until `cluster release-sessions`, so that you can first repeat the lost changes. This is
+    /// the default of a restore
     #[arg(long, requires = "source")]
     hold_sessions: bool,
+    /// Open the gates without `cluster release-sessions`, under the source's rules and certificates, including those
+    /// that were revoked since
+    #[arg(long, requires = "source", conflicts_with = "hold_sessions")]
+    resume_with_old_rules: bool,
 }
 
 pub fn initialize_store(arguments: InitArgs) -> Result<()> {
@@ -128,7 +133,7 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
             token_file.display()
         );
     }
-    if arguments.hold_sessions {
+    if tables.are_sessions_held() {
         println!("No traffic passes until you run `epochwall cluster release-sessions`.");
     }
     if *tables.leases.get_slot_state() == SlotState::Open {
@@ -226,7 +231,7 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
             voters: &arguments.voters,
             is_stop_confirmed: arguments.confirm_stopped,
             unreachable_nodes: &arguments.confirm_unreachable,
-            holds_sessions: arguments.hold_sessions,
+            holds_sessions: !arguments.resume_with_old_rules,
         },
     )
 }

@@ -82,7 +82,9 @@ pub fn attest_suspension(operator: &User, text: &str) {
 fn restore_store(cluster: &TestCluster, directory: &str, source: &str) -> Run {
     let node = cluster.get_manifest().find_node("store-0").unwrap();
     let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
-    cluster.get_operator().run(&format!("store init --data-directory {directory} {voter} {source}"))
+    cluster
+        .get_operator()
+        .run(&format!("store init --data-directory {directory} {voter} {source} --resume-with-old-rules"))
 }
 
 fn revoke_rules(cluster: &TestCluster) {

@@ -74,6 +74,10 @@ async fn check_readiness(manifest: &Manifest, processes: &mut Processes, clients
             bail!("{} is not a healthy member of a witness set", node.id);
         }
     }
+    // After a restore, no host joins until the operator runs `cluster release-sessions`.
+    if cluster.are_sessions_held {
+        return Ok(());
+    }
     // A set is announced just after the revision that is its id.
     let newest_set = cluster.lease.witness_sets.iter().map(|set| set.id).max();
     let hosts =

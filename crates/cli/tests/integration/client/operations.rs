@@ -73,8 +73,8 @@ fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
     }
     let restore = |file| {
         let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
-        operator
-            .run(&format!("store init --data-directory data/store-0 {voter} --from-backup {file} --confirm-stopped"))
+        let source = format!("--from-backup {file} --confirm-stopped --resume-with-old-rules");
+        operator.run(&format!("store init --data-directory data/store-0 {voter} {source}"))
     };
     let backup = fs::read(cluster.get_directory().join("backup")).unwrap();
     fs::write(cluster.get_directory().join("truncated"), &backup[..backup.len() - 1]).unwrap();

@@ -15,9 +15,8 @@ const LEASE_MS: u64 = 5000;
 fn replace_store(cluster: &TestCluster) {
     cluster.kill_node("store-0").unwrap();
     let backup = cluster.get_directory().join("backup");
-    cluster
-        .restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str(), OsStr::new("--confirm-stopped")])
-        .unwrap();
+    let flags = ["--confirm-stopped", "--resume-with-old-rules", "--from-backup"].map(OsStr::new);
+    cluster.restore_store("store-0", &[&flags[..], &[backup.as_os_str()]].concat()).unwrap();
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
     approve_tokens(cluster);
 }

@@ -117,8 +117,8 @@ fn backup_is_restored() {
         fs::copy(get_data_path("backup"), cluster.get_directory().join("backup")).unwrap();
         let node = cluster.get_manifest().find_node("store-0").unwrap();
         let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
-        let command =
-            format!("store init --data-directory data/store-0 {voter} --from-backup backup --confirm-stopped");
+        let source = "--from-backup backup --confirm-stopped --resume-with-old-rules";
+        let command = format!("store init --data-directory data/store-0 {voter} {source}");
         cluster.get_operator().run(&command).expect(1, "no answer from relay-0");
         let command = (0..3).fold(command, |command, index| format!("{command} --confirm-unreachable relay-{index}"));
         cluster.get_operator().run(&command).expect(0, "2 policies and 5 VMs");

@@ -52,7 +52,10 @@ fn no_token_of_the_backup_works_until_it_is_approved() {
     old_operator.run("cluster backup backup").expect(0, "wrote");
     old_operator.run("token revoke leaver").expect(0, "revoked");
     let token_file = cluster.get_directory().join("new.token");
-    let operator = restore_backup(&cluster, &["--token-file".as_ref(), token_file.as_os_str()]);
+    let operator = restore_backup(
+        &cluster,
+        &["--token-file".as_ref(), token_file.as_os_str(), "--resume-with-old-rules".as_ref()],
+    );
     assert_eq!(fs::read_to_string(token_file).unwrap().trim(), operator.token);
 
     for user in [&old_operator, &leaver, &alice] {
@@ -84,7 +87,7 @@ fn no_token_of_the_backup_works_until_it_is_approved() {
     trail.expect(0, "POST /v1/tokens/alice/approve").expect(0, "POST /v1/suspended-tokens/approve");
 
     // The second restore does not know the token of the first.
-    let second_operator = restore_backup(&cluster, &[]);
+    let second_operator = restore_backup(&cluster, &["--resume-with-old-rules".as_ref()]);
     operator.run("token whoami").expect(5, "unknown or revoked");
     second_operator.run("token approve bob").expect(0, "approved");
     second_operator.run("token revoke --all-suspended").expect(0, "revoked");
@@ -99,7 +102,7 @@ fn restored_store_commits_the_revocations_that_a_relay_remembers() {
     cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
     let serial = revoke_new_certificate(&cluster, "stolen", "certificates/relay-0");
     cluster.kill_node("relay-0").unwrap();
-    let operator = restore_backup(&cluster, &[]);
+    let operator = restore_backup(&cluster, &["--resume-with-old-rules".as_ref()]);
     cluster.restart_node("relay-0", RestartDisk::Current).unwrap();
     wait_until("the certificate is revoked again", || list_revoked_serials(&operator) == [serial.clone()]);
 }
@@ -128,7 +131,7 @@ fn reported_revocations_count_only_from_a_server_and_after_a_loss() {
 }
 
 #[test]
-fn held_sessions_open_no_gate_while_the_operator_repeats_the_lost_changes() {
+fn a_restore_with_default_options_opens_no_gate_while_the_operator_repeats_the_lost_changes() {
     let mut config = ClusterConfig::new(1, 0, 2).with_lease_ms(5000);
     config.options.witnesses = Some(0);
     let cluster = TestCluster::start(&config);
@@ -137,7 +140,7 @@ fn held_sessions_open_no_gate_while_the_operator_repeats_the_lost_changes() {
     operator.run("cluster backup backup").expect(0, "wrote");
     operator.run("vm migrate acme-vm --to host-1").expect(0, "");
     let serial = revoke_new_certificate(&cluster, "stolen", "data/host-0/host-0");
-    restore_backup(&cluster, &["--hold-sessions".as_ref()]);
+    restore_backup(&cluster, &[]);
     approve_tokens(&cluster);
     wait_for_restore(&cluster);
     operator.run("cluster status").expect(0, "cluster release-sessions");

@@ -182,7 +182,7 @@ fn write_from_before_a_restore_does_not_reinstate_a_revoked_rule() {
     operator.run("cluster backup backup").expect(0, "wrote");
     operator.send(&request(&old_history), add_revision(&build_rules([]), 6)).expect(200);
 
-    let operator = restore_backup(&cluster, &[]);
+    let operator = restore_backup(&cluster, &["--resume-with-old-rules".as_ref()]);
     approve_tokens(&cluster);
     wait_for_restore(&cluster);
     let late_body = add_revision(&build_rules([80]), 5);

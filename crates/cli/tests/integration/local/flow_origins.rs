@@ -107,7 +107,12 @@ fn table_survives_a_restore_of_the_store() {
     let get_epoch = || fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(23)).epoch;
     let (old_epoch, backup) = (get_epoch(), fixture.cluster.get_directory().join("backup"));
     fixture.cluster.kill_node("store-0").unwrap();
-    let arguments = ["--from-backup".as_ref(), backup.as_os_str(), "--confirm-stopped".as_ref()];
+    let arguments = [
+        "--from-backup".as_ref(),
+        backup.as_os_str(),
+        "--confirm-stopped".as_ref(),
+        "--resume-with-old-rules".as_ref(),
+    ];
     fixture.cluster.restore_store("store-0", &arguments).unwrap();
     fixture.cluster.restart_node("store-0", RestartDisk::Current).unwrap();
     approve_tokens(&fixture.cluster);
