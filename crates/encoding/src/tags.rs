@@ -45,6 +45,10 @@ define_tags! {
     WITNESS_MACHINE = 61,
     STATED_HANDOFFS = 320,
 
+    // Disks and histories, from 440.
+    MARK_REPORT = 440,
+    SOURCE_MACHINES = 441,
+
     // Restores and credentials, from 80.
 
     // Ports and migrations, from 100.
