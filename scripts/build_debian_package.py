@@ -81,8 +81,11 @@ def stage_files(binary: Path, root: Path) -> None:
         for source in sources:
             write_file(root / directory / source.name, source.read_bytes())
     write_file(root / "usr/share/doc/epochwall/copyright", (REPOSITORY / "LICENSE").read_bytes())
+    (root / "usr/lib/epochwall").mkdir(parents=True)
     for script in PACKAGING.glob("libvirt/*"):
-        write_file(root / "usr/lib/epochwall" / script.name, script.read_bytes(), 0o755)
+        # AppArmor resolves links. Its profile of libvirtd permits /usr/sbin/*, and nothing in /usr/lib/epochwall.
+        write_file(root / f"usr/sbin/epochwall-{script.name}", script.read_bytes(), 0o755)
+        (root / "usr/lib/epochwall" / script.name).symlink_to(f"../../sbin/epochwall-{script.name}")
     for script in PACKAGING.glob("debian/*"):
         write_file(root / "DEBIAN" / script.name, script.read_bytes(), 0o755)
     configuration_files = sorted(f"/{path.relative_to(root)}\n" for path in root.glob("etc/epochwall/*"))
