@@ -105,4 +105,12 @@ define_tags! {
     SOURCE_IS_FROM_TENANT_TOKEN = 363,
     // Hypervisors, from 380.
     MIGRATION_OUTCOMES = 380,
+
+    // Restores and canaries, from 420.
+    NIC_LIST_ANSWERS = 420,
+    FLEET_SCOPE_ANSWERS = 421,
+    PREVIOUS_FLEET_ANSWERS = 422,
+    REVERT_PROGRESS = 423,
+    SCOPED_FLEET_POLICIES = 424,
+    INVENTORY_HISTORY = 425,
 }
