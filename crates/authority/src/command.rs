@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_policy::Id;
-use epochwall_transport::Role;
 use epochwall_transport::certificates::{
     AUTHORITY_NAME, CertificateRequest, DEFAULT_NODE_VALIDITY_DAYS, convert_days, describe_certificates,
-    get_certificate_path, get_key_path, parse_certificate, read_certificates,
+    get_certificate_path, get_key_path,
 };
+use epochwall_transport::{Role, TransportConfig};
 
 use crate::authority::{Authority, DEFAULT_AUTHORITY_VALIDITY_DAYS};
+use crate::signed_keys::SignedKeys;
 use crate::signing_request::{NodeKeys, create_request, get_request_path};
 
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -147,10 +148,35 @@ impl SigningArguments {
 
     fn issue_certificates(self, describe_node: impl Fn(Id, &Path) -> Result<CertificateRequest>) -> Result<()> {
         let authority = Authority::load(&self.authority_directory)?;
-        for request in self.plan_certificates(describe_node)? {
-            print_certificates(&authority.issue_files(&request, self.get_output_directory())?.certificate_file)?;
+        let requests = self.plan_certificates(describe_node)?;
+        self.write_certificates(&mut self.open_signed_keys()?, &requests, |request, _| {
+            authority.issue_files(request, self.get_output_directory())
+        })
+    }
+
+    /// Also records the keys of the certificates that the command replaces, which an earlier release may have signed.
+    fn open_signed_keys(&self) -> Result<SignedKeys> {
+        let mut signed_keys = SignedKeys::open(&self.authority_directory)?;
+        for id in &self.ids {
+            signed_keys.record_certificates(id, &get_certificate_path(self.get_output_directory(), id.as_str()))?;
         }
-        Ok(())
+        signed_keys.synchronize()?;
+        Ok(signed_keys)
+    }
+
+    /// `write_files` receives each request with its index.
+    fn write_certificates(
+        &self,
+        signed_keys: &mut SignedKeys,
+        requests: &[CertificateRequest],
+        write_files: impl Fn(&CertificateRequest, usize) -> Result<TransportConfig>,
+    ) -> Result<()> {
+        let result = requests.iter().enumerate().try_for_each(|(index, request)| {
+            let certificate_file = write_files(request, index)?.certificate_file;
+            signed_keys.record_certificates(&request.id, &certificate_file)?;
+            print_certificates(&certificate_file)
+        });
+        signed_keys.synchronize().and(result)
     }
 }
 
@@ -161,27 +187,24 @@ fn sign_requests(
     let (authority, output_directory) =
         (Authority::load(&signing.authority_directory)?, signing.get_output_directory());
     let requests = signing.plan_certificates(|id, _| Ok(CertificateRequest::new(role, id).with_names(&names)))?;
-    let (mut node_keys, mut seen_keys) = (Vec::new(), HashSet::new());
+    let (mut node_keys, mut seen_keys, mut signed_keys) = (Vec::new(), HashSet::new(), signing.open_signed_keys()?);
     for CertificateRequest { id, .. } in &requests {
-        let certificate_path = get_certificate_path(output_directory, id.as_str());
-        check_replacement(&certificate_path, replace)?;
+        check_replacement(&get_certificate_path(output_directory, id.as_str()), replace)?;
         let request_path = get_request_path(request_directory, id.as_str());
         let keys = NodeKeys::read_request(&request_path, role)?;
         let (path, advice) = (request_path.display(), "run `epochwall certificate request` on that node");
         let is_unique = keys.iter_keys().all(|key| seen_keys.insert(key.to_vec()));
         ensure!(is_unique, "{path} repeats a key of this command's requests; {advice}");
-        // A new serial for a stolen key would undo its revocation.
-        for der in read_certificates(&certificate_path).unwrap_or_default() {
-            let replaced = parse_certificate(&der)?;
-            let is_new = keys.iter_keys().all(|key| *key != *replaced.public_key().subject_public_key.data);
-            ensure!(is_new, "{path} has the key of {}, which it would replace; {advice}", certificate_path.display());
-        }
+        ensure!(
+            !keys.iter_keys().any(|key| signed_keys.contains_key(key)),
+            "{path} has the key of an earlier certificate, which may be revoked ({} lists it); {advice}",
+            signed_keys.get_path().display()
+        );
         node_keys.push(keys);
     }
-    for (request, keys) in requests.iter().zip(&node_keys) {
-        print_certificates(&authority.sign_files(request, keys, output_directory)?.certificate_file)?;
-    }
-    Ok(())
+    signing.write_certificates(&mut signed_keys, &requests, |request, index| {
+        authority.sign_files(request, &node_keys[index], output_directory)
+    })
 }
 
 fn check_replacement(path: &Path, is_permitted: bool) -> Result<()> {

@@ -15,6 +15,7 @@
 
 mod authority;
 mod command;
+mod signed_keys;
 mod signing_request;
 #[cfg(test)]
 mod tests;

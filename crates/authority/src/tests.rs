@@ -156,3 +156,21 @@ fn no_key_is_overwritten_and_a_replacement_needs_a_new_one() {
     fixture.sign_requests("--role agent --replace a").unwrap();
     assert_ne!(fixture.load_endpoint("a").get_identity().serial, old_serial);
 }
+
+#[test]
+fn key_is_never_signed_again_after_its_certificate_is_gone() {
+    for is_signed_by_release_0_4 in [false, true] {
+        let fixture = Fixture::new();
+        fixture.create_request("agent", "a");
+        fixture.sign_requests("--role agent a").unwrap();
+        if is_signed_by_release_0_4 {
+            fs::remove_file(fixture.get_path("signed-keys")).unwrap();
+        }
+        fixture.run_command("rotate --authority-directory @ a").unwrap();
+        assert_error(fixture.sign_requests("--role agent --replace a"), "has the key of an earlier certificate");
+        assert_error(fixture.sign_requests("--role agent --output-directory @/new a"), "an earlier certificate");
+        fs::rename(fixture.get_path("a.csr"), fixture.get_path("b.csr")).unwrap();
+        assert_error(fixture.sign_requests("--role agent b"), "an earlier certificate");
+        assert!(!fixture.get_path("new").exists() && !fixture.get_path("b.pem").exists());
+    }
+}
