@@ -85,7 +85,7 @@ impl AgentNode {
                 let node = self.clone();
                 Box::new(move || encode(&status.map(|_| node.describe_nics(&vm, additional_nics))))
             }
-            HostQuery::Connection { vm, epoch, origin, header, is_revoked, nic } => {
+            HostQuery::Connection { vm, epoch, origin, header, is_revoked, nic, .. } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
                 let gate = status.and_then(|_| self.datapath.get_gate(vm.as_str()));
                 Box::new(move || {

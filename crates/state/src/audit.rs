@@ -4,7 +4,7 @@
 //! record only to age or to a later record of the same trail. Beyond a reserve, its limit is a fraction of the *free* part
 //! of a common pool, so that a few busy trails get much and any number of them stays within the pool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -277,7 +277,11 @@ impl State {
             for (tenant, vm) in std::mem::take(&mut self.effects.tenant_vms) {
                 items.entry(Some(tenant)).or_default().vms.push(vm);
             }
-            for id in self.effects.changed.iter().filter(|id| is_transaction || self.get_version(id) == self.revision) {
+            let changed =
+                self.effects.changed.iter().filter(|id| is_transaction || self.get_version(id) == self.revision);
+            let mut unchanged = BTreeSet::from_iter(&self.effects.renumbered);
+            let changed = Vec::from_iter(changed.inspect(|id| _ = unchanged.remove(id)));
+            for id in changed.into_iter().chain(unchanged) {
                 let tenant = id.get_owner().and_then(|tenant| tenant.parse().ok());
                 match id {
                     DependencyId::Policy(policy) => items.entry(tenant).or_default().policies.push(policy.clone()),

@@ -3,7 +3,7 @@
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 
-use super::State;
+use super::{Resource, State};
 use crate::command::{Command, Refusal, Request};
 
 impl Command {
@@ -50,7 +50,10 @@ impl State {
             return Ok(());
         }
         let actual = vm.map_or(Revision::ZERO, |vm| vm.spec_version);
-        if let Some(expected) = request.expected_spec_version.filter(|expected| *expected != actual) {
+        // A write that only raises the source revision answers with its own revision, and makes no `spec_version`.
+        if let Some(expected) = request.expected_spec_version.filter(|expected| *expected != actual)
+            && !self.is_last_source_write(&Resource::Vm(id.clone()), expected, actual)
+        {
             return Err(Refusal::SpecVersionMismatch { expected, actual });
         }
         let Some(expected) = request.expected_version else { return Ok(()) };

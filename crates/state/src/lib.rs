@@ -344,6 +344,8 @@ pub struct Effects {
     detachments: Vec<Detachment>,
     /// Each written VM, after each tenant that it had before or after the entry.
     tenant_vms: Vec<(Id, Id)>,
+    /// The policies and address sets that have a new source revision.
+    renumbered: Vec<DependencyId>,
     /// Earlier changes that the entry repeats or relies on. They may be acknowledged.
     prerequisites: Vec<Revision>,
     /// See [`Change::host_prerequisites`].

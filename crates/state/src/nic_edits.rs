@@ -3,10 +3,12 @@
 use epochwall_encoding::Extension;
 use epochwall_policy::{Id, MAX_ADDITIONAL_NICS_PER_VM, NicIdentity};
 use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
 use super::answers::{deserialize_fields, serialize_fields};
+use super::nic_policies::clear_lists_of_tenant;
 use super::{State, Tables, VmEdit};
 use crate::command::{Outcome, Refusal};
 
@@ -94,19 +96,29 @@ impl Tables {
 }
 
 impl State {
+    /// Returns the additional NICs from which `edit` starts. The resulting edit gives their lists, so the inherited ones that
+    /// [`Self::apply_vm_edit`] would empty are emptied here.
+    fn copy_inherited_nics(&self, old: &VmSpec, edit: &NicEdit) -> Vec<(Id, NicIdentity)> {
+        let mut nics = old.identity.additional_nics.clone();
+        if self.feature_level >= LEVEL_5 && edit.fields.tenant.as_ref().is_some_and(|tenant| *tenant != old.tenant) {
+            clear_lists_of_tenant(&mut nics, &old.tenant);
+        }
+        nics
+    }
+
     /// Returns the specification that `edit` would give the VM `id`, if nothing refused it.
     pub(super) fn resolve_nic_edit(&self, id: &Id, mut edit: NicEdit) -> Option<VmSpec> {
         let spec = self.get_vm(id.as_str())?.spec.clone();
-        let mut nics = spec.identity.additional_nics.clone();
+        let mut nics = self.copy_inherited_nics(&spec, &edit);
         edit.apply_to_list(&mut nics);
-        Some(replace_nics(edit.fields, nics).apply_to(spec))
+        Some(self.apply_vm_edit(replace_nics(edit.fields, nics), spec))
     }
 
     pub(super) fn edit_nics(&mut self, id: Id, mut edit: NicEdit) -> Result<Outcome, Refusal> {
         let old = &self.get_vm(id.as_str()).ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
         edit.fields.additional_nics = None;
         edit.fields.check_list_target(&id, old)?;
-        let mut nics = old.identity.additional_nics.clone();
+        let mut nics = self.copy_inherited_nics(old, &edit);
         let list_edit = VmEdit { additional_nics: Some(Vec::new()), ..VmEdit::default() };
         let list_subjects = self.list_edit_subjects(&id, &list_edit);
         let missing: Vec<_> = edit.removed.iter().filter(|nic| nics.iter().all(|(other, _)| other != *nic)).collect();

@@ -75,6 +75,21 @@ impl VmEdit {
         nics
     }
 
+    /// Returns a function that empties each list of the edited specification which the edit does not give, if the edit takes
+    /// the VM from the tenant of `old`, and that tenant could still edit the list's rules.
+    pub(super) fn plan_inherited_list_removal(&self, old: &VmSpec) -> Option<impl FnOnce(&mut VmSpec) + use<>> {
+        self.tenant.as_ref().filter(|tenant| **tenant != old.tenant)?;
+        let (former_tenant, gives_primary_list) = (old.tenant.clone(), self.policies.is_some());
+        let given_nics = Vec::from_iter(self.iter_nic_lists().map(|(nic, _)| nic.clone()));
+        Some(move |spec: &mut VmSpec| {
+            if !gives_primary_list && has_policy_of(&spec.policies, &former_tenant) {
+                spec.policies.clear();
+            }
+            let nics = spec.identity.additional_nics.iter_mut();
+            clear_lists_of_tenant(nics.filter(|(id, _)| !given_nics.contains(id)), &former_tenant);
+        })
+    }
+
     /// In a tenant's edit, a NIC with nothing but its id and its list keeps its other fields.
     pub(super) fn complete_tenant_nics(&mut self, old: &VmSpec) {
         if !self.decides_nic_policies() {
@@ -87,6 +102,19 @@ impl VmEdit {
             {
                 *nic = NicIdentity { policies, ..old_nic.clone() };
             }
+        }
+    }
+}
+
+fn has_policy_of(policies: &[Id], tenant: &Id) -> bool {
+    policies.iter().any(|policy| get_policy_owner(policy) == Some(tenant.as_str()))
+}
+
+/// Empties each list that has a policy of `tenant`. The rest of it could allow what that policy has denied.
+pub(super) fn clear_lists_of_tenant<'a>(nics: impl IntoIterator<Item = &'a mut (Id, NicIdentity)>, tenant: &Id) {
+    for (_, nic) in nics {
+        if nic.get_policies().is_some_and(|policies| has_policy_of(policies, tenant)) {
+            nic.set_policies(Some(Vec::new()));
         }
     }
 }

@@ -39,6 +39,7 @@ impl Refusal {
             SourceRevisionConflict { .. } => (409, "source-revision-conflict"),
             SourceBaseMismatch { .. } => (409, "source-base-mismatch"),
             SourceRevisionRequired { .. } => (409, "source-revision-required"),
+            SourceOwned(_) => (403, "forbidden"),
             SourceHistoryMismatch { .. } => (409, "history-mismatch"),
             AmbiguousPolicies(_) => (409, "per-nic-policies"),
             TooLarge { .. } | TooManyAuditRecords { .. } => (413, "body-too-large"),

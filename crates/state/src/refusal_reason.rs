@@ -208,6 +208,8 @@ pub enum Refusal {
          a source_revision"
     )]
     SourceRevisionRequired { resource: Resource, actual: u64 },
+    #[error("{0} has the source_revision of an operator or delegate token, so another system owns it; change it there")]
+    SourceOwned(Resource),
     #[error(
         "the store was restored or recovered, and if_history {}; read history from GET /v1/identity, and compute the write again",
         if *is_omitted { "is missing" } else { "names another history" }

@@ -9,15 +9,19 @@ use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_4};
 use super::{Collection, HISTORY_LIMIT, State, Tables, Versioned};
 
 impl Tables {
-    /// Returns the versions that the last rollbacks of `id` by `token` wrote, newest first. Returns `None` if an edit in the
-    /// history is from before [`LEVEL_4`], because it may be an unrecorded rollback.
+    /// Returns the versions that the last rollbacks of `id` by `token` wrote, newest first. Returns `None` if the token's last one
+    /// may be unrecorded, because it may be an edit from before [`LEVEL_4`].
     pub fn list_rollbacks(&self, id: &DependencyId, token: &Id) -> Option<Vec<Revision>> {
         let oldest_edit = match id {
             DependencyId::Policy(id) => self.policies.get(id).and_then(|policy| find_oldest_edit(policy)),
             _ => self.find_addresses(id).and_then(|addresses| find_oldest_edit(&addresses)),
         };
-        let has_untracked_edit = oldest_edit.is_some_and(|version| Some(version) <= self.rollback_tracking_start);
         let versions = self.last_rollbacks.get(id).and_then(|versions| versions.get(token));
+        // Nothing says how old a dropped edit is. A recorded rollback of the token follows it in any case.
+        let has_untracked_edit =
+            oldest_edit.zip(self.rollback_tracking_start).is_some_and(|((version, has_dropped_versions), start)| {
+                version <= start || has_dropped_versions && versions.is_none()
+            });
         (self.feature_level >= LEVEL_4 && !has_untracked_edit).then(|| versions.cloned().unwrap_or_default())
     }
 
@@ -29,8 +33,10 @@ impl Tables {
     }
 }
 
-fn find_oldest_edit<C: Collection>(record: &Versioned<C>) -> Option<Revision> {
-    record.history.iter().find(|version| version.edit.is_some()).map(|version| version.version)
+/// Also returns whether the history has dropped versions before that edit.
+fn find_oldest_edit<C: Collection>(record: &Versioned<C>) -> Option<(Revision, bool)> {
+    let (index, version) = record.history.iter().enumerate().find(|(_, version)| version.edit.is_some())?;
+    Some((version.version, index == 0))
 }
 
 impl State {

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use epochwall_address_set::AddressSet;
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::{Delta, DependencyId, Difference, get_policy_owner};
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::lineage::{Continuity, Era};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_protocol::{HistoryId, Revision};
@@ -14,7 +16,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::validation::is_tenant;
-use super::{Collection, State, Tables, TransactionWrite, UploadId, VmEdit};
+use super::{Collection, State, Tables, TokenRole, TransactionWrite, UploadId, VmEdit};
 use crate::command::{Author, Command, LostWrite, Outcome, Refusal, Request};
 
 /// How long a deleted resource keeps its source revision, on the request clock. It exceeds the longest timeout of a request.
@@ -78,6 +80,8 @@ pub(crate) struct SourceRecord {
     revision: Revision,
     /// On the request clock.
     deletion_time_ms: Option<u64>,
+    /// Whether a tenant's own token wrote `value`. It is unknown for a value from below [`LEVEL_5`].
+    is_from_tenant_token: Extension<bool, { tags::SOURCE_IS_FROM_TENANT_TOKEN }>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -135,8 +139,13 @@ enum Written<'a> {
     Deletion,
 }
 
-/// The source revisions that a checked request stores if it is accepted, each with whether it is a deletion's.
-pub(super) type SourceUpdates = Vec<(Resource, u64, bool)>;
+/// The source revisions that a checked request stores if it is accepted.
+#[derive(Default)]
+pub(super) struct SourceUpdates {
+    /// Each value comes with whether it is a deletion's.
+    values: Vec<(Resource, u64, bool)>,
+    is_from_tenant_token: Option<bool>,
+}
 
 impl VmEdit {
     /// These fields restrict a VM on the operator's behalf, so they do not belong to its source.
@@ -163,6 +172,12 @@ impl Tables {
         self.find_source_record(resource).map(|record| (record.value, record.revision))
     }
 
+    /// Returns whether `revision` is that of a write which left `resource` at `version`, and stored the current source revision.
+    pub(super) fn is_last_source_write(&self, resource: &Resource, revision: Revision, version: Revision) -> bool {
+        let record = self.find_source_record(resource).filter(|record| record.deletion_time_ms.is_none());
+        self.feature_level >= LEVEL_5 && revision > version && record.is_some_and(|record| record.revision == revision)
+    }
+
     fn find_source_record(&self, resource: &Resource) -> Option<SourceRecord> {
         let is_current = |time_ms| !is_expired(time_ms, self.read_request_clock());
         self.sources.records.get(resource).filter(|record| record.deletion_time_ms.is_none_or(is_current)).copied()
@@ -187,7 +202,7 @@ impl State {
     pub(super) fn check_source_revisions(&mut self, request: &mut Request) -> Result<SourceUpdates, Refusal> {
         let stated = request.source.take();
         if stated.is_none() && self.sources.records.is_empty() {
-            return Ok(Vec::new());
+            return Ok(SourceUpdates::default());
         }
         stated.iter().try_for_each(|stated| self.check_source_history(stated.history))?;
         let revisions = stated.map(|stated| stated.revisions).unwrap_or_default();
@@ -198,18 +213,22 @@ impl State {
         if let Command::ReconcileVm { id, write } = &request.command {
             let resource = Resource::Vm(id.clone());
             let value = self.get_source_revision(&resource).filter(|_| matches!(write, LostWrite::Delete));
-            return Ok(Vec::from_iter(value.map(|value| (resource, value, true))));
+            let values = Vec::from_iter(value.map(|value| (resource, value, true)));
+            return Ok(SourceUpdates { values, is_from_tenant_token: None });
         }
-        let mut updates = Vec::new();
+        let token = request.origin.and_then(|origin| self.tokens.get(&origin.token_digest));
+        let is_from_tenant_token = (self.feature_level >= LEVEL_5)
+            .then(|| token.is_some_and(|token| matches!(token.role, TokenRole::Tenant(_))));
+        let mut values = Vec::new();
         for (resource, written) in self.list_written_resources(&request.command) {
             let Some(&revision) = revisions.get(&resource) else {
-                self.check_unnumbered_write(resource, written)?;
+                self.check_unnumbered_write(resource, written, request.author.as_ref())?;
                 continue;
             };
-            self.check_numbered_write(&resource, written, revision)?;
+            self.check_numbered_write(&resource, written, revision, is_from_tenant_token)?;
             self.check_deletion_quota(&resource, request.author.as_ref())?;
             if !matches!(written, Written::Announcement) {
-                updates.push((resource, revision.value, matches!(written, Written::Deletion)));
+                values.push((resource, revision.value, matches!(written, Written::Deletion)));
             }
         }
         if let Command::Transact(writes) = &mut request.command {
@@ -219,7 +238,7 @@ impl State {
                 writes.retain(|write| !self.is_finished_deletion(write, &revisions));
             }
         }
-        Ok(updates)
+        Ok(SourceUpdates { values, is_from_tenant_token })
     }
 
     fn check_source_history(&self, stated: Option<(HistoryId, Era)>) -> Result<(), Refusal> {
@@ -230,22 +249,36 @@ impl State {
         }
     }
 
-    fn check_unnumbered_write(&self, resource: Resource, written: Written<'_>) -> Result<(), Refusal> {
+    fn check_unnumbered_write(
+        &self,
+        resource: Resource,
+        written: Written<'_>,
+        author: Option<&Author>,
+    ) -> Result<(), Refusal> {
         let Some(record) = self.find_source_record(&resource) else { return Ok(()) };
         match written {
+            _ if *record.is_from_tenant_token == Some(true) && !is_tenant(author) => Ok(()),
             Written::VmFields(edit) if edit.has_only_operator_fields() => Ok(()),
             Written::Deletion if !self.has_resource(&resource) => Ok(()),
             _ => Err(Refusal::SourceRevisionRequired { resource, actual: record.value }),
         }
     }
 
+    /// Values are compared only between writers of one rank. Any other token outranks a tenant's own, which could otherwise
+    /// make every later write of the resource's owner stale.
     fn check_numbered_write(
         &self,
         resource: &Resource,
         written: Written<'_>,
         SourceRevision { value, base }: SourceRevision,
+        is_from_tenant_token: Option<bool>,
     ) -> Result<(), Refusal> {
         let record = self.find_source_record(resource);
+        let record = match (is_from_tenant_token, record.and_then(|record| *record.is_from_tenant_token)) {
+            (Some(true), Some(false)) => return Err(Refusal::SourceOwned(resource.clone())),
+            (Some(false), Some(true)) => None,
+            _ => record,
+        };
         if let Some(SourceRecord { value: actual, deletion_time_ms, .. }) = record.filter(|it| value <= it.value) {
             let is_deletion = matches!(written, Written::Deletion);
             if value < actual || !is_deletion && (base.is_some() || deletion_time_ms.is_some()) {
@@ -256,7 +289,7 @@ impl State {
             }
         }
         // A patch that skipped a value would make the skipped write stale, although its edit is missing.
-        let actual = self.get_source_revision(resource);
+        let actual = record.filter(|record| record.deletion_time_ms.is_none()).map(|record| record.value);
         match base.filter(|&base| actual != Some(base)) {
             Some(base) => Err(Refusal::SourceBaseMismatch { resource: resource.clone(), base, actual }),
             None => Ok(()),
@@ -355,10 +388,10 @@ impl State {
     /// Stores `updates` if `result`, that of their request, is an acceptance. Returns the request's final result.
     pub(super) fn store_source_revisions(
         &mut self,
-        updates: SourceUpdates,
+        SourceUpdates { values, is_from_tenant_token }: SourceUpdates,
         result: Result<Outcome, Refusal>,
     ) -> Result<Outcome, Refusal> {
-        let mut outcome = match (result, &updates[..]) {
+        let mut outcome = match (result, &values[..]) {
             // The deletion may have overtaken the creation.
             (
                 Err(Refusal::PolicyNotFound(_) | Refusal::AddressSetNotFound(_) | Refusal::VmNotFound(_)),
@@ -367,28 +400,46 @@ impl State {
             (result, _) => result?,
         };
         let now_ms = self.read_request_clock();
-        for (resource, value, is_deletion) in updates {
-            let old = self.find_source_record(&resource).map(|old| (old.value, old.deletion_time_ms.is_some()));
-            if old == Some((value, is_deletion)) && outcome.revision != self.revision {
+        for (resource, value, is_deletion) in values {
+            let is_stored = self.find_source_record(&resource).is_some_and(|old| {
+                (old.value, old.deletion_time_ms.is_some()) == (value, is_deletion)
+                    && old.is_from_tenant_token.is_none_or(|rank| Some(rank) == is_from_tenant_token)
+            });
+            let is_first_change = outcome.revision != self.revision;
+            if is_stored && is_first_change {
                 continue;
             }
             // The new value alone is a write for the audit trail. It is enforced when the content is.
-            if outcome.revision != self.revision {
+            if is_first_change {
                 self.effects.prerequisites.push(std::mem::replace(&mut outcome.revision, self.tables.revision));
-                if let Resource::Vm(id) = &resource
-                    && let Some(vm) = self.tables.vms.get(id)
-                {
-                    self.effects.tenant_vms.push((vm.spec.tenant.clone(), id.clone()));
-                }
                 if self.effects.batch_start.is_none() {
                     self.record_change();
                 }
             }
-            let deletion_time_ms = is_deletion.then_some(now_ms);
-            self.tables
-                .sources
-                .insert_record(resource, SourceRecord { value, revision: outcome.revision, deletion_time_ms });
+            let is_level_5 = self.feature_level >= LEVEL_5;
+            if is_first_change && matches!(resource, Resource::Vm(_)) || is_level_5 && !is_stored {
+                self.add_audited_resource(&resource);
+            }
+            let record = SourceRecord {
+                value,
+                revision: outcome.revision,
+                deletion_time_ms: is_deletion.then_some(now_ms),
+                is_from_tenant_token: Extension(is_from_tenant_token),
+            };
+            self.tables.sources.insert_record(resource, record);
         }
         Ok(outcome)
+    }
+
+    /// Names `resource` in the entry's audit record, even if its content is unchanged.
+    fn add_audited_resource(&mut self, resource: &Resource) {
+        match resource {
+            Resource::Policy(id) => self.effects.renumbered.push(DependencyId::Policy(id.clone())),
+            Resource::Set(id) => self.effects.renumbered.push(DependencyId::Set(id.clone())),
+            Resource::Vm(id) => {
+                let unwritten_vm = self.tables.vms.get(id).filter(|vm| vm.modified != self.tables.revision);
+                self.effects.tenant_vms.extend(unwritten_vm.map(|vm| (vm.spec.tenant.clone(), id.clone())));
+            }
+        }
     }
 }

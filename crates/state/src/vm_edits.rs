@@ -5,6 +5,7 @@ use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
 
@@ -192,6 +193,16 @@ impl State {
         self.load_bulk(bulk.address_sets, bulk.policies, vms, author)
     }
 
+    /// From [`LEVEL_5`] on, a VM that changes its tenant inherits no list with a policy of the former one.
+    pub(super) fn apply_vm_edit(&self, edit: VmEdit, old: VmSpec) -> VmSpec {
+        let remove_inherited_lists = edit.plan_inherited_list_removal(&old).filter(|_| self.feature_level >= LEVEL_5);
+        let mut spec = edit.apply_to(old);
+        if let Some(remove_inherited_lists) = remove_inherited_lists {
+            remove_inherited_lists(&mut spec);
+        }
+        spec
+    }
+
     pub(super) fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {
         let old = match (self.get_vm(id.as_str()), &edit.tenant) {
             (Some(vm), _) => vm.spec.clone(),
@@ -206,7 +217,7 @@ impl State {
         edit.check_list_target(id, &old)?;
         let named_nic = edit.nic_policies.as_ref().map(|edit| edit.0.clone());
         let keeps_nic_lists = old.identity.has_nic_policies() && *edit.policy_lists != Some(PolicyLists::Shared);
-        let spec = edit.apply_to(old);
+        let spec = self.apply_vm_edit(edit, old);
         // If no NIC were left with a list, the primary NIC's would apply to the new ones.
         if let Some((nic, _)) = spec.identity.additional_nics.first()
             && keeps_nic_lists

@@ -12,6 +12,7 @@ use epochwall_datapath::{
     Decision, DropReason, Prediction, is_configuration_message, is_identity_declared, predict_verdict,
 };
 use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, TieredMatch, protocol};
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_state::{Host, State, Tables};
 use tokio::time::{Instant, timeout_at};
@@ -59,7 +60,11 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
                     header,
                     is_revoked,
                     nic: epochwall_encoding::Extension::new(packet.nic.clone()),
+                    tenant: epochwall_encoding::Extension(caller.get_tenant().cloned()),
                 },
+                may_reveal_former_tenant: caller.get_tenant().is_some()
+                    && tables.tenant_changes.contains_key(&id)
+                    && tables.get_host(grant.host).get_feature_level() < LEVEL_5,
                 explanation: explain_tracked_packet(&matcher, origin, &header, is_revoked),
             }
         });
@@ -111,15 +116,20 @@ fn apply_port_state(explanation: &mut Explanation, state: Option<PortState>) {
 struct TrackedCase {
     host: Host,
     query: HostQuery,
+    /// The host would ignore that `query` is a tenant's.
+    may_reveal_former_tenant: bool,
     explanation: Explanation,
 }
 
 /// Returns `None` if the host does not answer in time, or if the tenant has used up its queries of hosts.
 async fn query_connection(
     call: &Call,
-    TrackedCase { host, query, .. }: &TrackedCase,
+    TrackedCase { host, query, may_reveal_former_tenant, .. }: &TrackedCase,
     deadline: Instant,
 ) -> Option<bool> {
+    if *may_reveal_former_tenant {
+        return None;
+    }
     let queries = &call.api.host_queries;
     queries.admit_caller(&call.caller, QueryKind::Traffic).ok()?;
     timeout_at(deadline, queries.query_host(host, query)).await.ok()?.ok()?

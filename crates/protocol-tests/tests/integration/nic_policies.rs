@@ -1,10 +1,10 @@
 //! The lists of NICs and observe mode, in the replicated state.
 
 use epochwall_policy::{Id, NicIdentity};
-use epochwall_protocol::feature_level::LEVEL_4;
+use epochwall_protocol::feature_level::{LEVEL_4, LEVEL_5};
 use epochwall_protocol::messages::VmSpec;
 use epochwall_state::command::{Command, Refusal, Request};
-use epochwall_state::{State, Tables, VmEdit};
+use epochwall_state::{NicEdit, PolicyLists, State, Tables, VmEdit};
 
 use crate::fixture::*;
 
@@ -122,6 +122,32 @@ fn replacement_for_another_tenant_keeps_no_omitted_list_with_a_policy_of_the_pre
     };
     assert_eq!(list_nic_policies("globex", Some(&["globex.web"])), [0, 1]);
     assert_eq!(list_nic_policies("acme", Some(&[])), [2, 1]);
-    // An edit without `policies` keeps the primary NIC's list too.
-    assert_eq!(list_nic_policies("globex", None), [2, 1]);
+    assert_eq!(list_nic_policies("globex", None), [0, 1]);
+}
+
+#[test]
+fn new_tenant_inherits_no_list_with_a_policy_of_the_former_one() {
+    let list_policies = |level, spec: &VmSpec, has_primary_list: bool, edits_nics| {
+        let mut fixture = Fixture::with_level(level);
+        ["base", "globex.web"].iter().for_each(|id| _ = fixture.accept(put_policy(id, [1])));
+        fixture.accept(put_spec(spec.clone()));
+        let (id, policies) = (parse_id("vm"), has_primary_list.then(|| vec![parse_id("globex.web")]));
+        let policy_lists = epochwall_encoding::Extension(has_primary_list.then_some(PolicyLists::PerNic));
+        let fields = VmEdit { tenant: Some(parse_id("globex")), policies, policy_lists, ..VmEdit::default() };
+        fixture.accept(match edits_nics {
+            true => Command::EditNics { id, edit: Box::new(NicEdit { fields, ..NicEdit::default() }) },
+            false => Command::EditVm { id, edit: Box::new(fields), tenant: None },
+        });
+        Vec::from_iter(fixture.state.get_vm("vm").unwrap().spec.iter_tenant_policies().map(Id::to_string))
+    };
+    let split = build_nic_spec(&["acme.web"], &[&["acme.db", "base"], &["base"]]);
+    let mut shared = build_nic_spec(&["acme.web"], &[&[]]);
+    shared.identity.additional_nics[0].1.set_policies(None);
+    for edits_nics in [false, true] {
+        assert_eq!(list_policies(LEVEL_5, &split, true, edits_nics), ["globex.web", "base"]);
+        assert_eq!(list_policies(LEVEL_5, &split, false, edits_nics), ["base"]);
+        assert_eq!(list_policies(LEVEL_5, &shared, true, edits_nics), ["globex.web"]);
+        assert_eq!(list_policies(LEVEL_5, &shared, false, edits_nics), [""; 0]);
+        assert_eq!(list_policies(LEVEL_4, &shared, true, edits_nics), ["globex.web", "acme.web"]);
+    }
 }

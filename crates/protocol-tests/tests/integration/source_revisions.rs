@@ -2,10 +2,12 @@
 
 use epochwall_encoding::Extension;
 use epochwall_protocol::Epoch;
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::Arrival;
-use epochwall_state::command::{Author, ClockReading, Command, Origin, Refusal, Request};
+use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Refusal, Request};
 use epochwall_state::{
-    BatchItem, Quota, Resource, SOURCE_RETENTION_MS, SourceRevision, SourceWrites, Tables, Token, TokenRole,
+    AuditNote, AuditScope, BatchItem, BulkEdit, Quota, Resource, SOURCE_RETENTION_MS, SourceRevision, SourceWrites,
+    Tables, Token, TokenRole,
 };
 
 use crate::fixture::*;
@@ -29,6 +31,96 @@ fn set_request_clock(fixture: &mut Fixture, time_ms: u64) {
     let _ = fixture.state.apply(TERM, Some(Command::CreateToken { digest: [1; 32], token }.into()));
     let origin = Some(Origin { token_digest: [1; 32], time: ClockReading { clock_id: 1, time_ms } });
     fixture.accept(Request { origin, ..Command::RaiseFeatureLevel.into() });
+}
+
+/// Returns a function that makes a request one of a new token with `role`.
+fn create_writer(fixture: &mut Fixture, name: &str, role: TokenRole) -> impl Fn(Request) -> Request + use<> {
+    let (id, digest) = (parse_id(name), [name.as_bytes()[0]; 32]);
+    let author = Author { name: id.clone(), is_tenant: role != TokenRole::Operator, unix_time_ms: 0 };
+    let token = Token { id, role, created_unix_time_ms: 0, expires_unix_time_ms: None, is_read_only: false };
+    fixture.accept(Command::CreateToken { digest, token });
+    let origin = Some(Origin { token_digest: digest, time: ClockReading { clock_id: 1, time_ms: 0 } });
+    move |request| Request { origin, author: Some(author.clone()), ..request }
+}
+
+#[test]
+fn tenant_token_outranks_no_other_writer() {
+    let mut fixture = Fixture::new();
+    let tenant = create_writer(&mut fixture, "tenant", TokenRole::Tenant(parse_id("acme")));
+    let delegate = create_writer(&mut fixture, "delegate", TokenRole::Delegate);
+    let operator = create_writer(&mut fixture, "operator", TokenRole::Operator);
+    fixture.accept(tenant(put_numbered_policy("acme.a", 1000)));
+    fixture.accept(tenant(delete_numbered_policy("acme.b", 1000)));
+    fixture.state = Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap().into();
+    assert!(matches!(fixture.refuse(tenant(put_numbered_policy("acme.a", 999))), Refusal::StaleSourceRevision { .. }));
+    let unnumbered = || Request::from(put_policy("acme.a", [2]));
+    assert!(matches!(fixture.refuse(delegate(unnumbered())), Refusal::SourceRevisionRequired { .. }));
+    fixture.accept(operator(unnumbered()));
+    for id in ["acme.a", "acme.b"] {
+        fixture.accept(delegate(put_numbered_policy(id, 5)));
+        for request in [put_numbered_policy(id, 1001), delete_numbered_policy(id, 1001)] {
+            assert_eq!(fixture.refuse(tenant(request)), Refusal::SourceOwned(Resource::Policy(parse_id(id))));
+        }
+        assert!(matches!(fixture.refuse(operator(put_numbered_policy(id, 4))), Refusal::StaleSourceRevision { .. }));
+    }
+    assert!(matches!(fixture.refuse(operator(unnumbered())), Refusal::SourceRevisionRequired { .. }));
+}
+
+#[test]
+fn delegate_takes_over_with_the_value_and_the_content_of_a_tenant_token() {
+    let mut fixture = Fixture::new();
+    let tenant = create_writer(&mut fixture, "tenant", TokenRole::Tenant(parse_id("acme")));
+    let delegate = create_writer(&mut fixture, "delegate", TokenRole::Delegate);
+    fixture.accept(tenant(put_numbered_policy("acme.a", 1)));
+    fixture.accept(delegate(put_numbered_policy("acme.a", 1)));
+    assert!(matches!(fixture.refuse(tenant(put_numbered_policy("acme.a", 2))), Refusal::SourceOwned(_)));
+}
+
+#[test]
+fn value_from_level_4_orders_every_writer_until_its_next_write() {
+    let mut fixture = Fixture::with_level(LEVEL_4);
+    let tenant = create_writer(&mut fixture, "tenant", TokenRole::Tenant(parse_id("acme")));
+    let delegate = create_writer(&mut fixture, "delegate", TokenRole::Delegate);
+    fixture.accept(delegate(put_numbered_policy("acme.a", 5)));
+    fixture.accept(tenant(put_numbered_policy("acme.a", 7)));
+    fixture.accept(Command::RaiseFeatureLevel);
+    assert!(matches!(fixture.refuse(delegate(put_numbered_policy("acme.a", 6))), Refusal::StaleSourceRevision { .. }));
+    fixture.accept(tenant(put_numbered_policy("acme.a", 1000)));
+    fixture.accept(delegate(put_numbered_policy("acme.a", 8)));
+}
+
+#[test]
+fn answer_to_a_write_of_only_the_source_revision_is_a_valid_spec_version() {
+    let mut fixture = Fixture::new();
+    let put = |policies, value| add_revision(put_vm("vm", policies), Resource::Vm(parse_id("vm")), value);
+    let put_after = |revision, value| Request { expected_spec_version: Extension::new(revision), ..put(&[], value) };
+    let revision = fixture.accept(put(&["acme.web"], 1)).revision;
+    assert!(revision > fixture.state.get_vm("vm").unwrap().spec_version);
+    fixture.accept(put_after(revision, 2));
+    assert!(matches!(fixture.refuse(put_after(revision, 3)), Refusal::SpecVersionMismatch { .. }));
+}
+
+#[test]
+fn audit_record_names_each_resource_with_a_new_source_revision() {
+    for changed_priority in [2, 3] {
+        let mut fixture = Fixture::new();
+        let operator = create_writer(&mut fixture, "operator", TokenRole::Operator);
+        let policies =
+            vec![(parse_id("acme.db"), build_rules([changed_priority])), (parse_id("acme.web"), build_rules([1]))];
+        let ids = Vec::from_iter(policies.iter().map(|(id, _)| id.clone()));
+        let revisions = ids.iter().map(|id| (Resource::Policy(id.clone()), SourceRevision { value: 1, base: None }));
+        let [method, path, body] = Default::default();
+        let note =
+            AuditNote { scope: AuditScope::Cluster, method, path, body, body_size_bytes: 0, user: Extension::NONE };
+        fixture.accept(operator(Request {
+            source: Extension::new(Box::new(SourceWrites { history: None, revisions: revisions.collect() })),
+            idempotency: Some(Idempotency { key: 1, fingerprint: 1 }),
+            audit: Some(Box::new(note)),
+            ..Command::EditBulk(BulkEdit { policies, ..BulkEdit::default() }).into()
+        }));
+        let records = fixture.state.audit.list_records(Some(&parse_id("acme")), 0);
+        assert_eq!(Vec::from_iter(records.map(|(_, record)| record.resources.policies)), [ids]);
+    }
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub enum HostQuery {
         header: PacketHeader,
         is_revoked: bool,
         nic: Extension<Option<Id>, { tags::QUERY_NIC }>,
+        /// The gate must be this tenant's, and the connections from before the VM's last change of tenant do not count.
+        tenant: Extension<Id, { tags::QUERY_TENANT }>,
     },
     /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`.
     Inventories { first: HistoryId, history: HistoryId },

@@ -187,7 +187,7 @@ fn weight_of_a_request_covers_its_audit_records() {
 }
 
 #[test]
-fn rollbacks_are_unknown_while_the_history_has_an_edit_from_before_level_4() {
+fn rollbacks_are_unknown_while_the_last_may_be_from_before_level_4() {
     let list_rollbacks = |tables: &Tables, id| {
         let state = reload_state(&tables.clone().into());
         state.list_rollbacks(&DependencyId::Policy(parse_id(id)), &parse_id("alice"))
@@ -202,5 +202,10 @@ fn rollbacks_are_unknown_while_the_history_has_an_edit_from_before_level_4() {
     for priority in (4..).take(HISTORY_LIMIT) {
         fixture.accept(put_policy("acme.web", [priority]));
     }
-    assert_eq!(list_rollbacks(&fixture.state, "acme.web"), Some(Vec::new()));
+    assert_eq!(list_rollbacks(&fixture.state, "acme.web"), None);
+    let author = Some(Author { name: parse_id("alice"), is_tenant: false, unix_time_ms: 0 });
+    let command = Command::RollbackPolicy { id: parse_id("acme.web"), version: fixture.state.revision - 1 };
+    let is_rollback = epochwall_encoding::Extension::new(true);
+    let revision = fixture.accept(Request { author, is_rollback, ..command.into() }).revision;
+    assert_eq!(list_rollbacks(&fixture.state, "acme.web"), Some(vec![revision]));
 }
