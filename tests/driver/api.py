@@ -120,6 +120,10 @@ class ApiClient:
                 return {"suspension": reply["detail"]}
         return {}
 
+    def names_voters(self, refusal):
+        """Returns whether the text `refusal` is what a store node without a leader tells a token that is valid in its log."""
+        return f"its voters are {', '.join(self.stores)}" in refusal
+
     def find_leader(self, timeout=20):
         leaders = []
 

@@ -14,6 +14,7 @@ class StoreCluster(Cluster):
 
     def __init__(self, store_count=3, pool_size=None, relay_count=0, host_count=0, store_lists=None, **options):
         spare_store_count = (pool_size or store_count) - store_count
+        options.setdefault("has_metrics", True)
         super().__init__(
             store_count, relay_count, host_count, spare_store_count=spare_store_count, settle_seconds=0, **options
         )
@@ -37,7 +38,7 @@ class StoreCluster(Cluster):
         return self.fetch_bytes(store, "/readyz")[0] == 200
 
     def get_raft_metrics(self, store):
-        text = self.fetch_bytes(store, "/metrics")[1].decode()
+        text = self.fetch_monitoring(store, "/metrics")[1]
         return {name: int(float(value)) for name, value in re.findall(r"^epochwall_raft_(\w+) (\S+)$", text, re.M)}
 
 

@@ -120,7 +120,7 @@ async fn run_handler(call: &Call, request: Parts, next: Next) -> Result<Response
 
 fn describe_outage(call: &Call, failure: ApiError, now: Instant) -> Response {
     let detail = match failure.0.state {
-        None => return routes::answer_without_leader(call).unwrap_or_else(|| failure.into_response()),
+        None => return routes::describe_missing_leader(call).unwrap_or(failure).into_response(),
         Some(_) if now < call.deadline => return failure.into_response(),
         Some(ChangeState::Unknown) => "the leader was lost, and the change may or may not be committed",
         Some(_) => "the change is committed, but the leader was lost before the hosts confirmed it",

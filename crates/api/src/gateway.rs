@@ -109,33 +109,38 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
 }
 
 /// Returns the caller and its tenant's quota. The local state may be stale, so a handler checks the token again.
-pub async fn authenticate(
+async fn authenticate(
     api: &Api,
     digest: [u8; 32],
     delegation: Delegation,
     deadline: Instant,
 ) -> Result<(Caller, Quota)> {
-    let find_caller = || {
-        let result = api.store.read_state(|state| {
-            let caller = Caller::new(digest, Caller::find_token(state, digest)?.clone(), delegation.clone())?;
-            let quota = caller.get_tenant().map(|tenant| state.get_quota(tenant.as_str())).unwrap_or_default();
-            Ok((caller, quota))
-        });
-        result.unwrap_or_else(|| Err(ApiError::no_leader()))
-    };
-    if let Some((token, quota)) =
-        api.store.find_token(&digest, delegation.tenant.as_ref()).filter(|(token, _)| !has_expired(token))
-    {
-        return Ok((Caller::new(digest, token, delegation)?, quota));
+    match api.store.find_token(&digest, delegation.tenant.as_ref()).filter(|(token, _)| !has_expired(token)) {
+        Some((token, quota)) => Ok((Caller::new(digest, token, delegation)?, quota)),
+        // This node may not have applied the token's creation yet.
+        None => Box::pin(authenticate_after_barrier(api, digest, delegation, deadline)).await,
     }
-    // This node may not have applied the token's creation yet.
+}
+
+/// Like [`authenticate`], and linearizable.
+pub async fn authenticate_after_barrier(
+    api: &Api,
+    digest: [u8; 32],
+    delegation: Delegation,
+    deadline: Instant,
+) -> Result<(Caller, Quota)> {
     let catch_up = async {
         while api.store.get_consensus().wait_for_read_barrier().await.is_err() {
             tokio::time::sleep(dispatch::RETRY_DELAY).await;
         }
     };
-    timeout_at(deadline, Box::pin(catch_up)).await.map_err(|_| ApiError::no_leader())?;
-    find_caller()
+    timeout_at(deadline, catch_up).await.map_err(|_| ApiError::no_leader())?;
+    let result = api.store.read_state(|state| {
+        let caller = Caller::new(digest, Caller::find_token(state, digest)?.clone(), delegation)?;
+        let quota = caller.get_tenant().map(|tenant| state.get_quota(tenant.as_str())).unwrap_or_default();
+        Ok((caller, quota))
+    });
+    result.unwrap_or_else(|| Err(ApiError::no_leader()))
 }
 
 /// Returns whether this node knows the token with `digest` as valid, without asking the leader.

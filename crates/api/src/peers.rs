@@ -27,6 +27,10 @@ impl Peers {
         Ok(Self { ca_file: ca_file.to_owned(), current: Mutex::new(Current { authorities, pools, term: 0 }) })
     }
 
+    pub fn get_ca_file(&self) -> &Path {
+        &self.ca_file
+    }
+
     /// Returns the pools for a request to the leader of `term`. A connection from an earlier term may have been cut off, and
     /// TCP's backoff would then delay every request on it.
     pub fn get_leader_pools(&self, term: u64) -> Arc<ConnectionPools> {

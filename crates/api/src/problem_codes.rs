@@ -26,7 +26,7 @@ pub const PROBLEMS: &[(u16, &str, &str)] = &[
         422,
         "The request names what does not exist, or its result would be invalid.",
         "idempotency-key-reused invalid-fleet-policies invalid-patch pass-in-tenant-policy set-too-large too-many-vms \
-         unknown-host unknown-nic unknown-policy unknown-reference unknown-zone",
+         unknown-host unknown-nic unknown-policy unknown-reference unknown-serial unknown-zone",
     ),
     (424, "The write that `Epochwall-After` names has not taken effect.", "predecessor-missing"),
     (

@@ -83,7 +83,12 @@ impl Client {
 
     /// Changes or removes single additional NICs.
     pub async fn patch_nics(&self, id: impl Display, patch: &NicPatch, options: &WriteOptions) -> Result<Change> {
-        self.write(Method::PATCH, &(format_path("vms", id)? + "/nics"), Some(patch), options).await
+        // Release 0.3 would give the list of one NIC to all. It refuses `policy_lists`, whose null means nothing to later ones.
+        let mut body = serde_json::to_value(patch).expect("a patch has no unserializable field");
+        if patch.nic.is_some() && patch.patch.policies.is_some() {
+            body["policy_lists"] = serde_json::json!(patch.policy_lists);
+        }
+        self.write(Method::PATCH, &(format_path("vms", id)? + "/nics"), Some(&body), options).await
     }
 
     pub async fn delete_vm(&self, id: impl Display, options: &WriteOptions) -> Result<Change> {
@@ -220,21 +225,25 @@ impl Client {
         self.write(Method::POST, &(format_path("hosts", id)? + "/fence"), Some(fence), options).await
     }
 
-    /// The result lacks a leader only if no node reaches one. It is then the state of the most advanced node.
+    /// If no node reaches a leader, the error is the refusal of one that runs, which says what it waits for.
     pub async fn get_cluster(&self) -> Result<Cluster> {
         const PATH: &str = "/v1/cluster";
-        let mut cluster: Cluster = self.read(PATH, NO_QUERY).await?;
-        if cluster.leader.is_none() {
-            // A node that is cut off from the others answers too.
+        // A node of release 0.4 also answers without a leader.
+        let get_rank = |result: &Result<Cluster>| match result {
+            Ok(cluster) => 2 + u8::from(cluster.leader.is_some()),
+            Err(ClientError::Unreachable(_)) => 0,
+            Err(error) => error.get_problem().filter(|problem| problem.get_code() == "no-leader").map_or(3, |_| 1),
+        };
+        let mut best = self.read(PATH, NO_QUERY).await;
+        if get_rank(&best) < 3 {
             let mut reads = self.read_from_each_node::<Cluster>(PATH);
-            let get_rank = |cluster: &Cluster| (cluster.leader.is_some(), cluster.revision);
-            while cluster.leader.is_none()
+            while get_rank(&best) < 3
                 && let Some(result) = reads.join_next().await
             {
-                cluster = result.ok().flatten().filter(|other| get_rank(other) > get_rank(&cluster)).unwrap_or(cluster);
+                best = result.ok().flatten().filter(|other| get_rank(other) > get_rank(&best)).unwrap_or(best);
             }
         }
-        Ok(cluster)
+        best
     }
 
     pub async fn add_voter(&self, id: impl Display) -> Result<Voters> {
@@ -305,7 +314,7 @@ impl Client {
     }
 
     /// Revokes the node certificate with the hexadecimal `serial`.
-    pub async fn revoke_certificate(&self, serial: &str) -> Result<Change> {
+    pub async fn revoke_certificate(&self, serial: &str) -> Result<CertificateRevocation> {
         let body = RevokedCertificate { serial: serial.to_owned() };
         self.write(Method::POST, "/v1/revoked-certificates", Some(&body), &WriteOptions::default()).await
     }

@@ -236,8 +236,11 @@ impl Client {
         self.send(Call { headers, body, ..call }).await?.decode_json()
     }
 
-    /// Starts one attempt on each node, if there are several. An attempt that fails returns `None`.
-    pub(crate) fn read_from_each_node<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> JoinSet<Option<T>> {
+    /// Starts one attempt on each node, if there are several. An attempt without an answer returns `None`.
+    pub(crate) fn read_from_each_node<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+    ) -> JoinSet<Option<Result<T, ClientError>>> {
         let (node_count, timeout) = (self.nodes.nodes.len(), self.timeout.min(NODE_READ_TIMEOUT));
         let deadline = Instant::now() + timeout;
         let read_from_node = |index: usize| {
@@ -245,7 +248,10 @@ impl Client {
             let attempt = async move {
                 let node = &client.nodes.nodes[index];
                 let reply = client.send_attempt(node, node.wait_for_pool(deadline).await?, &call, deadline).await;
-                reply.ok()?.decode_json().ok()
+                match reply {
+                    Ok(reply) => Some(reply.decode_json()),
+                    Err(Failure { error, .. }) => error.get_problem().is_some().then_some(Err(error)),
+                }
             };
             async move { timeout_at(deadline, attempt).await.ok()? }
         };

@@ -40,7 +40,7 @@ def list_violations():
         cluster.call_api("GET", "/v1/identity")
         cluster.stop_nodes(*cluster.stores)
         cluster.start_nodes(leader)
-        has_status = lambda: "Revision" in cluster.run_cli("cluster", "status", stores=[leader]).stdout
+        has_status = lambda: cluster.names_voters(cluster.run_cli("cluster", "status", stores=[leader]).stderr)
         if wait_until(has_status, 10) is not None:
             return []
         return [f"the remaining token gets: {cluster.run_cli('cluster', 'status', stores=[leader]).stderr.strip()}"]

@@ -2,7 +2,7 @@
 """A restarted store node treats a refused `token revoke` as committed, so `cluster status` fails without a leader.
 
 Trigger: `token revoke operator` is refused with 409, because it is the last operator token. Later all store nodes stop, and
-one restarts. Expected (Durability, docs/troubleshooting.md): the refusal changed nothing, and `cluster status` prints that node's view.
+one restarts. Expected (Durability, docs/troubleshooting.md): the refusal changed nothing, and `cluster status` names that node's voters.
 Got: no status, for as long as there is no leader. --control: no revocation is attempted.
 """
 
@@ -25,7 +25,7 @@ def list_violations():
         time.sleep(3)
         result = cluster.run_cli("cluster", "status", stores=["store-0"])
         print(f"exit code {result.returncode}\n{result.stdout[:200]}{result.stderr}")
-        return ["`cluster status` prints no status without a leader"] * ("Revision" not in result.stdout)
+        return ["`cluster status` names no voter without a leader"] * (not cluster.names_voters(result.stderr))
 
 
 run_case(list_violations)

@@ -26,17 +26,13 @@ def check_case():
         for tracer in tracers:
             tracer.terminate()
 
-        def list_valid_names(path):
-            return [
-                name for name in tokens if cluster.send_request("GET", path, store=leader, token=tokens[name])[0] == 200
-            ]
-
-        valid_names = list_valid_names("/v1/tokens")
+        send_read = lambda path, name: cluster.send_request("GET", path, store=leader, token=tokens[name])
+        valid_names = [name for name in tokens if send_read("/v1/tokens", name)[0] == 200]
         cluster.stop_nodes(*cluster.stores)
         cluster.start_nodes(leader)
         time.sleep(3)
         cluster.forget_connections()
-        accepted_names = list_valid_names("/v1/cluster")
+        accepted_names = [name for name in tokens if cluster.names_voters(str(send_read("/v1/cluster", name)[1]))]
         has_bug = valid_names != ["second"] or accepted_names != ["second"]
         return has_bug, f"valid tokens: {valid_names}; accepted without a leader: {accepted_names}"
 

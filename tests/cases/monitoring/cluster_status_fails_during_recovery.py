@@ -1,8 +1,7 @@
 """`cluster status` gives no answer while the store waits for a voter after a power loss.
 
 Trigger: all three voters lose power, and two return.
-Expected (docs/troubleshooting.md: "`epochwall cluster status`, which also answers without a leader"): output with
-the members and no leader.
+Expected (docs/troubleshooting.md): the node names its voters, and the one that it waits for.
 Got: exit code 7, and "a majority of the store's voters must run and reach each other", although a majority runs.
 `--control` stops two processes instead, which also leaves no leader.
 """
@@ -23,7 +22,7 @@ def check_case():
             cluster.start_nodes("store-0", "store-1")
         time.sleep(3)
         result = cluster.run_client("cluster", "status", check=False)
-        has_answer = all(store in result.stdout for store in cluster.stores)
+        has_answer = cluster.names_voters(result.stderr) and (IS_CONTROL or result.stderr.count("store-2") > 1)
         return (
             not has_answer,
             f"exit code {result.returncode}, lists the members: {has_answer}; {result.stderr.strip()}",

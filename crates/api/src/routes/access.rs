@@ -6,8 +6,8 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{
-    Change, ChangeState, CreatedToken, NewToken, Page, PageQuery, Quota, QuotaPatch, RevokedCertificate, Role,
-    TenantQuota, Token,
+    CertificateRevocation, Change, ChangeState, CreatedToken, NewToken, Page, PageQuery, Quota, QuotaPatch,
+    RevokedCertificate, Role, TenantQuota, Token,
 };
 use epochwall_policy::Id;
 use epochwall_protocol::compute_digest;
@@ -116,17 +116,18 @@ pub async fn revoke_token(Extension(call): CallExtension, PathId(id): PathId) ->
 
 /// Revokes a node certificate. Each node closes that certificate's connections when it learns of this.
 #[utoipa::path(post, path = "/v1/revoked-certificates", tag = "access", request_body = RevokedCertificate,
-    responses((status = 200, description = "The revocation is stored.", body = Change)))]
+    responses((status = 200, description = "The revocation is stored.", body = CertificateRevocation)))]
 pub async fn revoke_certificate(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let RevokedCertificate { serial } = call.parse_body().await?;
     let serial = normalize_serial(&serial).ok_or_else(|| {
         ApiError::invalid(format!("serial {serial:.80?}: use a positive hexadecimal number of at most 20 bytes"))
     })?;
+    let node = super::certificates::find_revoked_node(&call, &serial).await?;
     let _guard = super::cluster::check_revocation(&call, &serial).await?;
     // No node confirms a revocation, so the answer cannot say that it is enforced.
     let revision = call.commit(Command::RevokeCertificate { serial }).await?.revision;
-    Ok(encode_json(&Change::new(revision.0, ChangeState::Committed)))
+    Ok(encode_json(&CertificateRevocation { change: Change::new(revision.0, ChangeState::Committed), node }))
 }
 
 /// Lists the serial numbers of revoked certificates.

@@ -1,15 +1,20 @@
 //! The certificates that nodes have reported.
 
 use axum::Extension;
+use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{Certificate, CertificateFilter, CertificateSummary, Page, PageQuery};
 use epochwall_state::NodeCertificate;
 use epochwall_store::Store;
+use epochwall_transport::certificates::describe_certificates;
 
 use crate::access::read_unix_time_ms;
-use crate::call::{CallExtension, encode_json};
-use crate::error::Result;
+use crate::call::{Call, CallExtension, encode_json};
+use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, parse_query};
+
+/// Of a serial's 32. Among 100,000 nodes, an unrelated serial has that many of one with a probability below 10^-9.
+const COPIED_DIGIT_COUNT: usize = 14;
 
 /// Lists each node's certificate by role and id, apart from revoked ones.
 #[utoipa::path(get, path = "/v1/certificates", tag = "access", params(CertificateFilter, PageQuery),
@@ -27,6 +32,34 @@ pub async fn list_certificates(Extension(call): CallExtension) -> Result<Respons
         Ok(encode_json(&paging.collect_page(rows, |certificate| certificate.node.clone())))
     })
     .await
+}
+
+/// Returns the node that last reported `serial`. Refuses a serial that no node certificate can have, or whose revocation would
+/// leave the intended certificate valid. Any other may be that of a certificate which is replaced, or not yet installed.
+pub(super) async fn find_revoked_node(call: &Call, serial: &str) -> Result<Option<String>> {
+    let (tables, serial, api) = (call.read_tables().await?, serial.to_owned(), call.api.clone());
+    call.run_blocking(move || {
+        if let Some((node, _)) = tables.certificates.iter().find(|(_, certificate)| certificate.serial == serial) {
+            return Ok(Some(node.clone()));
+        }
+        let authorities = describe_certificates(api.peers.get_ca_file()).unwrap_or_default();
+        let similar = tables.list_certificates(..).find(|(_, certificate)| is_mistyped(&serial, &certificate.serial));
+        let cause = match similar {
+            _ if authorities.iter().any(|authority| authority.serial == serial) => {
+                "is that of an authority, which cannot be revoked; replace the authority instead".to_owned()
+            }
+            Some((node, certificate)) => format!("is not that of {node}, which is {}", certificate.serial),
+            None => return Ok(None),
+        };
+        Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown-serial", format!("serial {serial} {cause}")))
+    })
+    .await
+}
+
+/// Returns whether the different `serial` has so many consecutive digits of the random `actual` that it must be a copy.
+fn is_mistyped(serial: &str, actual: &str) -> bool {
+    let ends = [actual.get(..COPIED_DIGIT_COUNT), actual.get(actual.len().saturating_sub(COPIED_DIGIT_COUNT)..)];
+    ends.into_iter().flatten().any(|digits| digits.len() == COPIED_DIGIT_COUNT && serial.contains(digits))
 }
 
 /// Reads every node's record, outside the apply lock.

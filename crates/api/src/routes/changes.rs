@@ -39,8 +39,8 @@ pub async fn get_change(
             Ok(state.is_in_stride(revision) || state.is_skipped(revision))
         }
     };
-    // An acknowledgement is permanent, so only a refusal needs to be linearizable.
-    let is_skipped = call.read_local_state(check_revision).unwrap_or(true) && call.read_state(check_revision).await?;
+    // A deposed leader knows neither a later revert nor the token's revocation, so a success needs the barrier too.
+    let is_skipped = call.read_state(check_revision).await?;
     // A tenant cannot place a VM.
     let placement = call.read_local_state(|state| Ok(state.find_placement_write(revision)))?;
     let placement = placement.filter(|_| call.caller.get_tenant().is_none());

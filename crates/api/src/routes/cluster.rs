@@ -65,8 +65,9 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     .await
 }
 
-/// Answers a request for the cluster's status from the local state, because an outage is when it is needed most.
-pub fn answer_without_leader(call: &Call) -> Option<Response> {
+/// Refuses a request for the cluster's status with what this node waits for. It shows nothing of the local state, because a
+/// leader that this node cannot reach may have revoked the caller's token.
+pub fn describe_missing_leader(call: &Call) -> Option<ApiError> {
     let (store, status) = (&call.api.store, get_status(call));
     if call.uri.path() != CLUSTER_PATH
         || !is_locally_valid(&call.api, call.caller.digest)
@@ -75,23 +76,26 @@ pub fn answer_without_leader(call: &Call) -> Option<Response> {
         return None;
     }
     if let Err(error) = check_local_continuity(&call.api) {
-        return Some(error.into_response());
+        return Some(error);
     }
+    let voters =
+        Vec::from_iter(status.members.iter().filter(|member| member.is_voter).map(|member| member.id.as_str()));
     // A node that is rejoining or removed has no leader although the cluster may have one.
-    let is_voter = status.members.iter().any(|member| member.is_voter && member.id == *store.get_id());
-    let suspension = store.get_consensus().get_recovery_obstacle().filter(|_| is_voter);
-    if !status.is_admitted && suspension.is_none() {
+    let obstacle = store.get_consensus().get_recovery_obstacle().filter(|_| voters.contains(&store.get_id().as_str()));
+    if !status.is_admitted && obstacle.is_none() {
         return None;
     }
-    let cluster = store.read_state(|state| describe_cluster(status, state))?;
-    Some(encode_json(&Cluster { suspension, certificates: summarize_certificates(store), ..cluster }))
+    let cause = obstacle.unwrap_or_else(|| "a majority of them must run and reach each other".to_owned());
+    let mut error = ApiError::no_leader();
+    error.0.detail = format!("node {} has no leader; its voters are {}; {cause}", store.get_id(), voters.join(", "));
+    Some(error)
 }
 
 fn get_status(call: &Call) -> Status {
     call.api.store.get_consensus().watch_status().borrow().clone()
 }
 
-/// Fills in what any node knows.
+/// Fills in what the replicated state and the membership give.
 fn describe_cluster(status: Status, state: &State) -> Cluster {
     let members = status.members.into_iter().map(|member| Member {
         id: member.id,

@@ -16,7 +16,7 @@ use crate::Api;
 use crate::access::{Delegation, read_token_digest};
 use crate::dispatch::{check_addressee, get_election_allowance};
 use crate::error::{ApiError, Result};
-use crate::gateway::authenticate;
+use crate::gateway::authenticate_after_barrier;
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
@@ -44,17 +44,18 @@ pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> 
     api.store.is_ready().then_some("ok\n").ok_or_else(ApiError::no_leader)
 }
 
-/// Returns this node's metrics in the OpenMetrics text format, also without a leader. They name hosts, so they need a token
-/// that may list those.
+/// Returns this node's metrics in the OpenMetrics text format. They name hosts, so they need a token that may list those,
+/// and a leader to confirm that it is not revoked. `metrics-listen` needs neither.
 #[utoipa::path(get, path = "/metrics", tag = "node", security(("token" = [])), responses(
     (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
     (status = "4XX", description = "The token is invalid, or a tenant's.", body = Problem,
         content_type = "application/problem+json"),
-    (status = 503, description = "This node does not know the token and reaches no leader, or its log may lack a revocation.", body = Problem,
+    (status = 503, description = "This node reaches no leader, or its log may lack a revocation.", body = Problem,
         content_type = "application/problem+json")))]
 pub async fn get_metrics(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse> {
     let deadline = Instant::now() + get_election_allowance(&headers);
-    let (caller, _) = authenticate(&api, read_token_digest(&headers)?, Delegation::parse(&headers)?, deadline).await?;
+    let (digest, delegation) = (read_token_digest(&headers)?, Delegation::parse(&headers)?);
+    let (caller, _) = authenticate_after_barrier(&api, digest, delegation, deadline).await?;
     caller.require_operator_or_orchestrator()?;
     check_local_tokens(&api)?;
     let mut text = String::new();

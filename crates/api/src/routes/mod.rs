@@ -34,7 +34,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::cluster::{CLUSTER_PATH, answer_without_leader};
+pub use self::cluster::{CLUSTER_PATH, describe_missing_leader};
 use crate::error::ApiError;
 use crate::{Api, gateway};
 

@@ -99,7 +99,13 @@ impl ClusterCommand {
                 })
             }
             Self::RevokeCertificate { serial } => {
-                context.print(&client.revoke_certificate(&serial).await?, |_| format!("certificate {serial}: revoked"))
+                context.print(&client.revoke_certificate(&serial).await?, |revocation| match &revocation.node {
+                    Some(node) => format!("certificate {serial} of {node}: revoked, and refused from now on"),
+                    None => format!(
+                        "serial {serial}: the store names no node that uses it, so none may be cut off; a replaced or \
+                         unused certificate with it is refused from now on"
+                    ),
+                })
             }
             Self::RevokedCertificates => context.print(&client.list_all_revoked_certificates().await?, |revoked| {
                 format_table(["SERIAL"], revoked.iter().map(|certificate| [certificate.serial.clone()]))

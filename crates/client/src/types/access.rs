@@ -71,6 +71,15 @@ pub struct RevokedCertificate {
     pub serial: String,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CertificateRevocation {
+    #[serde(flatten)]
+    pub change: super::Change,
+    /// `ROLE/ID` of the node that last reported the serial. Null if none has, as for a replaced certificate.
+    #[serde(default)]
+    pub node: Option<String>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Quota {

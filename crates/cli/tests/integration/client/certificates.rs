@@ -30,7 +30,9 @@ fn every_role_restarts_after_its_first_certificate_has_expired_and_a_revoked_nod
     let renewal_file = cluster.get_directory().join("data/host-1/host-1.pem.renewed");
     wait_until("host-1 has renewed its certificate", || renewal_file.exists());
     let original = operator.run("certificate show certificates/host-1.pem").expect_json();
-    operator.run(&format!("cluster revoke-certificate {}", original["serial"].as_str().unwrap())).expect(0, "revoked");
+    operator
+        .run(&format!("cluster revoke-certificate {}", original["serial"].as_str().unwrap()))
+        .expect(0, "refused from now on");
     wait_until("host-1 is cut off", || operator.get("/v1/hosts/host-1")["state"] != "live");
     let last_renewal = fs::read(&renewal_file).unwrap();
 

@@ -153,8 +153,10 @@ fn status_names_the_leader_although_the_first_store_node_is_revoked() {
     operator.run("cluster transfer-leadership store-1").expect(0, "store-1");
     operator
         .run(&format!("cluster revoke-certificate {}", certificate["serial"].as_str().unwrap()))
-        .expect(0, "revoked");
-    wait_until("store-0 has no leader", || operator.get("/v1/cluster")["leader"].is_null());
+        .expect(0, "refused from now on");
+    wait_until("store-0 has no leader", || {
+        operator.send("GET /v1/cluster?timeout_ms=300", Null).text.contains("node store-0 has no leader")
+    });
     let leader = operator.run("cluster status --json").expect_json()["leader"].clone();
     assert!(leader == "store-1" || leader == "store-2", "{leader}");
 }

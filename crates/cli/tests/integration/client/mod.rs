@@ -40,6 +40,7 @@ mod revocations;
 mod roles;
 mod skipped_writes;
 mod source_revisions;
+mod stale_nodes;
 mod tokens;
 mod transactions;
 mod updates;

@@ -108,7 +108,7 @@ fn host_with_a_revoked_certificate_loses_its_lease() {
     let certificate = operator.run("certificate show certificates/host-0.pem").expect_json();
     let serial = certificate["serial"].as_str().unwrap();
     operator.run("cluster revoke-certificate xyz").expect(4, "hexadecimal");
-    operator.run(&format!("cluster revoke-certificate 00{}", serial.to_uppercase())).expect(0, "revoked");
+    operator.run(&format!("cluster revoke-certificate 00{}", serial.to_uppercase())).expect(0, "refused from now on");
     assert_eq!(list_fields(&operator.run("cluster revoked-certificates --json").expect_json(), "serial"), [serial]);
     wait_until("host-0 stops forwarding", || !cluster.is_forwarded("host-0", "acme-vm", 80));
     wait_until("only host-1 is live", || {

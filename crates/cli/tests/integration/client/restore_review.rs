@@ -34,7 +34,7 @@ fn revoke_new_certificate(cluster: &TestCluster, host: &str, certificate_stem: &
     let operator = cluster.get_operator();
     let command = format!("certificate issue --authority-directory certificates --role agent {host}");
     let serial = operator.run(&command).expect_json()["serial"].as_str().unwrap().to_owned();
-    operator.run(&format!("cluster revoke-certificate {serial}")).expect(0, "revoked");
+    operator.run(&format!("cluster revoke-certificate {serial}")).expect(0, "refused from now on");
     let path = cluster.get_directory().join(format!("{certificate_stem}.pem.revoked"));
     wait_until("the revocation is saved", || fs::read_to_string(&path).is_ok_and(|text| text.contains(&serial)));
     serial

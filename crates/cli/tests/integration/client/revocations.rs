@@ -8,9 +8,15 @@ use epochwall_transport::{Endpoint, ExpectedPeer, Role, TransportConfig, Transpo
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{RUNTIME, TestCluster, assert_contains, list_fields, wait_until};
+use super::fixture::{RUNTIME, TestCluster, User, assert_contains, wait_until};
 
 const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
+const VOTERS: &str = "its voters are store-0, store-1, store-2";
+
+/// Returns what `cluster status` says without a leader.
+fn read_status_refusal(user: &User) -> String {
+    user.run("cluster status --timeout-ms 1000").expect(7, "").stderr.clone()
+}
 
 fn read_serial(cluster: &TestCluster, node: &str) -> String {
     let certificate = cluster.get_operator().run(&format!("certificate show certificates/{node}.pem")).expect_json();
@@ -42,14 +48,12 @@ fn node_without_a_leader_honours_the_tokens_in_its_log_and_names_the_awaited_vot
         }
         cluster.restart_node(&leader, RestartDisk::Current).unwrap();
         let user = valid.with_store(&leader);
-        wait_until("the node reports its status", || user.run("cluster status").stdout.contains(&follower));
-        let status = user.get("/v1/cluster");
-        assert_eq!(list_fields(&status["members"], "id"), STORES);
+        wait_until("the node names its voters", || read_status_refusal(&user).contains(VOTERS));
         if is_power_loss {
-            assert_contains(status["suspension"].as_str().unwrap(), &follower);
+            assert_contains(read_status_refusal(&user).split_once(VOTERS).unwrap().1, &follower);
         }
         for user in [&revoked, &cluster.get_operator()] {
-            user.with_store(&leader).send("GET /v1/cluster?timeout_ms=200", Null).expect(503);
+            assert!(!read_status_refusal(&user.with_store(&leader)).contains("store-"));
         }
     }
 }
@@ -64,7 +68,7 @@ fn node_without_a_leader_accepts_a_token_whose_revocation_was_refused() {
     STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
     cluster.restart_node(&leader, RestartDisk::Current).unwrap();
     let user = successor.with_store(&leader);
-    wait_until("the node reports its status", || user.run("cluster status").stdout.contains("Revision"));
+    wait_until("the node names its voters", || read_status_refusal(&user).contains(VOTERS));
 }
 
 #[test]
@@ -86,14 +90,15 @@ fn node_without_a_leader_accepts_a_token_whose_concurrent_revocation_was_refused
     let (survivor, _) = operators.iter().find(|(user, _)| !user.run("token list").stdout.is_empty()).unwrap();
     STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
     cluster.restart_node(&leader, RestartDisk::Current).unwrap();
-    wait_until("the node reports its status", || survivor.run("cluster status").stdout.contains("Revision"));
+    wait_until("the node names its voters", || read_status_refusal(survivor).contains(VOTERS));
 }
 
 #[test]
 fn node_without_a_leader_refuses_a_certificate_that_only_its_log_revokes() {
     let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
     let serial = read_serial(&cluster, "host-0");
-    cluster.get_operator().run(&format!("cluster revoke-certificate {serial}")).expect(0, "revoked");
+    cluster.get_operator().run(&format!("cluster revoke-certificate {serial}")).expect(0, "refused from now on");
+    let members = cluster.get_operator().get("/v1/cluster")["members"].clone();
     let leader = kill_stores(&cluster);
     // As after an upgrade from release 0.2, which saved no revocations.
     let certificates = cluster.get_directory().join("certificates");
@@ -101,8 +106,7 @@ fn node_without_a_leader_refuses_a_certificate_that_only_its_log_revokes() {
     cluster.restart_node(&leader, RestartDisk::Current).unwrap();
 
     let user = cluster.get_operator().with_store(&leader);
-    wait_until("the node reports its status", || user.run("cluster status").stdout.contains(&leader));
-    let members = user.get("/v1/cluster")["members"].clone();
+    wait_until("the node names its voters", || read_status_refusal(&user).contains(VOTERS));
     let member = members.as_array().unwrap().iter().find(|member| member["id"] == leader).unwrap();
     let host = Endpoint::new(&TransportConfig::from_directory(&certificates, "host-0")).unwrap();
     let address = member["peer_address"].as_str().unwrap();
@@ -126,4 +130,20 @@ fn certificate_that_the_majority_needs_is_revoked_only_after_its_rotation() {
     operator.run(&format!("certificate rotate --authority-directory certificates {last_follower}")).expect(0, "");
     wait_until("the old certificate is revoked", || revoke(&last_serial).status == 200);
     wait_until("a write succeeds", || operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).status == 200);
+}
+
+#[test]
+fn only_the_serial_of_a_node_is_reported_as_revoked() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let operator = cluster.get_operator();
+    let revoke = |serial: &str| operator.run(&format!("cluster revoke-certificate {serial}"));
+    let serial = read_serial(&cluster, "host-0");
+    wait_until("host-0 has reported its serial", || operator.get("/v1/certificates").to_string().contains(&serial));
+    for mistyped in [&serial[..31], &serial[1..], &format!("{}0{}", &serial[..16], &serial[16..])] {
+        revoke(mistyped).expect(4, &format!("is not that of agent/host-0, which is {serial}"));
+    }
+    revoke(&read_serial(&cluster, "ca")).expect(4, "is that of an authority");
+    assert_eq!(operator.get("/v1/revoked-certificates")["items"], json!([]));
+    assert!(!revoke("4badcafe").expect(0, "names no node").stdout.contains("revoked"));
+    revoke(&serial).expect(0, "of agent/host-0: revoked");
 }
