@@ -103,6 +103,7 @@ define_tags! {
     AUDIT_USER = 361,
     VM_DETACHED_EPOCH = 362,
     SOURCE_IS_FROM_TENANT_TOKEN = 363,
+    AUDIT_DAILY_ENDS = 364,
     // Hypervisors, from 380.
     MIGRATION_OUTCOMES = 380,
 
