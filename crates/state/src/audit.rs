@@ -12,6 +12,7 @@ use bytes::Bytes;
 use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::{HistoryId, Revision};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,8 @@ const POOL_BYTES: usize = 128 << 20;
 const FREE_POOL_DIVISOR: usize = 16;
 const TENANT_RESERVE_BYTES: usize = 32 << 10;
 const CLUSTER_RESERVE_BYTES: usize = 8 << 20;
-const MAX_AGE_MS: u64 = 365 * 24 * 60 * 60 * 1000;
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const MAX_AGE_MS: u64 = 365 * DAY_MS;
 /// The memory of a record's allocation and of its entries in the two indexes.
 const RECORD_OVERHEAD_BYTES: usize = 96;
 
@@ -100,6 +102,9 @@ pub struct AuditLog {
     /// Any trail may lack records up to this one, because of their age or a restore.
     common_dropped_through: AuditSequence,
     trails: OrdMap<TrailKey, Trail>,
+    /// The last record of each day of the [request clock](super::request_clock), with its time, oldest first. All but the first
+    /// are within [`MAX_AGE_MS`]. `None` below [`LEVEL_5`], where records age by the leaders' wall clocks.
+    daily_ends: Extension<Vector<(AuditSequence, u64)>, { tags::AUDIT_DAILY_ENDS }>,
     /// Each encoded [`AuditRecord`], which is one allocation.
     #[serde(skip)]
     records: OrdMap<AuditSequence, Arc<[u8]>>,
@@ -203,7 +208,22 @@ impl AuditLog {
         }
     }
 
-    fn append(&mut self, record: &AuditRecord) {
+    /// Notes that the last record was written at `now_ms`, and returns the last one that has expired by then.
+    fn advance_clock(&mut self, now_ms: u64) -> AuditSequence {
+        let ends = self.daily_ends.get_or_insert_default();
+        match ends.back_mut().filter(|(_, time_ms)| time_ms / DAY_MS == now_ms / DAY_MS) {
+            Some(end) => *end = (self.last_sequence, now_ms),
+            None => ends.push_back((self.last_sequence, now_ms)),
+        }
+        let is_expired = |(_, time_ms): &&(AuditSequence, u64)| now_ms.saturating_sub(*time_ms) > MAX_AGE_MS;
+        while ends.get(1).filter(is_expired).is_some() {
+            ends.pop_front();
+        }
+        ends.front().filter(is_expired).map_or(0, |&(sequence, _)| sequence)
+    }
+
+    /// `request_time_ms` is `None` below [`LEVEL_5`].
+    fn append(&mut self, record: &AuditRecord, request_time_ms: Option<u64>) {
         let mut bytes = Vec::with_capacity(RECORD_OVERHEAD_BYTES + record.path.len() + record.body.len());
         epochwall_encoding::encode_into(record, &mut bytes);
         self.last_sequence += 1;
@@ -220,10 +240,14 @@ impl AuditLog {
         {
             allowance_bytes = allowance_bytes.saturating_sub(self.remove_record(oldest));
         }
+        let expired_through = request_time_ms.map(|now_ms| self.advance_clock(now_ms));
         // Two for each addition empty the log without ever stalling the apply path.
         for _ in 0..2 {
             if let Some(&(oldest, ref bytes)) = self.records.get_min()
-                && record.unix_time_ms.saturating_sub(decode_prefix(bytes).1) > MAX_AGE_MS
+                && expired_through.map_or_else(
+                    || record.unix_time_ms.saturating_sub(decode_prefix(bytes).1) > MAX_AGE_MS,
+                    |expired_through| oldest <= expired_through,
+                )
             {
                 self.common_dropped_through = self.common_dropped_through.max(oldest);
                 self.remove_record(oldest);
@@ -296,12 +320,13 @@ impl State {
             items.entry(None).or_default();
         }
         let mut copy_count = items.len();
+        let request_time_ms = (self.feature_level >= LEVEL_5).then(|| self.read_request_clock());
         for (tenant, mut resources) in items {
             copy_count -= 1;
             let take_text = |text: &mut String| if copy_count == 0 { std::mem::take(text) } else { text.clone() };
             resources.vms.dedup();
             let has_body = !is_shared || tenant.is_none();
-            self.tables.audit.append(&AuditRecord {
+            let record = AuditRecord {
                 tenant,
                 unix_time_ms: author.unix_time_ms,
                 revision: self.tables.revision,
@@ -312,7 +337,8 @@ impl State {
                 body_size_bytes: if has_body { note.body_size_bytes } else { 0 },
                 resources,
                 user: note.user.clone(),
-            });
+            };
+            self.tables.audit.append(&record, request_time_ms);
         }
     }
 }
@@ -334,7 +360,7 @@ mod tests {
             resources: AuditResources::default(),
             user: Extension::NONE,
         };
-        (0..record_count).for_each(|_| log.append(&record));
+        (0..record_count).for_each(|_| log.append(&record, Some(unix_time_ms)));
     }
 
     /// Returns the number of the tenant's records, after checking that none is at or before its newest dropped one.
@@ -362,6 +388,19 @@ mod tests {
 
         append_records(&mut log, "late", 1000, 100, 3);
         assert!(log.trails[&"late".parse().ok()].size_bytes >= TENANT_RESERVE_BYTES);
+    }
+
+    #[test]
+    fn step_of_the_wall_clock_expires_no_record() {
+        let mut log = AuditLog::default();
+        append_records(&mut log, "old", 4, 10, 1);
+        let (_, record) = log.list_records(None, 0).next().unwrap();
+        let record = AuditRecord { tenant: "new".parse().ok(), unix_time_ms: 2 * MAX_AGE_MS, ..record };
+        (0..2).for_each(|_| log.append(&record, Some(2)));
+        assert_eq!(count_records(&log, "old"), 4);
+        // A log of level 4 replays as it was applied.
+        (0..2).for_each(|_| log.append(&record, None));
+        assert_eq!(count_records(&log, "old"), 0);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, Reference, RuleSet};
 use epochwall_protocol::content::{DependencyId, Difference};
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::{HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +88,12 @@ impl State {
         TransactionWrite { command, expected_version }: TransactionWrite,
         author: Option<&Author>,
     ) -> Result<(), Refusal> {
+        let actual = self.get_version(id);
+        let mut mismatch = expected_version
+            .filter(|expected| *expected != actual)
+            .map(|expected| Refusal::VersionMismatch { expected, actual });
+        // The other writes depend on this condition, also if another client's deletion is not yet enforced.
+        mismatch.take_if(|_| self.feature_level >= LEVEL_5).map_or(Ok(()), Err)?;
         if let Some(pending) = self.find_blocked_deletion(&command) {
             plan.prerequisites.extend(pending.revisions);
             plan.host_prerequisites.extend(pending.host_revisions);
@@ -96,10 +103,7 @@ impl State {
             plan.prerequisites.push(revision);
             return Ok(());
         }
-        let actual = self.get_version(id);
-        if let Some(expected) = expected_version.filter(|expected| *expected != actual) {
-            return Err(Refusal::VersionMismatch { expected, actual });
-        }
+        mismatch.map_or(Ok(()), Err)?;
         self.check_author(id, author)?;
         match command {
             Command::PutPolicy { id, rules } => {

@@ -92,3 +92,17 @@ fn sharing_survives_a_snapshot_and_ends_with_its_set() {
     }
     assert!(matches!(fixture.refuse(name_set()), Refusal::UnknownReference { .. }));
 }
+
+#[test]
+fn condition_of_a_deletion_holds_while_an_earlier_deletion_is_pending() {
+    let mut fixture = Fixture::new();
+    let expected_version = Some(fixture.accept(put_set("acme.peers", [1])).revision);
+    fixture.accept(put_referrer("acme.web", [reference_set("acme.peers")]));
+    let replace_set = |priority| {
+        let deletion = TransactionWrite { command: delete_set("acme.peers"), expected_version };
+        let replacement = TransactionWrite { command: put_policy("acme.web", [priority]), expected_version: None };
+        Command::Transact(vec![deletion, replacement])
+    };
+    fixture.accept(replace_set(1));
+    assert_eq!(fixture.refuse(replace_set(2)).get_code().name, "version-mismatch");
+}
