@@ -114,4 +114,8 @@ define_tags! {
     REVERT_PROGRESS = 423,
     SCOPED_FLEET_POLICIES = 424,
     INVENTORY_HISTORY = 425,
+
+    // Takeovers, from 500.
+    TAKEOVER_ADDRESSES = 500,
+    TAKEOVER_ZONE = 501,
 }
