@@ -15,13 +15,20 @@ pub(crate) struct FileOutput {
 }
 
 impl FileOutput {
-    /// Fails only if the path is wrong.
+    /// Fails only if this process can never open `path`.
     pub fn new(path: &Path) -> io::Result<Self> {
         let is_permanent = |error: &io::Error| {
             use ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied};
             matches!(error.kind(), NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidFilename)
         };
         match open_file(path) {
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => Err(io::Error::new(
+                error.kind(),
+                format!(
+                    "{error}; the package's unit can write only to /var/log/epochwall, and a reload keeps the mounts of \
+                     the agent's last start, so a changed unit needs `systemctl restart epochwall-agent`"
+                ),
+            )),
             Err(error) if is_permanent(&error) => Err(error),
             // The file may be another process's until this one writes.
             _ => Ok(Self { path: path.to_owned(), file: None }),
@@ -69,5 +76,35 @@ impl LineDestination for FileOutput {
         let length = file.metadata().map_or(0, |metadata| metadata.len());
         // If this fails, the next stream ends the line.
         let _ = length.checked_sub(partial_length as u64).map(|length| file.set_len(length));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// Runs itself again in a mount namespace of its own.
+    #[test]
+    fn a_file_on_a_read_only_mount_is_refused() {
+        const DIRECTORY_VARIABLE: &str = "EPOCHWALL_TEST_READ_ONLY_DIRECTORY";
+        if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+            let error = FileOutput::new(&Path::new(&directory).join("flows.jsonl")).err().unwrap();
+            return assert!(error.to_string().contains("systemctl restart"), "{error}");
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let run_with_mount = |program: &Path| {
+            let script = format!(
+                "mount -t tmpfs -o ro none \"${DIRECTORY_VARIABLE}\" && exec \"$0\" a_file_on_a_read_only_mount"
+            );
+            let mut command = Command::new("unshare");
+            command.args(["-rm", "sh", "-c", &script]).arg(program).env(DIRECTORY_VARIABLE, directory.path());
+            command.status().is_ok_and(|status| status.success())
+        };
+        if !run_with_mount(Path::new("true")) {
+            return eprintln!("skipped: this user cannot mount a tmpfs in a mount namespace");
+        }
+        assert!(run_with_mount(&std::env::current_exe().unwrap()));
     }
 }
