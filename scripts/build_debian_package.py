@@ -30,7 +30,7 @@ Package: epochwall
 Version: {version}
 Architecture: {architecture}
 Maintainer: Epochwall <epochwall@localhost>
-Depends: adduser, iproute2, {libraries}
+Depends: adduser, iproute2, nftables, {libraries}
 Section: net
 Priority: optional
 Description: distributed per-VM firewall

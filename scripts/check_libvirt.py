@@ -359,8 +359,8 @@ class Scenario:
         """It fails between the hooks `prepare` and `start`, and must leave no port or record."""
         epoch = self.stage_vm()
         interfaces = format_interface("ethernet", GUEST_MAC, SCRIPT_XML)
-        interfaces += format_interface("ethernet", NETWORKS["br1"][0], "<script path='/bin/false'/>")
-        expect_failure(self.target.try_virsh("create", self.write_domain(VM, interfaces)), "/bin/false")
+        interfaces += format_interface("ethernet", NETWORKS["br1"][0], "<backend tap='/dev/absent'/>")
+        expect_failure(self.target.try_virsh("create", self.write_domain(VM, interfaces)), "/dev/absent")
         self.cluster.call_api("POST", f"vms/{VM}/migration/abort", {"epoch": epoch})
 
     def migrate_with_post_copy(self) -> None:

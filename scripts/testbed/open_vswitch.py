@@ -42,7 +42,7 @@ def unpack_packages() -> None:
             apt.unpack_downloads(ROOT)
             shutil.rmtree(ROOT / "apt")
             stamp_file.write_text(" ".join(PACKAGES))
-    directories = [str(ROOT / name) for name in ("usr/bin", "usr/sbin", "usr/lib/openvswitch-switch")]
+    directories = [str(ROOT / name) for name in ("usr/bin", "usr/sbin", "sbin", "usr/lib/openvswitch-switch")]
     os.environ["PATH"] = ":".join([*directories, os.environ["PATH"]])
     os.environ["LD_LIBRARY_PATH"] = str(ROOT / "usr/lib/x86_64-linux-gnu")
 

@@ -35,10 +35,11 @@ pub(crate) enum Hook {
 }
 
 #[derive(Clone, Copy)]
-#[repr(u32)]
 pub(crate) enum Position {
-    First = F_BEFORE,
-    Last = F_AFTER,
+    First,
+    /// Directly before the program with this id.
+    Before(u32),
+    Last,
 }
 
 /// # Safety
@@ -153,8 +154,13 @@ pub(crate) fn attach_program(
     program: BorrowedFd<'_>,
 ) -> io::Result<()> {
     let (program, attach_type) = (program.as_raw_fd(), hook as u32);
+    let (flags, relative_id) = match position {
+        Position::First => (F_BEFORE, 0),
+        Position::Before(id) => (F_BEFORE | F_ID, id),
+        Position::Last => (F_AFTER, 0),
+    };
     let mut attributes =
-        AttachAttributes { interface_index, program, attach_type, flags: position as u32, ..Default::default() };
+        AttachAttributes { interface_index, program, attach_type, flags, relative_id, ..Default::default() };
     // SAFETY: the attributes hold no address.
     unsafe { run_command(PROG_ATTACH, &mut attributes) }.map(drop)
 }

@@ -1,18 +1,18 @@
-//! Adds and removes the members of a Linux bridge or of a bridge of Open vSwitch.
+//! Puts an uplink's peer into a Linux bridge or a bridge of Open vSwitch, in the place of a TAP that is a member.
+
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::membership::Membership;
+use crate::offloads::disable_unsupported_offloads;
+use crate::open_vswitch::Switch;
 use crate::program::{change_link, run_program};
-use crate::{Interface, PlugSpec};
-
-/// `ovs-vsctl` otherwise waits forever for a switch that does not run.
-const TIMEOUT_OPTION: &str = "--timeout=30";
+use crate::{Direction, Interface, LinkState, PlugSpec, UserSpaceMembers, run_blocking};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BridgeKind {
-    Linux {
-        has_vlan_filtering: bool,
-    },
+    Linux,
     KernelDatapath,
     /// The switch reads a member through a packet socket, so the member has no master.
     UserSpaceDatapath,
@@ -21,45 +21,45 @@ enum BridgeKind {
 pub(crate) struct Bridge<'a> {
     spec: &'a PlugSpec,
     kind: BridgeKind,
+    switch: Switch,
     pub mtu: u32,
 }
 
 impl<'a> Bridge<'a> {
     pub async fn inspect(spec: &'a PlugSpec) -> Result<Self> {
-        let name = &spec.bridge;
+        let (name, switch) = (&spec.bridge, Switch::default());
         let interface = Interface::find(name).await?.with_context(|| format!("the bridge {name} does not exist"))?;
         let kind = if interface.has_kind("bridge") {
             ensure!(
                 spec.iface_id.is_none() && spec.vlan.is_none(),
                 "--iface-id and --vlan need a bridge of Open vSwitch, and {name} is a Linux bridge"
             );
-            BridgeKind::Linux { has_vlan_filtering: *interface.get_detail("vlan_filtering") == 1 }
+            BridgeKind::Linux
         } else {
             ensure!(interface.has_kind("openvswitch") || interface.is_tap(), "interface {name} is not a bridge");
             // The second command also resolves a bridge that stands for one VLAN of its parent.
-            let parent = run_vsctl(&["br-to-parent", name]).await;
+            let parent = switch.run_vsctl(&["br-to-parent", name]).await;
             let parent = parent.with_context(|| format!("{name} is neither a Linux bridge nor one of Open vSwitch"))?;
-            match run_vsctl(&["get", "Bridge", &parent, "datapath_type"]).await?.as_str() {
+            match switch.run_vsctl(&["get", "Bridge", &parent, "datapath_type"]).await?.as_str() {
                 "netdev" => BridgeKind::UserSpaceDatapath,
                 _ => BridgeKind::KernelDatapath,
             }
         };
-        Ok(Self { spec, kind, mtu: interface.mtu })
+        Ok(Self { spec, kind, switch, mtu: interface.mtu })
     }
 
     pub fn is_open_vswitch(&self) -> bool {
-        !matches!(self.kind, BridgeKind::Linux { .. })
+        self.kind != BridgeKind::Linux
     }
 
     /// Fails if `interface` belongs to anything else.
     pub async fn has_member(&self, interface: &Interface) -> Result<bool> {
         let name = &interface.ifname;
-        let mut master = interface.master.clone();
-        if self.is_open_vswitch() {
-            let query = ["--bare", "--columns=name", "find", "Interface", &format!("name={}", quote_value(name))];
-            if !run_vsctl(&query).await?.is_empty() {
-                master = Some(run_vsctl(&["iface-to-br", name]).await?);
-            }
+        let mut master = if self.is_open_vswitch() { self.switch.find_bridge(name).await? } else { None };
+        master = master.or(interface.master.clone());
+        if master.is_none() && run_blocking(UserSpaceMembers::read_sockets).await?.contains_interface(interface.ifindex)
+        {
+            master = Some("a bridge of Open vSwitch".to_owned());
         }
         match master {
             Some(master) if master != self.spec.bridge => bail!("interface {name} belongs to {master}"),
@@ -67,74 +67,97 @@ impl<'a> Bridge<'a> {
         }
     }
 
-    /// The uplink replaces the member `tap`, and must not move the guest to another network.
-    pub async fn require_same_network(&self, tap: &str) -> Result<()> {
-        if let BridgeKind::Linux { has_vlan_filtering } = self.kind {
-            ensure!(
-                !has_vlan_filtering,
-                "{tap} is in a bridge that filters VLANs, and the uplink would lack its VLANs"
-            );
-            return Ok(());
+    /// Fails unless the peer can have the network and the settings of the member `tap`.
+    pub async fn require_replaceable(&self, tap: &Interface) -> Result<()> {
+        if self.is_open_vswitch() {
+            return self.switch.require_same_network(self.spec).await;
         }
-        let iface_id = run_vsctl(&["--if-exists", "get", "Interface", tap, "external_ids:iface-id"]).await?;
-        let iface_id = serde_json::from_str::<String>(&iface_id).unwrap_or(iface_id);
-        let expected_id = self.spec.iface_id.as_deref().unwrap_or_default();
-        ensure!(iface_id == expected_id, "{tap} has the iface-id {iface_id:?}, and --iface-id is {expected_id:?}");
-        let (tag, expected_tag) = (run_vsctl(&["get", "Port", tap, "tag"]).await?, self.format_tag());
-        ensure!(tag == expected_tag, "{tap} has the VLAN tag {tag}, and --vlan is {expected_tag}");
+        ensure!(
+            !read_membership(tap).await?.is_some_and(|membership| membership.is_incomplete()),
+            "{} is in a bridge that filters VLANs, or has learning off or is locked, and the uplink would lack its VLANs or \
+             static addresses",
+            tap.ifname
+        );
         Ok(())
     }
 
-    fn format_tag(&self) -> String {
-        self.spec.vlan.map_or_else(|| "[]".to_owned(), |vlan| vlan.to_string())
+    pub async fn require_earlier_options(&self, peer: &str) -> Result<()> {
+        if self.is_open_vswitch() { self.switch.require_earlier_options(self.spec, peer).await } else { Ok(()) }
     }
 
-    /// The user-space datapath completes no checksum and segments no frame that `uplink` sends to `peer`. It also leaves
-    /// each frame to the host's own stack.
-    pub async fn prepare_uplink(&self, uplink: &str, peer: &Interface) -> Result<()> {
+    /// Call this before `peer` is created. Its record outlives a reboot, and would attach it to an earlier VM's network.
+    pub async fn delete_earlier_record(&self, peer: &str) -> Result<()> {
+        if self.is_open_vswitch() { self.switch.delete_port(peer).await } else { Ok(()) }
+    }
+
+    /// Configures the veth pair, and nothing else. `member` is a TAP that the peer will replace.
+    pub async fn prepare_pair(&self, uplink: &str, peer: &Interface, member: Option<&Interface>) -> Result<()> {
+        let link = peer.read_state().await?;
+        let alias = if self.is_open_vswitch() {
+            Switch::format_alias()
+        } else {
+            // A TAP that another program has added to the bridge again has lost the flags that the alias has.
+            let mut membership = read_membership(peer).await?.or(Membership::parse_alias(&link.alias));
+            if let Some(member) = member.filter(|_| !link.is_up) {
+                membership = read_membership(member).await?.or(membership);
+            }
+            Some(membership.unwrap_or_default().with_bridge(&self.spec.bridge).format_alias())
+        };
+        // The user-space datapath completes no checksum and segments no frame that `uplink` sends to `peer`. It also
+        // leaves each frame to the host's own stack.
         if self.kind == BridgeKind::UserSpaceDatapath {
             run_program("ethtool", &["--offload", uplink, "tx", "off"]).await?;
-            crate::run_filter_batch(&peer.list_uplink_filter_commands()).await?;
+            link.install_filters(&[Direction::Ingress]).await?;
         }
-        Ok(())
+        run_blocking(move || {
+            alias.filter(|alias| *alias != link.alias).iter().try_for_each(|alias| link.set_alias(alias))?;
+            disable_unsupported_offloads(link.index).context("cannot change the offloads of the uplink's peer")?;
+            disable_host_protocols(&link.name)
+        })
+        .await
     }
 
-    /// An option that the specification lacks keeps its value, which another program may have set.
-    pub async fn add_member(&self, name: &str) -> Result<()> {
-        if !self.is_open_vswitch() {
-            return change_link(&["set", "dev", name, "master", &self.spec.bridge]).await;
+    /// Adds `peer` unless it is a member, and removes `member`.
+    pub async fn add_peer(&self, peer: &str, member: Option<&str>) -> Result<()> {
+        if self.is_open_vswitch() {
+            let is_new = self.switch.find_bridge(peer).await?.is_none();
+            self.switch.add_peer(self.spec, peer, member.filter(|_| is_new)).await?;
+            return if let Some(member) = member.filter(|_| !is_new) {
+                self.switch.delete_port(member).await
+            } else {
+                Ok(())
+            };
         }
-        let tag = format!("tag={}", self.format_tag());
-        let iface_id = self.spec.iface_id.as_deref().map(|id| format!("external_ids:iface-id={}", quote_value(id)));
-        let mut command = vec!["--may-exist", "add-port", &self.spec.bridge, name];
-        command.extend(self.spec.vlan.iter().flat_map(|_| ["--", "set", "Port", name, &tag]));
-        command.extend(iface_id.iter().flat_map(|setting| ["--", "set", "Interface", name, setting]));
-        run_vsctl(&command).await?;
-        // The command succeeds even if the switch cannot open the interface.
-        let error = run_vsctl(&["get", "Interface", name, "error"]).await?;
-        ensure!(error == "[]", "Open vSwitch cannot use {name}: {error}");
-        Ok(())
-    }
-
-    pub async fn remove_member(&self, name: &str) -> Result<()> {
-        match self.is_open_vswitch() {
-            true => delete_switch_port(name).await,
-            false => change_link(&["set", "dev", name, "nomaster"]).await,
+        if let Some(member) = member {
+            change_link(&["set", "dev", member, "nomaster"]).await?;
         }
+        let peer = peer.to_owned();
+        run_blocking(move || {
+            let peer = LinkState::read_by_name(&peer)?.with_context(|| format!("{peer} was deleted"))?;
+            let membership =
+                Membership::parse_alias(&peer.alias).context("the alias of the uplink's peer was changed")?;
+            if peer.master_index.is_some() && peer.is_up { Ok(()) } else { membership.join_bridge(&peer) }
+        })
+        .await
     }
 }
 
-/// Succeeds if Open vSwitch has no port `name`.
-pub(crate) async fn delete_switch_port(name: &str) -> Result<()> {
-    run_vsctl(&["--if-exists", "del-port", name]).await.map(drop)
+async fn read_membership(interface: &Interface) -> Result<Option<Membership>> {
+    let link = interface.read_state().await?;
+    run_blocking(move || Membership::read_member(&link)).await
 }
 
-async fn run_vsctl(arguments: &[&str]) -> Result<String> {
-    let output = run_program("ovs-vsctl", &[&[TIMEOUT_OPTION], arguments].concat()).await?;
-    Ok(String::from_utf8_lossy(&output).trim().to_owned())
-}
-
-/// `ovs-vsctl` reads a string in JSON's notation.
-fn quote_value(text: &str) -> String {
-    serde_json::Value::from(text).to_string()
+/// The host's own stack gets the frames of a peer whose bridge is deleted. It then ignores them: an interface without an
+/// address fails every check of the reverse path. A bridge reads neither setting of its members.
+fn disable_host_protocols(peer: &str) -> Result<()> {
+    for (family, setting) in [("ipv4", "rp_filter"), ("ipv6", "disable_ipv6")] {
+        let path = Path::new("/proc/sys/net").join(family).join("conf").join(peer).join(setting);
+        match std::fs::write(&path, "1") {
+            // The interface lacks the protocol, or a container has a read-only /proc/sys.
+            Err(error)
+                if matches!(error.kind(), std::io::ErrorKind::NotFound | std::io::ErrorKind::ReadOnlyFilesystem) => {}
+            result => result.with_context(|| format!("cannot write {}", path.display()))?,
+        }
+    }
+    Ok(())
 }

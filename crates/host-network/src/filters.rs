@@ -1,116 +1,133 @@
-//! Disconnects a port's interfaces from the host's own network stack.
+//! The `tc` filters that disconnect a port's interfaces from the host's own network stack.
 //!
 //! A packet socket only copies frames. Without these filters the host would also receive, answer and route what a VM
 //! sends, and could send to the VM, whatever the gate says and even while no agent runs.
 
-use std::process::Stdio;
+use std::io;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use epochwall_flow_cache_program::AGENT_MARK;
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 
-use crate::Interface;
-use crate::program::{run_program, show_filters};
+use crate::netlink::{NLM_F_DUMP, find_attribute, read_string, read_u16, read_u32, send_request};
+use crate::program::run_program;
+use crate::{LinkState, run_blocking};
 
 /// Classic BPF in `tc`'s notation: return TC_ACT_SHOT. Packet sockets see a frame before the ingress filter does.
 const DROP_ALL_PROGRAM: &str = "1,6 0 0 2";
 /// SKF_AD_OFF + SKF_AD_MARK.
 const MARK_OFFSET: u32 = 0xffff_f014;
 
-impl Interface {
-    pub fn list_guest_filter_commands(&self) -> Vec<FilterCommand> {
-        [self.list_ingress_commands(), vec![self.build_filter_command("egress", &build_mark_program())]].concat()
+/// From the interface's point of view: a guest's frames are the ingress of its TAP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Ingress,
+    Egress,
+}
+
+impl Direction {
+    pub const BOTH: [Self; 2] = [Self::Ingress, Self::Egress];
+
+    pub fn get_name(self) -> &'static str {
+        if self == Self::Ingress { "ingress" } else { "egress" }
     }
 
-    pub fn list_uplink_filter_commands(&self) -> Vec<FilterCommand> {
-        if self.is_tap() { Vec::new() } else { self.list_ingress_commands() }
+    /// The egress program returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
+    fn build_program(self) -> String {
+        match self {
+            Self::Ingress => DROP_ALL_PROGRAM.to_owned(),
+            Self::Egress => format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2"),
+        }
+    }
+}
+
+pub struct FilterEntry {
+    /// It is a port's filter for its direction.
+    pub is_own: bool,
+}
+
+/// Returns the filters of chain 0, in the order in which they run. It blocks.
+pub fn list_filters(interface_index: u32, direction: Direction) -> io::Result<Vec<FilterEntry>> {
+    const RTM_GETTFILTER: u16 = 46;
+    const TCA_KIND: u16 = 1;
+    const TCA_OPTIONS: u16 = 2;
+    const TCA_CHAIN: u16 = 11;
+    const TCA_BPF_OPS: u16 = 5;
+    const TCA_BPF_FLAGS: u16 = 8;
+    const ETH_P_ALL: u16 = 3;
+    let parent: u32 = if direction == Direction::Ingress { 0xffff_fff2 } else { 0xffff_fff3 };
+    // `struct tcmsg` has the family, the index, the handle, the parent, and the priority with the protocol.
+    let request = [0, interface_index, 0, parent, 0].map(u32::to_ne_bytes).concat();
+    let parse_filter = |message: &Vec<u8>| {
+        let find_value = |path: &[u16]| find_attribute(message.get(20..)?, path);
+        let chain = find_value(&[TCA_CHAIN]).and_then(|value| read_u32(value, 0)).unwrap_or(0);
+        // A message without a handle only introduces a classifier.
+        let handle = read_u32(message, 8).filter(|&handle| handle != 0 && chain == 0)?;
+        let is_own = handle == 1
+            && read_u32(message, 16) == Some(1 << 16 | u32::from(ETH_P_ALL.to_be()))
+            && find_value(&[TCA_KIND]).is_some_and(|kind| read_string(kind) == "bpf")
+            && find_value(&[TCA_OPTIONS, TCA_BPF_FLAGS]).is_some()
+            && find_value(&[TCA_OPTIONS, TCA_BPF_OPS]).map(format_program) == Some(direction.build_program());
+        Some(FilterEntry { is_own })
+    };
+    Ok(send_request(None, RTM_GETTFILTER, NLM_F_DUMP, &request)?.iter().filter_map(parse_filter).collect())
+}
+
+/// Returns an array of `struct sock_filter` in `tc`'s notation.
+pub(crate) fn format_program(bytes: &[u8]) -> String {
+    let format_instruction = |bytes: &[u8; 8]| {
+        let (opcode, constant) = (read_u16(bytes, 0).unwrap_or(0), read_u32(bytes, 4).unwrap_or(0));
+        format!(",{opcode} {} {} {constant}", bytes[2], bytes[3])
+    };
+    let instructions = bytes.as_chunks().0;
+    format!("{}{}", instructions.len(), String::from_iter(instructions.iter().map(format_instruction)))
+}
+
+impl LinkState {
+    pub async fn install_filters(&self, directions: &[Direction]) -> Result<()> {
+        run_program("tc", &["qdisc", "replace", "dev", &self.name, "clsact"]).await?;
+        for &direction in directions {
+            self.change_filter("replace", direction, &["direct-action", "bytecode", &direction.build_program()])
+                .await?;
+        }
+        Ok(())
     }
 
-    /// Deletes the filters of an earlier port that would drop an uplink's frames, and no filter with another program.
-    ///
-    /// An uplink's frames cannot have [`AGENT_MARK`] instead: they would keep it on their way through the host.
-    pub async fn delete_stale_filters(&self) -> Result<()> {
-        let ingress_filter = self.is_tap().then(|| ("ingress", DROP_ALL_PROGRAM.to_owned()));
-        for (direction, program) in ingress_filter.into_iter().chain([("egress", build_mark_program())]) {
-            if self.has_filter(direction, &program).await? {
-                let location = ["dev", &self.ifname, direction, "pref", "1", "handle", "1"];
-                run_program("tc", &[&["filter", "delete"], &location[..], &["bpf"]].concat()).await?;
+    /// Deletes the filters of a port in `directions`, and no filter with another program.
+    pub async fn delete_filters(&self, directions: &[Direction]) -> Result<()> {
+        for &direction in directions {
+            if self.read_filters(direction).await?.iter().any(|filter| filter.is_own) {
+                self.change_filter("delete", direction, &[]).await?;
             }
         }
         Ok(())
     }
 
-    /// Returns a warning if the interface is up, and no earlier port has disconnected it from the host's stack.
-    pub async fn describe_exposure(&self) -> Result<Option<String>> {
-        let name = &self.ifname;
-        Ok((self.is_up() && !self.has_filter("ingress", DROP_ALL_PROGRAM).await?).then(|| {
-            format!(
-                "{name} was up without a filter, so a guest on it could reach the host; `port plug` creates a TAP with its filter"
-            )
-        }))
-    }
-
-    /// Deletes the qdisc of an earlier port's guest side, unless it also has another filter.
+    /// Deletes the filters of an earlier port's guest side, and its qdisc unless that also has another filter.
     pub async fn delete_guest_filters(&self) -> Result<()> {
-        for (direction, program) in [("ingress", DROP_ALL_PROGRAM), ("egress", &build_mark_program())] {
-            let listing = show_filters(&["dev", &self.ifname, direction]).await?;
-            let filters =
-                Vec::from_iter(listing.lines().filter(|line| line.contains(" handle ") || line.contains(" fh ")));
-            if !filters.iter().all(|line| is_own_filter(line, program)) || direction == "ingress" && filters.is_empty()
-            {
-                return Ok(());
-            }
+        let mut filters = self.read_filters(Direction::Ingress).await?;
+        filters.extend(self.read_filters(Direction::Egress).await?);
+        if filters.is_empty() || !filters.iter().all(|filter| filter.is_own) {
+            return self.delete_filters(&Direction::BOTH).await;
         }
-        run_program("tc", &["qdisc", "delete", "dev", &self.ifname, "clsact"]).await.map(drop)
+        run_program("tc", &["qdisc", "delete", "dev", &self.name, "clsact"]).await.map(drop)
     }
 
-    async fn has_filter(&self, direction: &str, program: &str) -> Result<bool> {
-        let listing = show_filters(&["dev", &self.ifname, direction, "pref", "1"]).await?;
-        Ok(listing.lines().any(|line| is_own_filter(line, program)))
+    async fn read_filters(&self, direction: Direction) -> io::Result<Vec<FilterEntry>> {
+        let index = self.index;
+        run_blocking(move || list_filters(index, direction)).await
     }
 
-    fn list_ingress_commands(&self) -> Vec<FilterCommand> {
-        let qdisc_command = ["qdisc", "replace", "dev", &self.ifname, "clsact"].map(str::to_owned).into();
-        vec![qdisc_command, self.build_filter_command("ingress", DROP_ALL_PROGRAM)]
+    async fn change_filter(&self, operation: &str, direction: Direction, options: &[&str]) -> Result<()> {
+        let location =
+            ["filter", operation, "dev", &self.name, direction.get_name(), "pref", "1", "handle", "1", "bpf"];
+        run_program("tc", &[&location, options].concat()).await.map(drop)
     }
-
-    fn build_filter_command(&self, direction: &str, program: &str) -> FilterCommand {
-        let location = ["filter", "replace", "dev", &self.ifname, direction, "pref", "1", "handle", "1"];
-        location.into_iter().chain(["bpf", "direct-action", "bytecode", program]).map(str::to_owned).collect()
-    }
-}
-
-fn is_own_filter(line: &str, program: &str) -> bool {
-    line.contains(" handle 0x1 ") && line.contains(&format!("'{program}'"))
-}
-
-/// The program returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
-fn build_mark_program() -> String {
-    format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")
-}
-
-/// The arguments of one run of `tc`.
-pub type FilterCommand = Vec<String>;
-
-pub async fn run_filter_command(command: &FilterCommand) -> Result<()> {
-    run_program("tc", &Vec::from_iter(command.iter().map(String::as_str))).await.map(drop)
-}
-
-/// Runs `commands` in one process, which stops at the first that fails. A process for each takes 5 to 10 ms.
-pub async fn run_filter_batch(commands: &[FilterCommand]) -> Result<()> {
-    let is_quotable = |argument: &String| !argument.contains(['"', '#', '\\']);
-    ensure!(commands.iter().flatten().all(is_quotable), "an interface's name cannot be quoted in a batch");
-    let script: String = commands.iter().map(|command| format!("\"{}\"\n", command.join("\" \""))).collect();
-    let mut child = Command::new("tc").args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-    child.stdin.take().expect("the input is piped").write_all(script.as_bytes()).await?;
-    let status = child.wait().await?;
-    ensure!(status.success(), "`tc -batch` ended with {status}");
-    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::process::Command;
+
     use super::*;
 
     /// Runs itself again in a network namespace of its own.
@@ -133,12 +150,13 @@ mod tests {
         for (name, is_guest_side, expected) in
             [("tap0", true, [0, 0]), ("veth0", true, [1, 0]), ("veth1", false, [1, 1])]
         {
-            let interface = Interface::inspect(name, &[]).await.unwrap();
-            run_filter_batch(&interface.list_guest_filter_commands()).await.unwrap();
+            let link = LinkState::read_by_name(name).unwrap().unwrap();
+            link.install_filters(&Direction::BOTH).await.unwrap();
             if !is_guest_side {
-                run_filter_command(&interface.build_filter_command("egress", "1,6 0 0 0")).await.unwrap();
+                let options = ["direct-action", "bytecode", "1,6 0 0 0"];
+                link.change_filter("replace", Direction::Egress, &options).await.unwrap();
             }
-            interface.delete_stale_filters().await.unwrap();
+            link.delete_filters(if link.is_tap() { &Direction::BOTH } else { &[Direction::Egress] }).await.unwrap();
             for (direction, expected_count) in ["ingress", "egress"].into_iter().zip(expected) {
                 let filters = run_command(&format!("tc filter show dev {name} {direction}")).await.unwrap().unwrap();
                 assert_eq!(filters.matches("bytecode").count(), expected_count, "{name} {direction}");

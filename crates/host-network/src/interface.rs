@@ -4,22 +4,19 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::program::{change_link, run_program};
+use crate::program::run_program;
+use crate::{LinkState, run_blocking};
 
 /// The fields of `ip -json -details address show` that matter here.
 #[derive(Clone, Deserialize)]
 pub struct Interface {
     pub ifname: String,
     pub ifindex: u32,
-    #[serde(default)]
-    pub altnames: Vec<String>,
     link_type: String,
     pub(crate) master: Option<String>,
     pub(crate) ifalias: Option<String>,
     #[serde(default)]
     pub(crate) mtu: u32,
-    #[serde(default)]
-    flags: Vec<String>,
     operstate: Option<String>,
     /// The lower interface or the peer, if it is in this network namespace.
     pub(crate) link: Option<String>,
@@ -118,28 +115,29 @@ impl Interface {
         &self.linkinfo.info_data[name]
     }
 
-    pub(crate) fn is_up(&self) -> bool {
-        self.flags.iter().any(|flag| flag == "UP")
-    }
-
     /// Whether the kernel has processed the carrier, which can take 1 s after the interface was set up.
     pub(crate) fn is_operational(&self) -> bool {
         self.operstate.as_deref() == Some("UP")
     }
 
-    /// `operation` is `add` or `del`.
-    pub async fn change_alternative_name(&self, operation: &str, name: &str) -> Result<()> {
-        change_link(&["property", operation, "dev", &self.ifname, "altname", name]).await
+    pub async fn read_state(&self) -> Result<LinkState> {
+        let index = self.ifindex;
+        let link = run_blocking(move || LinkState::read_by_index(index)).await?;
+        link.with_context(|| format!("interface {} was deleted", self.ifname))
     }
 
-    /// Refuses an interface that the host itself uses.
-    pub fn require_unused(&self) -> Result<()> {
+    /// Whether it is a TAP with Ethernet frames, and the host has an address on it other than one of link scope.
+    pub fn is_tap_of_host(&self) -> bool {
+        self.is_tap() && self.link_type == "ether" && self.require_no_routable_address().is_err()
+    }
+
+    pub fn require_no_master(&self) -> Result<()> {
         let name = &self.ifname;
         ensure!(self.master.is_none(), "interface {name} belongs to {}", self.master.as_deref().unwrap_or_default());
-        self.require_no_routable_address()
+        Ok(())
     }
 
-    pub(crate) fn require_no_routable_address(&self) -> Result<()> {
+    pub fn require_no_routable_address(&self) -> Result<()> {
         let name = &self.ifname;
         match self.addr_info.iter().find(|address| address.scope != "link") {
             Some(address) => anyhow::bail!("interface {name} has the host's address {}", address.local),

@@ -3,14 +3,24 @@
 mod bridge;
 mod filters;
 mod interface;
+mod link_state;
+mod membership;
 mod names;
+mod netlink;
+mod offloads;
+mod open_vswitch;
 mod plug;
 mod program;
 mod rate_limits;
 mod spec;
 
-pub use filters::{FilterCommand, run_filter_batch, run_filter_command};
+pub use filters::{Direction, list_filters};
 pub use interface::{Interface, Link, is_deleted, list_links};
-pub use plug::{PlugRefusal, plug_port, unplug_port};
-pub use rate_limits::share_rate_limits;
+pub use link_state::{LinkState, UserSpaceMembers};
+pub use membership::PeerDefect;
+pub use names::is_plugged_pair;
+pub use netlink::{ChangeSubscription, run_blocking};
+pub use plug::{PlugRefusal, plug_port, remove_taps_from_switch, unplug_port};
+pub use program::run_program_with_input;
+pub use rate_limits::RateLimits;
 pub use spec::PlugSpec;

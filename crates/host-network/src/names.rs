@@ -3,8 +3,14 @@
 use epochwall_policy::Id;
 use ring::digest::{SHA256, digest};
 
-/// Starts the alias of each TAP that `port plug` has created.
+/// Starts the alias of each TAP and each uplink's peer that `port plug` has created.
 pub(crate) const ALIAS_PREFIX: &str = "epochwall ";
+pub(crate) const SWITCH_PEER_PREFIX: &str = "ewo";
+
+/// Whether `port plug` has created the interface `uplink` for the NIC.
+pub fn is_plugged_pair(host: &Id, vm: &Id, nic: Option<&Id>, uplink: &str) -> bool {
+    InterfaceNames::new(host, vm, nic).format_uplink() == uplink
+}
 
 /// 48 bits of a hash of the host's, the VM's and the NIC's ids.
 pub(crate) struct InterfaceNames([u8; 6]);
@@ -26,7 +32,13 @@ impl InterfaceNames {
 
     /// The bridge's end of the veth pair. Its name tells `port unplug` whether Open vSwitch has a record of it.
     pub fn format_peer(&self, is_open_vswitch: bool) -> String {
-        self.format_with_prefix(if is_open_vswitch { "ewo" } else { "ewb" })
+        self.format_with_prefix(if is_open_vswitch { SWITCH_PEER_PREFIX } else { "ewb" })
+    }
+
+    /// Whether `name` is a result of [`Self::format_peer`] for a Linux bridge.
+    pub fn is_bridge_peer(name: &str) -> bool {
+        name.strip_prefix("ewb")
+            .is_some_and(|hash| hash.len() == 12 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
     }
 
     /// A Linux bridge takes the lowest address of its members, which a new member must not change.

@@ -1,7 +1,7 @@
 //! `port plug` and `port unplug`. They keep no record, and a repeat continues after an interruption at any step.
 //!
-//! Interfaces are created down, and set up only once the agent has installed their filters. A TAP is down before it
-//! leaves its bridge. The uplink joins the bridge last, so a refusal leaves the bridge and OVN's bindings unchanged.
+//! Interfaces are created down, and set up only once the agent has installed their filters. A TAP stays in its bridge until
+//! the agent has accepted it, and the uplink joins the bridge last. So a refusal changes no member and no binding of OVN.
 
 use std::fs::File;
 use std::path::Path;
@@ -11,10 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::{AgentClient, Port, PortSpec};
 use epochwall_policy::Id;
 
-use crate::bridge::{Bridge, delete_switch_port};
-use crate::names::{ALIAS_PREFIX, InterfaceNames};
+use crate::bridge::Bridge;
+use crate::names::{ALIAS_PREFIX, InterfaceNames, SWITCH_PEER_PREFIX};
+use crate::open_vswitch::Switch;
 use crate::program::{change_link, run_program};
-use crate::{Interface, PlugSpec, list_links};
+use crate::{Interface, LinkState, PlugSpec, UserSpaceMembers, list_links, run_blocking};
 
 const CARRIER_TIMEOUT: Duration = Duration::from_secs(10);
 const CARRIER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,7 +41,7 @@ struct Plan<'a> {
 /// The caller needs `CAP_NET_ADMIN` in the agent's network namespace, and access to Open vSwitch for one of its bridges.
 pub async fn plug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>, spec: &PlugSpec) -> Result<Port> {
     spec.validate().context(PlugRefusal)?;
-    let (_lock, names) = lock_interfaces(agent, vm, nic).await?;
+    let (lock, names) = lock_interfaces(agent, vm, nic).await?;
     let is_own_port = |port: &Port| port.vm == *vm && port.nic.as_ref() == nic;
     let (own_ports, other_ports): (Vec<_>, Vec<_>) = agent.list_ports().await?.into_iter().partition(is_own_port);
     let plan = Plan::inspect_host(spec, names, own_ports.first(), &other_ports).await.context(PlugRefusal)?;
@@ -58,7 +59,16 @@ pub async fn plug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>, spec: &Pl
         // The agent may have attached the port, so the TAP must not return to its bridge.
         Err(error) => return Err(anyhow::Error::new(error).context("the port is not plugged; repeat the command")),
     };
-    plan.connect_interfaces().await.context("the port is attached but not connected; repeat the command")?;
+    let connect_port = async {
+        plan.connect_interfaces().await?;
+        if plan.is_tap_bridged {
+            // The agent keeps a TAP down while a user-space switch reads it, and a repeat makes it check that at once.
+            agent.attach_port(vm, nic, &create_port_spec(spec, &plan.names)).await?;
+        }
+        drop(lock);
+        plan.wait_for_carrier().await
+    };
+    connect_port.await.context("the port is attached but not connected; repeat the command")?;
     let port = agent.list_ports().await?.into_iter().find(is_own_port);
     let mut port = Port { warnings, ..port.context("another command has detached the port")? };
     if spec.adopt_connections.is_some() && port.adoption.is_none() {
@@ -77,6 +87,39 @@ pub async fn unplug_port(agent: &AgentClient, vm: &Id, nic: Option<&Id>) -> Resu
         result => result.map(|_| true)?,
     };
     Ok(delete_uplink(&names).await? || had_tap || had_port)
+}
+
+/// Takes the TAP of each plugged port off Open vSwitch, to which libvirt adds the TAP of an adopted domain at each of its
+/// starts. The agent has no access to the switch. Returns the name of each such TAP, with the result.
+pub async fn remove_taps_from_switch(agent: &AgentClient) -> Result<Vec<(String, Result<()>)>> {
+    if !tokio::fs::read("/proc/net/dev")
+        .await?
+        .windows(SWITCH_PEER_PREFIX.len())
+        .any(|text| text == SWITCH_PEER_PREFIX.as_bytes())
+    {
+        return Ok(Vec::new());
+    }
+    let (host, ports) = (agent.get_status().await?.host, agent.list_ports().await?);
+    let members = run_blocking(move || {
+        let (user_space_members, mut members) = (UserSpaceMembers::read_sockets()?, Vec::new());
+        for port in ports {
+            let peer = InterfaceNames::new(&host, &port.vm, port.nic.as_ref()).format_peer(true);
+            let Some((tap, peer)) = port.spec.tap.zip(LinkState::read_by_name(&peer)?) else { continue };
+            let is_member =
+                |tap: &LinkState| tap.is_in_kernel_switch() || user_space_members.contains_interface(tap.index);
+            // `port plug` sets the peer up after it has copied the member's settings.
+            if peer.is_up && LinkState::read_by_name(&tap)?.as_ref().is_some_and(is_member) {
+                members.push((tap, Switch::parse_alias(&peer.alias)));
+            }
+        }
+        anyhow::Ok(members)
+    });
+    let mut results = Vec::new();
+    for (tap, switch) in members.await? {
+        let result = switch.delete_port(&tap).await;
+        results.push((tap, result));
+    }
+    Ok(results)
 }
 
 /// The returned file excludes the other commands for this agent until it is closed.
@@ -121,14 +164,21 @@ impl<'a> Plan<'a> {
             let advice = "the NIC is plugged into another bridge; run `port unplug` first";
             let peer = Interface::find(&names.format_peer(bridge.is_open_vswitch())).await?.context(advice)?;
             bridge.has_member(&peer).await.context(advice)?;
+            bridge.require_earlier_options(&peer.ifname).await?;
         }
         let mut is_tap_bridged = false;
         if let Some(tap) = &tap {
             require_guest_interface(tap, spec, &names).await?;
             is_tap_bridged = bridge.has_member(tap).await?;
         }
-        if is_tap_bridged {
-            bridge.require_same_network(&spec.tap).await?;
+        if let Some(tap) = tap.as_ref().filter(|_| is_tap_bridged) {
+            ensure!(
+                !spec.refuses_member,
+                "{} was in the bridge {} without a filter, so its queue may hold denied frames; nothing may add it there",
+                spec.tap,
+                spec.bridge
+            );
+            bridge.require_replaceable(tap).await?;
         }
         Ok(Self { spec, names, bridge, tap, is_tap_bridged, has_uplink, has_port: port.is_some() })
     }
@@ -138,25 +188,27 @@ impl<'a> Plan<'a> {
         [self.spec.tap.clone(), self.names.format_uplink(), self.names.format_peer(self.bridge.is_open_vswitch())]
     }
 
+    fn get_member(&self) -> Option<&Interface> {
+        self.tap.as_ref().filter(|_| self.is_tap_bridged)
+    }
+
     async fn prepare_interfaces(&self) -> Result<()> {
         let [tap, uplink, peer] = &self.list_names();
         if !self.has_uplink {
+            self.bridge.delete_earlier_record(peer).await?;
             let mac = self.names.format_peer_mac();
             change_link(&["add", "name", uplink, "type", "veth", "peer", "name", peer, "address", &mac]).await?;
         }
-        self.bridge.prepare_uplink(uplink, &Interface::inspect(peer, &[]).await?).await?;
         if self.tap.is_none() {
             self.create_tap().await?;
         }
-        let mtu = self.spec.select_mtu(self.bridge.mtu, self.tap.as_ref().map(|tap| tap.mtu)).to_string();
-        for name in [uplink, peer, tap] {
-            change_link(&["set", "dev", name, "mtu", &mtu]).await?;
+        let mtu = self.spec.select_mtu(self.bridge.mtu, self.tap.as_ref().map(|tap| tap.mtu));
+        // A bridge takes the lowest MTU of its members.
+        for (name, mtu) in [(uplink, mtu), (peer, mtu.max(self.bridge.mtu)), (tap, mtu)] {
+            change_link(&["set", "dev", name, "mtu", &mtu.to_string()]).await?;
         }
-        if self.is_tap_bridged {
-            change_link(&["set", "dev", tap, "down"]).await?;
-            self.bridge.remove_member(tap).await?;
-        }
-        Ok(())
+        change_link(&["set", "dev", peer, "arp", "off"]).await?;
+        self.bridge.prepare_pair(uplink, &Interface::inspect(peer, &[]).await?, self.get_member()).await
     }
 
     /// The kernel applies a new name before an alias of the same request, so the alias has a request of its own.
@@ -174,8 +226,7 @@ impl<'a> Plan<'a> {
 
     async fn connect_interfaces(&self) -> Result<()> {
         let names = self.list_names();
-        let [_, uplink, peer] = &names;
-        self.bridge.add_member(peer).await?;
+        self.bridge.add_peer(&names[2], self.get_member().map(|tap| tap.ifname.as_str())).await?;
         for name in &names {
             // The kernel refuses the option for an interface without IPv6.
             let has_ipv6 = Path::new("/proc/sys/net/ipv6/conf").join(name).exists();
@@ -184,7 +235,11 @@ impl<'a> Plan<'a> {
             }
             change_link(&["set", "dev", name, "up"]).await?;
         }
-        let deadline = Instant::now() + CARRIER_TIMEOUT;
+        Ok(())
+    }
+
+    async fn wait_for_carrier(&self) -> Result<()> {
+        let ([_, uplink, peer], deadline) = (&self.list_names(), Instant::now() + CARRIER_TIMEOUT);
         for name in [uplink, peer] {
             while !Interface::inspect(name, &[]).await?.is_operational() {
                 ensure!(Instant::now() < deadline, "{name} has no carrier after {CARRIER_TIMEOUT:?}");
@@ -200,14 +255,11 @@ impl<'a> Plan<'a> {
             if self.has_port {
                 return Ok(());
             }
-            delete_uplink(&self.names).await?;
-            let Some(tap) = &self.tap else { return delete_created_taps(&self.names).await.map(drop) };
-            change_link(&["set", "dev", &tap.ifname, "mtu", &tap.mtu.to_string()]).await?;
-            if self.is_tap_bridged {
-                self.bridge.add_member(&tap.ifname).await?;
-                change_link(&["set", "dev", &tap.ifname, if tap.is_up() { "up" } else { "down" }]).await?;
+            if !self.has_uplink {
+                delete_uplink(&self.names).await?;
             }
-            Ok(())
+            let Some(tap) = &self.tap else { return delete_created_taps(&self.names).await.map(drop) };
+            change_link(&["set", "dev", &tap.ifname, "mtu", &tap.mtu.to_string()]).await
         };
         match restore_host.await {
             Ok(()) => error,
@@ -238,19 +290,22 @@ async fn require_guest_interface(tap: &Interface, spec: &PlugSpec, names: &Inter
     Ok(())
 }
 
+/// It finds the pair by either end, because another program may have renamed one.
 async fn delete_uplink(names: &InterfaceNames) -> Result<bool> {
     let switch_port = names.format_peer(true);
-    let uplink = Interface::find(&names.format_uplink()).await?;
-    if Interface::find(&switch_port).await?.is_some() {
-        delete_switch_port(&switch_port).await?;
-    } else if uplink.is_none() {
+    let mut end = Interface::find(&switch_port).await?;
+    if let Some(peer) = &end {
+        Switch::parse_alias(peer.ifalias.as_deref().unwrap_or_default()).delete_port(&switch_port).await?;
+    }
+    for name in [names.format_uplink(), names.format_peer(false)] {
+        end = if end.is_some() { end } else { Interface::find(&name).await? };
+    }
+    match &end {
+        Some(end) => change_link(&["delete", "dev", &end.ifname]).await?,
         // The record of a port outlives a reboot. The command fails on a host without Open vSwitch.
-        let _ = delete_switch_port(&switch_port).await;
+        None => _ = Switch::default().delete_port(&switch_port).await,
     }
-    if let Some(uplink) = &uplink {
-        change_link(&["delete", "dev", &uplink.ifname]).await?;
-    }
-    Ok(uplink.is_some())
+    Ok(end.is_some())
 }
 
 async fn delete_created_taps(names: &InterfaceNames) -> Result<bool> {

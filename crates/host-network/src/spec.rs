@@ -27,6 +27,8 @@ pub struct PlugSpec {
     /// The user who may open a created TAP without `CAP_NET_ADMIN`. Defaults to the caller.
     pub tap_owner: Option<String>,
     pub adopt_connections: Option<Duration>,
+    /// Refuses a TAP that is in `bridge`, whose unfiltered frames may wait in its queue for a guest that has yet to start.
+    pub refuses_member: bool,
 }
 
 impl PlugSpec {
@@ -50,7 +52,7 @@ impl PlugSpec {
         Ok(())
     }
 
-    /// A port with a lower MTU than its bridge would lower the bridge's, and one below the TAP's would lose frames.
+    /// A port with a lower MTU than its bridge or its TAP would lose frames.
     pub(crate) fn select_mtu(&self, bridge_mtu: u32, tap_mtu: Option<u32>) -> u32 {
         self.mtu.unwrap_or(bridge_mtu.max(tap_mtu.unwrap_or(0)).min(*MTU_RANGE.end()))
     }

@@ -4,6 +4,7 @@
 //! migration, can be read from a hook, and never waits for a job or for QEMU.
 
 use std::io::ErrorKind;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_policy::MacAddress;
@@ -16,13 +17,24 @@ const METADATA_NAMESPACE: &str = "urn:epochwall:libvirt";
 /// `VIR_MIGRATE_POSTCOPY`.
 const POST_COPY_FLAG: u32 = 1 << 15;
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Domain {
     pub name: String,
     pub uuid: String,
     /// Its metadata exempts it from the firewall.
     pub is_unfiltered: bool,
     pub interfaces: Vec<Interface>,
+    pub host_devices: Vec<HostDevice>,
+    /// Those of `<qemu:commandline>`.
+    pub qemu_arguments: Vec<String>,
+}
+
+/// A PCI device that is passed through to the guest.
+#[derive(Debug, PartialEq)]
+pub struct HostDevice {
+    /// As in sysfs.
+    pub address: String,
+    pub alias: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -36,6 +48,12 @@ pub struct Interface {
     pub is_managed: bool,
     pub is_multi_queue: bool,
     pub mtu: Option<u32>,
+    pub script: Option<String>,
+    pub alias: Option<String>,
+    /// QEMU passes none of its frames.
+    pub is_link_down: bool,
+    /// It is a PCI function of the host, whose link QEMU does not control.
+    pub is_host_device: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -54,7 +72,26 @@ fn find_child_attribute<'a>(node: Node<'a, '_>, child: &str, attribute: &str) ->
     find_child(node, child)?.attribute(attribute)
 }
 
+impl HostDevice {
+    fn parse_element(node: Node) -> Result<Self> {
+        let address = find_child(node, "source").and_then(|source| find_child(source, "address"));
+        let [domain, bus, slot, function] = ["domain", "bus", "slot", "function"].map(|name| {
+            let text = address.and_then(|address| address.attribute(name)?.strip_prefix("0x"));
+            text.with_context(|| format!("the address of a PCI <hostdev> has no hexadecimal {name}"))
+        });
+        Ok(Self {
+            address: format!("{}:{}:{}.{}", domain?, bus?, slot?, function?),
+            alias: find_child_attribute(node, "alias", "name").map(str::to_owned),
+        })
+    }
+}
+
 impl Interface {
+    /// Returns the name of its TAP or macvtap. The `<target>` of another type names no interface of the kernel.
+    pub fn get_kernel_name(&self) -> Option<&str> {
+        self.tap.as_deref().filter(|_| ["ethernet", "bridge", "network", "direct"].contains(&self.kind.as_str()))
+    }
+
     fn parse_element(node: Node) -> Result<Self> {
         let parse_number =
             |child, attribute| find_child_attribute(node, child, attribute).map(str::parse::<u32>).transpose();
@@ -65,6 +102,10 @@ impl Interface {
             is_managed: find_child_attribute(node, "target", "managed") != Some("no"),
             is_multi_queue: parse_number("driver", "queues")? > Some(1),
             mtu: parse_number("mtu", "size")?,
+            script: find_child_attribute(node, "script", "path").map(str::to_owned),
+            alias: find_child_attribute(node, "alias", "name").map(str::to_owned),
+            is_link_down: find_child_attribute(node, "link", "state") == Some("down"),
+            is_host_device: find_child_attribute(node, "actual", "type").or(node.attribute("type")) == Some("hostdev"),
         })
     }
 }
@@ -82,7 +123,16 @@ impl Domain {
         };
         let list_children = |name| find_child(node, name).into_iter().flat_map(|child| child.children());
         let interfaces = list_children("devices").filter(|device| device.has_tag_name("interface"));
+        let host_devices = list_children("devices")
+            .filter(|device| device.has_tag_name("hostdev") && device.attribute("type") == Some("pci"));
+        let arguments =
+            node.children().filter(|child| child.has_tag_name("commandline")).flat_map(|child| child.children());
         Ok(Self {
+            host_devices: host_devices.map(HostDevice::parse_element).collect::<Result<_>>()?,
+            qemu_arguments: arguments
+                .filter(|child| child.has_tag_name("arg"))
+                .filter_map(|argument| argument.attribute("value").map(str::to_owned))
+                .collect(),
             name: read_text("name")?,
             uuid: read_text("uuid")?,
             is_unfiltered: list_children("metadata")
@@ -120,17 +170,21 @@ impl DomainStatus {
             is_post_copy: u32::from_str_radix(flags.trim_start_matches("0x"), 16)? & POST_COPY_FLAG != 0,
         })
     }
-}
 
-impl LibvirtHost {
     /// Returns `None` if the domain is not running.
-    pub(crate) fn read_status(&self, domain_name: &str) -> Result<Option<DomainStatus>> {
-        let path = self.status_directory.join(format!("{domain_name}.xml"));
+    pub fn read_file(status_directory: &Path, domain_name: &str) -> Result<Option<Self>> {
+        let path = status_directory.join(format!("{domain_name}.xml"));
         match std::fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             result => result.map_err(Into::into).and_then(|text| DomainStatus::parse_xml(&text)).map(Some),
         }
         .with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+impl LibvirtHost {
+    pub(crate) fn read_status(&self, domain_name: &str) -> Result<Option<DomainStatus>> {
+        DomainStatus::read_file(&self.status_directory, domain_name)
     }
 }
 
@@ -182,7 +236,18 @@ mod tests {
         let devices = "<devices><disk/><interface type='ethernet'><mac address='52:54:00:00:00:05'/><target dev='tap0'/>\
                        <driver queues='2'/><mtu size='9000'/></interface></devices>";
         let (kind, mac, tap) = ("ethernet".into(), "52:54:00:00:00:05".parse().unwrap(), Some("tap0".into()));
-        let expected = Interface { kind, mac, tap, is_managed: true, is_multi_queue: true, mtu: Some(9000) };
+        let expected = Interface {
+            kind,
+            mac,
+            tap,
+            is_managed: true,
+            is_multi_queue: true,
+            mtu: Some(9000),
+            script: None,
+            alias: None,
+            is_link_down: false,
+            is_host_device: false,
+        };
         assert_eq!(Domain::parse_xml(&format_domain(devices)).unwrap().interfaces, [expected]);
         assert!(Domain::parse_xml(&format_domain("<devices><interface type='user'/></devices>")).is_err());
     }

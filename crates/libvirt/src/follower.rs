@@ -12,9 +12,9 @@ use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_local};
 
 use crate::LibvirtHost;
-use crate::domain::Domain;
+use crate::interfaces::{InterfaceFollower, join_errors};
 use crate::nics::find_placement;
-use crate::program::{run_program, set_interface_down};
+use crate::program::run_virsh;
 use crate::record::{DomainRecord, LockedRecord};
 use crate::tracker::{Action, GuestState, Observation, Placement, Tracker};
 
@@ -33,11 +33,18 @@ pub struct DomainFollower {
     announced_epochs: GateEpochs,
     /// `virsh` can wait for a job of libvirt, which must not delay a release. It returns the epochs that it has announced.
     virsh_task: Option<JoinHandle<Result<GateEpochs>>>,
+    interfaces: InterfaceFollower,
 }
 
 impl DomainFollower {
     pub fn new(host: Rc<LibvirtHost>, domain_name: String) -> Self {
-        Self { host, domain_name, announced_epochs: GateEpochs::new(), virsh_task: None }
+        Self {
+            host,
+            domain_name,
+            announced_epochs: GateEpochs::new(),
+            virsh_task: None,
+            interfaces: InterfaceFollower::default(),
+        }
     }
 
     /// Returns once the domain has no record.
@@ -72,18 +79,21 @@ impl DomainFollower {
         let mut locked = LockedRecord::open(&host.record_directory, &self.domain_name).await?;
         let status = host.read_status(&self.domain_name)?;
         let guest = status.as_ref().map(|status| status.guest);
-        let mut result = Ok(());
+        let mut errors = Vec::new();
+        if let Some(status) = status.as_ref().filter(|_| locked.record.is_active) {
+            errors.extend(self.interfaces.disable_nics(&host, &locked, &status.domain).err());
+        }
         if matches!(guest, Some(GuestState::Sending { .. })) || !locked.record.trackers.is_empty() {
-            result = self.update_migrations(&mut locked).await;
+            errors.extend(self.update_migrations(&mut locked).await.err());
         }
         match status {
-            _ if !locked.record.is_active => host.unplug_ports(&mut locked, &[]).await?,
+            _ if !locked.record.is_active => errors.extend(host.unplug_ports(&mut locked, &[]).await.err()),
             Some(status) if matches!(status.guest, GuestState::Running | GuestState::Paused) => {
-                self.update_ports(&mut locked, &status.domain).await?;
+                errors.extend(self.interfaces.update_ports(&host, &mut locked, &status.domain).await.err());
             }
             _ => {}
         }
-        result.map(|()| locked.record.clone())
+        join_errors(errors).map(|()| locked.record.clone())
     }
 
     async fn update_migrations(&mut self, locked: &mut LockedRecord) -> Result<()> {
@@ -144,38 +154,11 @@ impl DomainFollower {
         }
         let name = self.domain_name.clone();
         self.virsh_task = Some(spawn_local(async move {
-            let run_virsh = async |command, arguments: &[&str]| {
-                run_program(
-                    "virsh",
-                    &[&["--connect", "qemu:///system", command, "--domain", &name], arguments].concat(),
-                )
-                .await
-            };
             if is_cancelled {
                 tracing::warn!(domain = name, "cancelling a migration that is not staged");
-                return run_virsh("domjobabort", &[]).await.map(|()| GateEpochs::new());
+                return run_virsh("domjobabort", &name, &[]).await.map(|()| GateEpochs::new());
             }
-            run_virsh("qemu-monitor-command", &[ANNOUNCE_COMMAND]).await.map(|()| epochs)
+            run_virsh("qemu-monitor-command", &name, &[ANNOUNCE_COMMAND]).await.map(|()| epochs)
         }));
-    }
-
-    /// libvirt has no hook for a hot-plug, so an interface that cannot get a port is set down instead of refused.
-    async fn update_ports(&self, locked: &mut LockedRecord, domain: &Domain) -> Result<()> {
-        let mut result = self.host.unplug_ports(locked, &domain.interfaces).await;
-        for interface in &domain.interfaces {
-            if locked.record.has_plugged_port(interface) {
-                continue;
-            }
-            let plugging = async {
-                let grants = self.host.agent.list_grants(None).await?;
-                self.host.plug_interface(locked, &grants, domain, interface, true).await
-            };
-            let Err(error) = plugging.await else { continue };
-            result = Err(error.context(format!("the interface with mac {} has no port", interface.mac)));
-            if let Some(tap) = &interface.tap {
-                set_interface_down(tap).await?;
-            }
-        }
-        result
     }
 }

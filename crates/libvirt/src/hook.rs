@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::{GrantState, HostGrants};
+use epochwall_host_network::LinkState;
 
 use crate::LibvirtHost;
 use crate::domain::Domain;
 use crate::nics::find_placement;
-use crate::program::set_interface_down;
+use crate::ports::DomainPhase;
 use crate::record::LockedRecord;
+use crate::tap_isolation::TapIsolation;
 use crate::tracker::{GuestState, Placement};
 
 const AGENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,26 +53,40 @@ impl LibvirtHost {
         match operation {
             HookOperation::Stopped => self.record_stop(&mut locked),
             HookOperation::Release => self.unplug_ports(&mut locked, &[]).await,
+            HookOperation::Started if domain.is_unfiltered && !domain.interfaces.is_empty() => {
+                // Without any rules, its TAPs need no exemption.
+                if TapIsolation::list_rules().await.is_err() {
+                    return Ok(());
+                }
+                TapIsolation::new(self).update_rules().await
+            }
             _ if domain.is_unfiltered => Ok(()),
             HookOperation::Prepare => {
+                domain.require_filterable_nics()?;
+                // The guest may get a hot-plugged NIC before the service has ever run.
+                if TapIsolation::list_rules().await.is_err() {
+                    TapIsolation::new(self).update_rules().await?;
+                }
                 // The hooks of the last stop may not have run.
                 self.record_stop(&mut locked)?;
                 locked.record.is_active = true;
                 locked.save()?;
-                self.plug_interfaces(&mut locked, &domain, false).await
+                self.plug_interfaces(&mut locked, &domain, DomainPhase::Preparing).await
             }
-            HookOperation::Start => self.plug_interfaces(&mut locked, &domain, true).await,
+            HookOperation::Start => self.plug_interfaces(&mut locked, &domain, DomainPhase::Starting).await,
             HookOperation::Started => self.admit_guest(&mut locked).await,
         }
     }
 
-    /// Sets a TAP down that libvirt has created and not yet passed to QEMU. libvirt does not say which domain it is for, so
-    /// the `start` hook or the service plugs it.
-    pub async fn isolate_tap(&self, tap: &str) -> Result<()> {
+    /// Sets a TAP down unless it has a port. As an interface's script, this precedes QEMU's use of the TAP. libvirt does
+    /// not say there which domain it is for, so the `start` hook or the service plugs it.
+    pub fn isolate_tap(&self, tap: &str) -> Result<()> {
         self.create_record_directory()?;
-        match self.find_port_domain(|_, port| port.tap.as_deref() == Some(tap) && port.is_plugged())? {
-            Some(_) => Ok(()),
-            None => set_interface_down(tap).await,
+        let Some(link) = LinkState::read_by_name(tap)?.filter(|link| link.is_up) else { return Ok(()) };
+        // An unreadable record proves no port.
+        match self.find_port_domain(|_, port| port.tap_index == Some(link.index)) {
+            Ok(Some(_)) => Ok(()),
+            _ => link.set_up(false).with_context(|| format!("cannot set {tap} down")),
         }
     }
 
@@ -79,7 +95,7 @@ impl LibvirtHost {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
     }
 
-    async fn plug_interfaces(&self, locked: &mut LockedRecord, domain: &Domain, are_taps_created: bool) -> Result<()> {
+    async fn plug_interfaces(&self, locked: &mut LockedRecord, domain: &Domain, phase: DomainPhase) -> Result<()> {
         if domain.interfaces.is_empty() {
             return Ok(());
         }
@@ -87,7 +103,7 @@ impl LibvirtHost {
         self.unplug_ports(locked, &domain.interfaces).await?;
         for interface in &domain.interfaces {
             if !locked.record.has_plugged_port(interface) {
-                self.plug_interface(locked, &grants, domain, interface, are_taps_created).await?;
+                self.plug_interface(locked, &grants, domain, interface, phase).await?;
             }
         }
         Ok(())

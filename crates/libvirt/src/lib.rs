@@ -9,12 +9,16 @@
 mod domain;
 mod follower;
 mod hook;
+mod host_watch;
+mod interfaces;
 mod nics;
 mod ports;
 mod program;
 mod record;
 mod service;
+mod tap_isolation;
 pub mod tracker;
+mod unfilterable;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

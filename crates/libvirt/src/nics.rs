@@ -60,8 +60,19 @@ mod tests {
         });
         let grants = serde_json::from_value(json!({"has_session": true, "grants": Vec::from_iter(grants)})).unwrap();
         let (kind, mac, tap) = (kind.into(), MAC.parse().unwrap(), Some(tap.into()));
-        let interface = Interface { kind, mac, tap, is_managed: false, is_multi_queue: false, mtu: None };
-        let domain = Domain { name: "web".into(), uuid: "1".into(), is_unfiltered: false, interfaces: Vec::new() };
+        let interface = Interface {
+            kind,
+            mac,
+            tap,
+            is_managed: false,
+            is_multi_queue: false,
+            mtu: None,
+            script: None,
+            alias: None,
+            is_link_down: false,
+            is_host_device: false,
+        };
+        let domain = Domain { name: "web".into(), uuid: "1".into(), ..Domain::default() };
         find_interface_nic(&grants, &domain, &interface)
             .map_or_else(|error| error.to_string(), |(vm, _)| vm.to_string())
     }

@@ -4,13 +4,23 @@ use std::os::unix::net::UnixDatagram;
 
 use anyhow::{Result, bail};
 use epochwall_client::local::HostGrants;
-use epochwall_host_network::{PlugSpec, plug_port, unplug_port};
+use epochwall_host_network::{PlugSpec, is_deleted, plug_port, unplug_port};
 use epochwall_policy::Id;
 
 use crate::LibvirtHost;
 use crate::domain::{Domain, Interface};
+use crate::interfaces::join_errors;
 use crate::nics::{FoundNic, find_interface_nic};
 use crate::record::{DomainRecord, LockedRecord, PortRecord, list_recorded_domains};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DomainPhase {
+    /// libvirt has not created its TAPs yet.
+    Preparing,
+    /// libvirt has opened each TAP, so frames can wait there for QEMU.
+    Starting,
+    Running,
+}
 
 pub fn find_interface_index(name: &str) -> Option<u32> {
     rustix::net::netdevice::name_to_index(UnixDatagram::unbound().ok()?, name).ok()
@@ -26,9 +36,10 @@ impl PortRecord {
         self.mac == interface.mac && (self.tap.is_none() || self.tap == interface.tap)
     }
 
-    /// Returns whether the TAP that was plugged still exists.
+    /// Returns whether the TAP that was plugged still exists, and no other interface has its name.
     pub fn is_plugged(&self) -> bool {
-        self.tap_index.is_some() && self.tap_index == self.tap.as_deref().and_then(find_interface_index)
+        let named_index = self.tap.as_deref().and_then(find_interface_index);
+        self.tap_index.is_some_and(|index| named_index.map_or_else(|| !is_deleted(index), |other| other == index))
     }
 }
 
@@ -46,7 +57,7 @@ impl LibvirtHost {
         grants: &HostGrants,
         domain: &Domain,
         interface: &Interface,
-        are_taps_created: bool,
+        phase: DomainPhase,
     ) -> Result<()> {
         let (vm, nic) = find_interface_nic(grants, domain, interface)?;
         let Interface { mac, ref tap, is_managed, is_multi_queue, mtu, .. } = *interface;
@@ -71,8 +82,13 @@ impl LibvirtHost {
             tap_index: None,
         });
         locked.save()?;
-        let Some(tap) = tap.as_ref().filter(|_| are_taps_created || !is_managed) else { return Ok(()) };
-        self.plug_nic((vm, nic), PlugSpec { tap: tap.clone(), is_multi_queue, mtu, ..PlugSpec::default() }).await?;
+        let Some(tap) = tap.as_ref().filter(|_| phase != DomainPhase::Preparing || !is_managed) else { return Ok(()) };
+        let refuses_member = phase == DomainPhase::Starting;
+        self.plug_nic(
+            (vm, nic),
+            PlugSpec { tap: tap.clone(), is_multi_queue, mtu, refuses_member, ..PlugSpec::default() },
+        )
+        .await?;
         locked.record.ports[index].tap_index = find_interface_index(tap);
         locked.save()
     }
@@ -95,16 +111,26 @@ impl LibvirtHost {
     /// Unplugs each recorded port that none of `kept_interfaces` has.
     pub(crate) async fn unplug_ports(&self, locked: &mut LockedRecord, kept_interfaces: &[Interface]) -> Result<()> {
         let is_unused = |port: &PortRecord| !kept_interfaces.iter().any(|interface| port.is_for_interface(interface));
-        while let Some(index) = locked.record.ports.iter().position(is_unused) {
-            let PortRecord { vm, nic, tap, .. } = &locked.record.ports[index];
-            // An operator may have replaced the port.
-            let is_own = |attached: Option<String>| is_replaceable(attached.as_deref(), tap.as_deref());
-            if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(is_own) {
-                unplug_port(&self.agent, vm, nic.as_ref()).await?;
-                tracing::info!(%vm, tap, "unplugged a port");
+        let mut errors = Vec::new();
+        for port in Vec::from_iter(locked.record.ports.iter().filter(|port| is_unused(port)).cloned()) {
+            match self.unplug_recorded_port(&port).await {
+                Ok(()) => locked.record.ports.retain(|other| *other != port),
+                Err(error) => errors.push(error),
             }
-            locked.record.ports.remove(index);
             locked.save()?;
+        }
+        join_errors(errors)
+    }
+
+    async fn unplug_recorded_port(&self, PortRecord { vm, nic, tap, tap_index, .. }: &PortRecord) -> Result<()> {
+        // An operator may have replaced the port, or renamed its TAP.
+        let is_own = |attached: Option<String>| {
+            is_replaceable(attached.as_deref(), tap.as_deref())
+                || tap_index.is_some() && *tap_index == attached.as_deref().and_then(find_interface_index)
+        };
+        if self.find_attached_tap(vm, nic.as_ref()).await?.is_none_or(is_own) {
+            unplug_port(&self.agent, vm, nic.as_ref()).await?;
+            tracing::info!(%vm, tap, "unplugged a port");
         }
         Ok(())
     }

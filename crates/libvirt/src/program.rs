@@ -1,21 +1,15 @@
-//! Runs `virsh` and `ip`.
+//! Runs `virsh`.
 
-use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tokio::process::Command;
+use anyhow::{Context, Result};
+use epochwall_host_network::run_program_with_input;
 
 const PROGRAM_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub async fn run_program(program: &str, arguments: &[&str]) -> Result<()> {
-    let output = Command::new(program).args(arguments).stdin(Stdio::null()).kill_on_drop(true).output();
-    let output = async { anyhow::Ok(tokio::time::timeout(PROGRAM_TIMEOUT, output).await??) };
-    let output = output.await.with_context(|| format!("cannot run {program} {}", arguments.join(" ")))?;
-    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
-}
-
-pub async fn set_interface_down(name: &str) -> Result<()> {
-    run_program("ip", &["link", "set", "dev", name, "down"]).await
+/// `virsh` takes a numeric `domain` for an id, so a UUID is safer than a name.
+pub async fn run_virsh(command: &str, domain: &str, arguments: &[&str]) -> Result<()> {
+    let arguments = [&["--connect", "qemu:///system", command, "--domain", domain], arguments].concat();
+    let result = tokio::time::timeout(PROGRAM_TIMEOUT, run_program_with_input("virsh", &arguments, "")).await;
+    result.with_context(|| format!("`virsh {command}` has not ended within {PROGRAM_TIMEOUT:?}"))?.map(drop)
 }

@@ -40,10 +40,18 @@ fn forward_changes(watcher: &OwnedFd, domain_names: &UnboundedSender<String>) ->
 impl LibvirtHost {
     pub async fn run_service(self) -> Result<Infallible> {
         self.create_record_directory()?;
-        LocalSet::new().run_until(Rc::new(self).dispatch_changes()).await
+        let (host, domain_changes) = (Rc::new(self), Notify::new());
+        let run_tasks = async {
+            tokio::select! {
+                result = Rc::clone(&host).dispatch_changes(&domain_changes) => result,
+                result = host.keep_taps_isolated(&domain_changes) => result,
+                result = host.keep_taps_off_switch() => result,
+            }
+        };
+        LocalSet::new().run_until(run_tasks).await
     }
 
-    async fn dispatch_changes(self: Rc<Self>) -> Result<Infallible> {
+    async fn dispatch_changes(self: Rc<Self>, domain_changes: &Notify) -> Result<Infallible> {
         let watcher = inotify::init(CreateFlags::CLOEXEC).context("cannot create an inotify instance")?;
         let (thread_watcher, (sender, mut changed_names)) = (watcher.try_clone()?, unbounded_channel());
         std::thread::spawn(move || {
@@ -58,6 +66,7 @@ impl LibvirtHost {
                 name = changed_names.recv() => {
                     let name = name.context("the thread that watches libvirt's status files has ended")?;
                     followers.get(&name).inspect(|(changes, _)| changes.notify_one());
+                    domain_changes.notify_one();
                     vec![name]
                 }
                 _ = scans.tick() => {

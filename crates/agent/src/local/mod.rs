@@ -5,11 +5,12 @@ mod flow_caches;
 mod gates;
 mod grants;
 mod isolation;
+mod port_defects;
+mod port_repair;
 mod port_sides;
 mod port_states;
 mod ports;
 mod problem;
-mod rate_limits;
 mod reattachment;
 mod statistics;
 

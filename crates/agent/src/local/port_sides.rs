@@ -6,11 +6,17 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::PortSpec;
-use epochwall_datapath::{AGENT_MARK, KernelDevice, PortDevice, PortDevices, VhostUserDevice, VhostUserFrontEnd};
-use epochwall_host_network::{FilterCommand, Interface, list_links, run_filter_command, share_rate_limits};
+use epochwall_datapath::{
+    AGENT_MARK, KernelDevice, PortDevice, PortDevices, PortId, VhostUserDevice, VhostUserFrontEnd,
+};
+use epochwall_host_network::{
+    Interface, LinkState, RateLimits, UserSpaceMembers, is_plugged_pair, list_links, run_blocking,
+};
 use socket2::SockRef;
 
-use super::isolation;
+use super::isolation::IsolatedLink;
+use super::port_defects::{GUEST_SIDE, UPLINK_SIDE};
+use crate::AgentNode;
 
 /// As many as the kernel follows.
 const MAX_SYMBOLIC_LINKS: usize = 40;
@@ -87,32 +93,62 @@ impl PortSides {
         {
             bail!("vhost_user and uplink_vhost_user are both {}", path.display());
         }
-        if let Some(tap) = sides.guest.get_interface() {
-            tap.require_unused().context("the agent must be the only path to the VM")?;
-        }
-        if let Some(uplink) = sides.uplink.get_interface().filter(|uplink| !uplink.is_tap()) {
-            uplink.require_unused().context("an uplink serves one VM alone")?;
-        }
         Ok(sides)
     }
 
-    /// Skips `known_indexes`: an upper interface or an address of link scope that appears later must not keep a port from returning.
-    pub async fn require_no_host_traffic(&self, known_indexes: [Option<u32>; 2]) -> Result<()> {
-        let uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
-        let interfaces = self.guest.get_interface().into_iter().chain(uplink);
-        let filtered = Vec::from_iter(interfaces.filter(|interface| !known_indexes.contains(&Some(interface.ifindex))));
-        let links = if filtered.is_empty() { Vec::new() } else { list_links().await? };
-        filtered.into_iter().try_for_each(|interface| {
+    /// Refuses an interface that the host or a bridge uses, and a rate limit that the port would end. It skips
+    /// `known_indexes`: they have their filters, so nothing that appears on them later may keep a port from returning.
+    ///
+    /// `port plug` takes the guest's side off its bridge only after the attachment, and sets `accepts_member` for that.
+    pub async fn require_unused(&self, known_indexes: [Option<u32>; 2], accepts_member: bool) -> Result<()> {
+        let is_new = |interface: &&Interface| !known_indexes.contains(&Some(interface.ifindex));
+        let filtered_uplink = self.uplink.get_interface().filter(|uplink| !uplink.is_tap());
+        let (guest, uplink) = (self.guest.get_interface().filter(is_new), filtered_uplink.filter(is_new));
+        if let Some(guest) = guest {
+            let require_only_path = async {
+                if !accepts_member {
+                    guest.require_no_master()?;
+                    ensure!(
+                        !self.is_guest_member().await?,
+                        "interface {} belongs to a bridge of Open vSwitch",
+                        guest.ifname
+                    );
+                }
+                guest.require_no_routable_address()
+            };
+            require_only_path.await.context("the agent must be the only path to the VM")?;
+            RateLimits::read_filters(&guest.read_state().await?)
+                .await?
+                .require_limits_kept(filtered_uplink.is_some())?;
+        }
+        if let Some(uplink) = uplink {
+            uplink
+                .require_no_master()
+                .and(uplink.require_no_routable_address())
+                .context("an uplink serves one VM alone")?;
+        }
+        let links = if guest.or(uplink).is_none() { Vec::new() } else { list_links().await? };
+        guest.into_iter().chain(uplink).try_for_each(|interface| {
             interface.require_no_ipv4_address()?;
             interface.require_no_upper_interface(&links)
         })
     }
 
-    pub async fn describe_exposure(&self) -> Result<Option<String>> {
-        match self.guest.get_interface().filter(|tap| !isolation::has_program(tap)) {
-            Some(tap) => tap.describe_exposure().await,
-            None => Ok(None),
+    /// Whether the guest's side is in a bridge of any kind.
+    pub async fn is_guest_member(&self) -> Result<bool> {
+        let Some(guest) = self.guest.get_interface() else { return Ok(false) };
+        let members = run_blocking(UserSpaceMembers::read_sockets).await?;
+        Ok(guest.require_no_master().is_err() || members.contains_interface(guest.ifindex))
+    }
+
+    pub async fn read_links(&self) -> Result<[Option<LinkState>; 2]> {
+        let mut links = [None, None];
+        for (link, side) in links.iter_mut().zip([&self.guest, &self.uplink]) {
+            if let Some(interface) = side.get_interface() {
+                *link = Some(interface.read_state().await?);
+            }
         }
+        Ok(links)
     }
 
     pub fn get_interface_indexes(&self) -> [Option<u32>; 2] {
@@ -128,34 +164,33 @@ impl PortSides {
         };
         tokio::task::spawn_blocking(open_both).await?
     }
+}
 
-    /// Returns the commands that renew the filters of a port that was attached.
-    pub fn list_filter_commands(&self) -> impl Iterator<Item = FilterCommand> {
-        let guest = self.guest.get_interface().filter(|guest| !isolation::has_program(guest));
-        let uplink_commands = self.uplink.get_interface().map(Interface::list_uplink_filter_commands);
-        guest.map(Interface::list_guest_filter_commands).into_iter().chain(uplink_commands).flatten()
+impl AgentNode {
+    /// Whether `port plug` has created the port's `uplink`.
+    pub(super) fn is_plugged_port(&self, id: &PortId, uplink: &str) -> bool {
+        is_plugged_pair(&self.endpoint.get_identity().id, &id.vm, id.nic.as_ref(), uplink)
     }
 
-    /// A TAP admits a rate limit only if the uplink can apply it. With `tc` filters, the kernel refuses the limit's qdisc.
-    pub async fn install_filters(&self) -> Result<()> {
-        let (guest, uplink) = (self.guest.get_interface(), self.uplink.get_interface());
-        let mut commands = uplink.map(Interface::list_uplink_filter_commands).unwrap_or_default();
-        let mut limited_sides = guest.zip(uplink).filter(|(guest, uplink)| guest.is_tap() && !uplink.is_tap());
-        if let Some(guest) = guest
-            && (limited_sides.is_none() || !isolation::install_program(guest).await?)
-        {
-            limited_sides = None;
-            commands.splice(0..0, guest.list_guest_filter_commands());
+    /// Isolates both `links`, or only `selected_side`.
+    ///
+    /// The guest's side admits libvirt's `ingress` qdisc only with the program, so it gets that if the uplink can apply the limit.
+    pub(super) async fn install_isolation(
+        &self,
+        id: &PortId,
+        [guest, uplink]: [Option<LinkState>; 2],
+        selected_side: Option<usize>,
+    ) -> Result<()> {
+        let prefers_program = guest.as_ref().zip(uplink.as_ref()).is_some_and(|(guest, uplink)| {
+            guest.is_tap() && !uplink.is_tap() || self.is_plugged_port(id, &uplink.name)
+        });
+        if let Some(link) = guest.filter(|_| selected_side != Some(UPLINK_SIDE)) {
+            IsolatedLink::new(link, true, self.list_cache_program_ids()).install_isolation(prefers_program).await?;
         }
-        for command in commands {
-            run_filter_command(&command).await?;
-        }
-        if let Some(uplink) = uplink {
-            isolation::remove_programs(uplink).await?;
-            uplink.delete_stale_filters().await?;
-        }
-        match limited_sides {
-            Some((tap, uplink)) => share_rate_limits(&tap.ifname, &uplink.ifname).await,
+        match uplink.filter(|_| selected_side != Some(GUEST_SIDE)) {
+            Some(link) => {
+                IsolatedLink::new(link, false, self.list_cache_program_ids()).install_uplink_isolation().await
+            }
             None => Ok(()),
         }
     }

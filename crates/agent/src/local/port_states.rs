@@ -1,7 +1,10 @@
 //! Whether each NIC's port passes frames. Every answer reads the interfaces anew, so call these off the event loop.
 
+use std::io;
+
 use epochwall_client::types::{NicPort, PortState};
 use epochwall_datapath::{DropReason, PortId, PortStatus};
+use epochwall_host_network::UserSpaceMembers;
 use epochwall_policy::Id;
 
 use super::ports::{PortRecord, find_drop_reason};
@@ -9,7 +12,9 @@ use crate::AgentNode;
 
 /// What keeps a recorded port from passing frames.
 pub(super) struct PortFaults {
-    /// Each stops every frame.
+    /// With the present names of the interfaces.
+    pub record: PortRecord,
+    /// Each stops every frame, or would let frames bypass the rules.
     pub disconnections: Vec<String>,
     /// Each stops large frames.
     pub size_limits: Vec<String>,
@@ -23,13 +28,20 @@ impl PortFaults {
         record: &PortRecord,
         status: Option<&PortStatus>,
         failure: Option<&str>,
+        members: &io::Result<UserSpaceMembers>,
     ) -> Self {
         let mut disconnections = status.map(|status| status.disconnections.clone()).unwrap_or_default();
         disconnections.extend(record.list_lost_interfaces());
         if status.is_none() {
             disconnections.push(format!("not attached: {}", failure.unwrap_or("the agent is attaching it")));
         }
-        disconnections.extend(record.list_link_faults());
+        let members = members.as_ref().map_err(|error| anyhow::anyhow!("cannot list the packet sockets: {error}"));
+        let (record, faults) = match members.and_then(|members| node.inspect_port(id, record, status, members)) {
+            Ok(inspection) => (inspection.record.clone(), inspection.list_faults()),
+            Err(_) if !record.has_interface() => (record.clone(), Vec::new()),
+            Err(error) => (record.clone(), vec![format!("cannot inspect the interfaces: {error:#}")]),
+        };
+        disconnections.extend(faults);
         if disconnections.is_empty() && node.is_program_missing(id) {
             disconnections
                 .push("the flow cache's program was detached from an interface; repeat `port attach`".to_owned());
@@ -44,13 +56,17 @@ impl PortFaults {
         if status.is_some_and(|status| status.has_oversized_frames) {
             size_limits.push("frames over 64 KiB are lost; set the senders' gso_max_size to at most 65536".to_owned());
         }
-        Self { disconnections, size_limits }
+        Self { record, disconnections, size_limits }
     }
 }
 
 impl AgentNode {
     /// Describes the primary NIC of `vm`, `additional_nics`, and any other NIC that has a port.
     pub(crate) fn describe_nics(&self, vm: &Id, additional_nics: Vec<Id>) -> Vec<NicPort> {
+        self.inspect_nics(vm, additional_nics, &UserSpaceMembers::read_sockets())
+    }
+
+    fn inspect_nics(&self, vm: &Id, additional_nics: Vec<Id>, members: &io::Result<UserSpaceMembers>) -> Vec<NicPort> {
         let mut nics = Vec::from_iter(std::iter::once(None).chain(additional_nics.into_iter().map(Some)));
         let recorded = self.ports.get_published_file();
         let recorded_ids = recorded.ports.range(PortId::from(vm.clone())..).map(|(id, _)| id);
@@ -63,7 +79,7 @@ impl AgentNode {
             let id = PortId { vm: vm.clone(), nic };
             let (record, status) = (recorded.ports.get(&id), self.datapath.get_port_status(&id));
             let failure = recorded.failures.get(&id).map(String::as_str);
-            let faults = record.map(|record| PortFaults::inspect(self, &id, record, status.as_ref(), failure));
+            let faults = record.map(|record| PortFaults::inspect(self, &id, record, status.as_ref(), failure, members));
             NicPort {
                 state: self.find_port_state(&id, faults.as_ref()),
                 nic: id.nic,
@@ -80,9 +96,11 @@ impl AgentNode {
     pub fn list_nic_states(&self) -> Vec<(Id, PortState)> {
         let open_vms: Vec<Id> =
             self.read(|agent, now| agent.list_vm_statuses(now).filter(|vm| vm.is_open).map(|vm| vm.vm).collect());
+        let members = UserSpaceMembers::read_sockets();
         let describe_vm = |vm: &Id| {
             let identity = self.datapath.get_gate(vm.as_str())?.identity;
-            let nics = self.describe_nics(vm, identity.additional_nics.iter().map(|(id, _)| id.clone()).collect());
+            let nics =
+                self.inspect_nics(vm, identity.additional_nics.iter().map(|(id, _)| id.clone()).collect(), &members);
             Some(Vec::from_iter(nics.into_iter().map(|nic| (vm.clone(), nic.state))))
         };
         open_vms.iter().filter_map(describe_vm).flatten().collect()

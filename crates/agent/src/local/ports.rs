@@ -13,18 +13,20 @@ use axum::http::StatusCode;
 use epochwall_agent_core::Agent;
 use epochwall_client::local::{FlowCacheStatus, Port, PortSpec};
 use epochwall_datapath::{
-    AdoptionError, Datapath, DropReason, KernelDevice, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
+    AdoptionError, Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
 };
-use epochwall_host_network::is_deleted;
+use epochwall_host_network::{UserSpaceMembers, is_deleted, run_blocking};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use super::isolation::IsolatedLink;
+use super::port_repair::Supervision;
 use super::port_sides::{PortSides, is_same_socket};
 use super::port_states::PortFaults;
 use super::problem::{LocalError, Result};
-use super::{NodeState, adoption, isolation};
+use super::{NodeState, adoption};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
 
@@ -68,12 +70,8 @@ impl PortRecord {
         lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached; a new one has no filter until `port attach`")).collect()
     }
 
-    /// Describes each interface that is down. A guest's TAP has no carrier until its hypervisor opens it.
-    pub fn list_link_faults(&self) -> impl Iterator<Item = String> {
-        [(&self.spec.tap, false), (&self.spec.uplink, true)].into_iter().filter_map(|(name, needs_carrier)| {
-            let name = name.as_ref()?;
-            Some(format!("{name}: the interface {}", KernelDevice::find_link_fault(name, needs_carrier)?))
-        })
+    pub fn has_interface(&self) -> bool {
+        self.interface_indexes != [None; 2]
     }
 
     fn format_sides(&self) -> String {
@@ -101,7 +99,7 @@ pub(crate) struct PortRegistry {
     published_file: parking_lot::Mutex<Arc<PortFile>>,
     /// Filled only on a host with a probe port, which does not stand in for these.
     detached_ports: parking_lot::Mutex<BTreeSet<PortId>>,
-    pub(super) is_watching_rate_limits: parking_lot::Mutex<bool>,
+    pub(super) supervision: parking_lot::Mutex<Supervision>,
 }
 
 impl PortRegistry {
@@ -132,7 +130,7 @@ impl PortRegistry {
             file: Mutex::new(file),
             published_file,
             detached_ports: Default::default(),
-            is_watching_rate_limits: false.into(),
+            supervision: Default::default(),
         })
     }
 
@@ -169,68 +167,25 @@ impl PortRegistry {
         self.detached_ports.lock().contains(id)
     }
 
-    /// Returns a warning if the guest could reach the host's network stack until now.
-    async fn attach_port(
-        &self,
-        datapath: &Datapath,
-        id: &PortId,
-        mut spec: PortSpec,
-    ) -> anyhow::Result<Option<String>> {
-        let period = spec.adopt_connections_ms.take().map(adoption::parse_period).transpose()?;
-        let (vm, option) = (&id.vm, id.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default());
-        ensure!(
-            find_gate_fault(datapath, id) != Some(DropReason::IdentityUndeclared),
-            "VM {id} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm}{option} \
-             --mac MAC --addresses ADDRESS`, or `--source-check false` to accept any"
-        );
-        let mut file = self.file.lock().await;
-        let sides = PortSides::inspect(&spec, &[]).await?;
-        let record = PortRecord::new(spec, &sides);
-        let mut other_ports = file.ports.iter().filter(|(other_id, _)| *other_id != id);
-        if let Some((other_id, other)) = other_ports.find(|(_, other)| other.shares_side_with(&record)) {
-            bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
-        }
-        let is_repeat = file.ports.get(id) == Some(&record) && datapath.get_port_status(id).is_some();
-        let has_adopted = || is_repeat && adoption::get_status(datapath, id).is_some();
-        if period.is_some() && file.ports.contains_key(id) && !has_adopted() {
-            return Err(adoption::describe_refusal(id, AdoptionError::NotFirstPort));
-        }
-        match file.ports.get(id) {
-            Some(_) if is_repeat => return Ok(None),
-            Some(existing) if *existing == record => {}
-            // QEMU creates its TAP anew each time that it starts.
-            Some(existing) if existing.spec == record.spec => {
-                sides.require_no_host_traffic(existing.interface_indexes).await?;
-                self.detach_port(datapath, &mut file, id).await?;
-            }
-            Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
-            None => sides.require_no_host_traffic([None; 2]).await?,
-        }
-        let exposure = sides.describe_exposure().await?;
-        let attach = async {
-            connect_sides(datapath, id, &sides).await?;
-            let result = self.write_record(&mut file, id, Some(record));
-            if result.is_err() {
-                detach_devices(datapath, id).await;
-            }
-            result
-        };
-        adoption::attach_with_adoption(datapath, id, period, attach).await.map(|()| exposure)
-    }
-
     async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
         let own_socket =
             datapath.get_port_status(id).and_then(|_| file.ports.get(id)?.spec.uplink_vhost_user_server.clone());
         self.write_record(file, id, None)?;
         own_socket.iter().for_each(|path| _ = fs::remove_file(path));
         adoption::record_detachment(datapath, id);
+        self.supervision.lock().limit_faults.remove(id);
         self.detached_ports.lock().extend(datapath.has_probe_port().then(|| id.clone()));
         detach_devices(datapath, id).await;
         Ok(())
     }
 
     /// Changes `file` only if the change was written.
-    fn write_record(&self, file: &mut PortFile, id: &PortId, record: Option<PortRecord>) -> anyhow::Result<()> {
+    pub(super) fn write_record(
+        &self,
+        file: &mut PortFile,
+        id: &PortId,
+        record: Option<PortRecord>,
+    ) -> anyhow::Result<()> {
         let mut changed = file.clone();
         changed.ports.remove(id);
         changed.failures.remove(id);
@@ -262,14 +217,85 @@ async fn close_devices(devices: impl Send + 'static) {
     let _ = tokio::task::spawn_blocking(move || drop(devices)).await;
 }
 
-/// Attaches the port once its filters are installed.
-pub(super) async fn connect_sides(datapath: &Datapath, id: &PortId, sides: &PortSides) -> anyhow::Result<()> {
-    let devices = sides.open_devices().await?;
-    if let Err(error) = sides.install_filters().await {
-        close_devices(devices).await;
-        return Err(error);
+impl AgentNode {
+    /// Returns a warning if the guest could reach the host's network stack until now.
+    async fn attach_port(
+        &self,
+        file: &mut PortFile,
+        id: &PortId,
+        mut spec: PortSpec,
+    ) -> anyhow::Result<Option<String>> {
+        let Self { ports, datapath, .. } = self;
+        let period = spec.adopt_connections_ms.take().map(adoption::parse_period).transpose()?;
+        let (vm, option) = (&id.vm, id.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default());
+        ensure!(
+            find_gate_fault(datapath, id) != Some(DropReason::IdentityUndeclared),
+            "VM {id} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm}{option} \
+             --mac MAC --addresses ADDRESS`, or `--source-check false` to accept any"
+        );
+        let sides = PortSides::inspect(&spec, &[]).await?;
+        let accepts_member = spec.uplink.as_ref().is_some_and(|uplink| self.is_plugged_port(id, uplink));
+        let record = PortRecord::new(spec, &sides);
+        let mut other_ports = file.ports.iter().filter(|(other_id, _)| *other_id != id);
+        if let Some((other_id, other)) = other_ports.find(|(_, other)| other.shares_side_with(&record)) {
+            bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
+        }
+        let existing = file.ports.get(id).cloned();
+        let existing = run_blocking(move || existing.map(|record| record.read_links()).transpose()).await?;
+        let existing = existing.map(|(_, record)| record);
+        let is_repeat = existing.as_ref() == Some(&record) && datapath.get_port_status(id).is_some();
+        let has_adopted = || is_repeat && adoption::get_status(datapath, id).is_some();
+        if period.is_some() && existing.is_some() && !has_adopted() {
+            return Err(adoption::describe_refusal(id, AdoptionError::NotFirstPort));
+        }
+        match existing {
+            Some(_) if is_repeat => return Ok(None),
+            Some(existing) if existing == record => {}
+            // QEMU creates its TAP anew each time that it starts.
+            Some(existing) if existing.spec == record.spec => {
+                sides.require_unused(existing.interface_indexes, accepts_member).await?;
+                ports.detach_port(datapath, file, id).await?;
+            }
+            Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
+            None => sides.require_unused([None; 2], accepts_member).await?,
+        }
+        let ([guest, _], is_member) = (sides.read_links().await?, sides.is_guest_member().await?);
+        let mut unfiltered_guest = guest.map(|link| IsolatedLink::new(link, true, self.list_cache_program_ids()));
+        if let Some(guest) = &mut unfiltered_guest
+            && guest.read_isolation().await?[0].is_effective()
+        {
+            unfiltered_guest = None;
+        }
+        let attach = async {
+            self.connect_sides(id, &sides).await?;
+            let result = ports.write_record(file, id, Some(record));
+            if result.is_err() {
+                detach_devices(datapath, id).await;
+            }
+            result
+        };
+        let result = adoption::attach_with_adoption(datapath, id, period, attach).await;
+        // A filter would cut the running guest off from its bridge.
+        if let Some(guest) = unfiltered_guest.as_mut().filter(|_| is_member && result.is_err())
+            && let Err(error) = guest.remove_guest_isolation().await
+        {
+            return result.map(|()| None).context(format!("{} keeps the port's filter: {error:#}", guest.link.name));
+        }
+        let exposed_name = unfiltered_guest.filter(|guest| guest.link.is_up && !is_member).map(|guest| guest.link.name);
+        result.map(|()| exposed_name.map(|name| {
+            format!("{name} was up without a filter, so a guest on it could reach the host; `port plug` creates a TAP with its filter")
+        }))
     }
-    Ok(attach_devices(datapath, id, devices)?)
+
+    /// Attaches the port once its filters are installed.
+    pub(super) async fn connect_sides(&self, id: &PortId, sides: &PortSides) -> anyhow::Result<()> {
+        let devices = sides.open_devices().await?;
+        if let Err(error) = async { self.install_isolation(id, sides.read_links().await?, None).await }.await {
+            close_devices(devices).await;
+            return Err(error);
+        }
+        Ok(attach_devices(&self.datapath, id, devices)?)
+    }
 }
 
 /// Closes every port's devices at once, and keeps their records. Closing a packet socket waits for an RCU grace period,
@@ -298,15 +324,17 @@ pub(super) fn find_drop_reason(node: &AgentNode, id: &PortId) -> Option<DropReas
     }
 }
 
-/// `failure` says why the datapath lacks the port, if it does.
-fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Option<&str>) -> Port {
-    let status = node.datapath.get_port_status(id);
-    let PortFaults { disconnections, size_limits } = PortFaults::inspect(node, id, record, status.as_ref(), failure);
+/// It blocks.
+fn describe_port(node: &AgentNode, id: &PortId, file: &PortFile, members: &io::Result<UserSpaceMembers>) -> Port {
+    let (status, failure) = (node.datapath.get_port_status(id), file.failures.get(id).map(String::as_str));
+    let PortFaults { record, disconnections, size_limits: mut warnings } =
+        PortFaults::inspect(node, id, &file.ports[id], status.as_ref(), failure, members);
+    warnings.extend(node.ports.supervision.lock().limit_faults.get(id).cloned());
     let cached = status.as_ref().and_then(|status| status.cache_hit_count);
     let flow_cache = FlowCacheStatus {
         is_used: cached.is_some(),
         forwarded: cached.unwrap_or(0),
-        reason: cached.is_none().then(|| node.explain_missing_cache(id, record)),
+        reason: cached.is_none().then(|| node.explain_missing_cache(id, &record)),
     };
     let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } =
         status.unwrap_or_default().counters;
@@ -315,9 +343,9 @@ fn describe_port(node: &AgentNode, id: &PortId, record: &PortRecord, failure: Op
     Port {
         vm,
         nic,
-        spec: record.spec.clone(),
+        spec: record.spec,
         disconnections,
-        warnings: size_limits,
+        warnings,
         received,
         transmitted,
         transmit_errors,
@@ -333,10 +361,25 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
     LocalError::new(StatusCode::CONFLICT, format!("{error:#}"))
 }
 
+/// Describes the port `selected_id`, or every port. The caller holds the file's lock.
+async fn describe_ports(node: &Arc<AgentNode>, selected_id: Option<PortId>) -> Vec<Port> {
+    let (node, file) = (node.clone(), node.ports.get_published_file());
+    run_blocking(move || {
+        let members = UserSpaceMembers::read_sockets();
+        let ids = file.ports.keys().filter(|&id| selected_id.as_ref().is_none_or(|selected| selected == id));
+        ids.map(|id| describe_port(&node, id, &file, &members)).collect()
+    })
+    .await
+}
+
+async fn describe_recorded_port(node: &Arc<AgentNode>, id: &PortId) -> Result<Port> {
+    let port = describe_ports(node, Some(id.clone())).await.pop();
+    port.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))
+}
+
 pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
-    let file = node.ports.file.lock().await;
-    let describe_record = |(id, record)| describe_port(&node, id, record, file.failures.get(id).map(String::as_str));
-    Json(file.ports.iter().map(describe_record).collect())
+    let _file = node.ports.file.lock().await;
+    Json(describe_ports(&node, None).await)
 }
 
 pub(super) async fn attach_port(
@@ -344,36 +387,38 @@ pub(super) async fn attach_port(
     Path(id): Path<PortId>,
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
-    let AgentNode { ports, datapath, .. } = &*node;
-    if spec.tap.is_some() {
-        node.watch_rate_limits().map_err(describe_refusal)?;
+    if spec.tap.is_some() || spec.uplink.is_some() {
+        node.start_port_supervision().map_err(describe_refusal)?;
     }
-    let result = ports.attach_port(datapath, &id, spec.clone()).await;
-    node.update_flow_cache(&*ports.file.lock().await, &id).await;
+    let mut file = node.ports.file.lock().await;
+    let result = node.attach_port(&mut file, &id, spec.clone()).await;
+    if result.is_ok() {
+        node.update_rate_limits(&file, &id).await;
+        // The answer names each defect that remains.
+        if let Err(error) = node.repair_port(&mut file, &id, true).await {
+            tracing::warn!(port = %id, "cannot repair the port: {error:#}");
+        }
+    }
+    node.update_flow_cache(&file, &id).await;
     let exposure = result.map_err(describe_refusal)?;
     tracing::info!(port = %id, ?spec, "port attached");
-    let mut port = describe_recorded_port(&node, &id, &ports.get_published_file())?;
+    let mut port = describe_recorded_port(&node, &id).await?;
     port.warnings.extend(exposure);
     port.warnings.iter().for_each(|warning| tracing::warn!(port = %id, "{warning}"));
     Ok(Json(port))
 }
 
-fn describe_recorded_port(node: &AgentNode, id: &PortId, file: &PortFile) -> Result<Port> {
-    let record = file.ports.get(id);
-    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))?;
-    Ok(describe_port(node, id, record, file.failures.get(id).map(String::as_str)))
-}
-
 pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
-    let port = describe_recorded_port(&node, &id, &file)?;
-    let tap_index = file.ports[&id].interface_indexes[0].filter(|&index| !is_deleted(index));
+    let port = describe_recorded_port(&node, &id).await?;
+    let record = file.ports[&id].clone();
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     node.update_flow_cache(&file, &id).await;
-    if let Some((name, index)) = port.spec.tap.as_ref().zip(tap_index)
-        && let Err(error) = isolation::replace_program_by_filters(name, index).await
+    if let Ok(([Some(guest), _], _)) = run_blocking(move || record.read_links()).await
+        && let Err(error) =
+            IsolatedLink::new(guest, true, node.list_cache_program_ids()).replace_program_by_filters().await
     {
-        tracing::warn!(port = %id, "{name} keeps its tcx program: {error:#}");
+        tracing::warn!(port = %id, "the guest's interface keeps its tcx program: {error:#}");
     }
     tracing::info!(port = %id, "port detached");
     Ok(Json(port))

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use epochwall_datapath::PortId;
-use epochwall_host_network::{Interface, run_filter_batch};
+use epochwall_host_network::{Interface, run_blocking};
 use epochwall_transport::Backoff;
 
 use super::port_sides::PortSides;
-use super::ports::{PortFile, PortRecord, attach_devices, connect_sides, detach_devices};
+use super::ports::{PortFile, PortRecord, attach_devices};
 use crate::AgentNode;
 
 /// An exiting process holds its TAP uplinks for some milliseconds longer than the directory's lock.
@@ -20,51 +20,39 @@ impl AgentNode {
     /// Returns once each port has had one attempt. A task retries those that failed.
     pub async fn reattach_ports(self: &Arc<Self>) {
         self.attach_missing_ports().await;
-        if self.ports.get_published_file().ports.values().any(|record| record.spec.tap.is_some())
-            && let Err(error) = self.watch_rate_limits()
-        {
-            tracing::warn!("changed rate limits are not applied until the next attachment: {error:#}");
+        if self.ports.get_published_file().ports.values().any(PortRecord::has_interface) {
+            // The filters outlive an agent, so they are checked only once every port forwards.
+            self.repair_ports(true).await;
+            if let Err(error) = self.start_port_supervision() {
+                tracing::warn!("no port is repaired until the next attachment: {error:#}");
+            }
         }
         let node = self.clone();
         tokio::spawn(async move { node.update_flow_caches().await });
     }
 
-    /// The filters outlive an agent, so they are renewed only once every port forwards.
     async fn attach_missing_ports(self: &Arc<Self>) {
         let mut file = self.ports.file.lock().await;
         let records = self.list_missing_ports(&mut file);
         if records.is_empty() {
             return;
         }
-        let (known, mut attached_ports) = (Interface::list_interfaces().await.unwrap_or_default(), Vec::new());
+        let known = Interface::list_interfaces().await.unwrap_or_default();
         for (id, record) in records {
             let attach_port = async {
                 let sides = inspect_record(&record, &known).await?;
-                attach_devices(&self.datapath, &id, sides.open_devices().await?)?;
-                Ok(sides)
+                anyhow::Ok(attach_devices(&self.datapath, &id, sides.open_devices().await?)?)
             };
-            match attach_port.await {
-                Ok(sides) => attached_ports.push((id, sides)),
-                Err(error) => self.record_failure(&mut file, id, &error),
+            if let Err(error) = attach_port.await {
+                self.record_failure(&mut file, id, &error);
             }
         }
-        self.renew_filters(&mut file, attached_ports).await;
-        let node = self.clone();
-        tokio::spawn(async move { node.retry_ports().await });
+        self.start_port_retries();
     }
 
-    async fn renew_filters(&self, file: &mut PortFile, ports: Vec<(PortId, PortSides)>) {
-        let commands: Vec<_> = ports.iter().flat_map(|(_, sides)| sides.list_filter_commands()).collect();
-        if commands.is_empty() || run_filter_batch(&commands).await.is_ok() {
-            return;
-        }
-        // This finds the ports that fail.
-        for (id, sides) in ports {
-            if let Err(error) = sides.install_filters().await {
-                detach_devices(&self.datapath, &id).await;
-                self.record_failure(file, id, &error);
-            }
-        }
+    pub(super) fn start_port_retries(self: &Arc<Self>) {
+        let node = self.clone();
+        tokio::spawn(async move { node.retry_ports().await });
     }
 
     /// Returns once no port is missing.
@@ -81,10 +69,11 @@ impl AgentNode {
                 if file.ports.get(&id) != Some(&record) || self.datapath.get_port_status(&id).is_some() {
                     continue;
                 }
-                match async { connect_sides(&self.datapath, &id, &inspect_record(&record, &[]).await?).await }.await {
+                match async { self.connect_sides(&id, &inspect_record(&record, &[]).await?).await }.await {
                     Ok(()) => tracing::info!(port = %id, "port attached again"),
                     Err(error) => self.record_failure(&mut file, id.clone(), &error),
                 }
+                self.update_rate_limits(&file, &id).await;
                 self.update_flow_cache(&file, &id).await;
             }
         }
@@ -113,6 +102,8 @@ impl AgentNode {
 }
 
 async fn inspect_record(record: &PortRecord, known: &[Interface]) -> Result<PortSides> {
+    let saved_record = record.clone();
+    let (_, record) = run_blocking(move || saved_record.read_links()).await?;
     let sides = PortSides::inspect(&record.spec, known).await?;
     ensure!(sides.get_interface_indexes() == record.interface_indexes, "its interfaces have been replaced");
     Ok(sides)

@@ -193,6 +193,7 @@ impl LocalGroup<PortCommand> {
                     is_multi_queue: *multi_queue,
                     tap_owner: tap_owner.clone(),
                     adopt_connections: adoption.adopt_connections,
+                    refuses_member: false,
                 };
                 let plug = async |agent| plug_port(&agent, vm, nic.as_ref(), &spec).await.inspect(print_warnings);
                 self.call_agent(plug, |port| format!("{}: plugged into {bridge}", format_port_id(port)))

@@ -77,7 +77,7 @@ pub async fn run_libvirt(arguments: LibvirtArgs) -> Result<()> {
             Some(operation) => host.run_hook(operation, &std::io::read_to_string(std::io::stdin())?).await,
             None => Ok(()),
         },
-        Some(Callback::Isolate { tap }) => host.isolate_tap(&tap).await,
+        Some(Callback::Isolate { tap }) => host.isolate_tap(&tap),
         None => {
             start_logging(arguments.log_format, arguments.log_level);
             let stop_signal = watch_stop_signals()?;

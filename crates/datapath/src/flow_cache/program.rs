@@ -104,6 +104,14 @@ impl FlowCacheAttachment {
         self.interface_indexes.iter().all(has_program)
     }
 
+    /// Whether the program is the first of both interfaces.
+    pub fn is_first(&self) -> bool {
+        let is_first = |&index| {
+            bpf::list_programs(index, Hook::Ingress).is_ok_and(|(ids, _)| ids.first() == Some(&self.program_id))
+        };
+        self.interface_indexes.iter().all(is_first)
+    }
+
     /// Blocks for an RCU grace period on each interface, after which the program no longer runs there.
     pub fn detach(&self) -> io::Result<()> {
         self.interface_indexes.iter().try_for_each(|&index| bpf::detach_program(index, Hook::Ingress, self.program_id))

@@ -26,22 +26,25 @@ impl IsolationProgram {
         Ok(Self { id: bpf::read_id(descriptor.as_fd())?, descriptor })
     }
 
-    /// Blocks for an RCU grace period in each direction. The program follows any flow cache.
-    pub fn attach(&self, interface_index: u32) -> io::Result<()> {
-        HOOKS
-            .into_iter()
-            .try_for_each(|hook| bpf::attach_program(interface_index, hook, Position::Last, self.descriptor.as_fd()))
+    /// Blocks for an RCU grace period. The program precedes `next_program_id`, or is the last.
+    pub fn attach(&self, interface_index: u32, is_ingress: bool, next_program_id: Option<u32>) -> io::Result<()> {
+        let position = next_program_id.map_or(Position::Last, Position::Before);
+        bpf::attach_program(interface_index, select_hook(is_ingress), position, self.descriptor.as_fd())
     }
 
-    /// Whether the interface has the program `id` in both directions.
-    pub fn is_attached(interface_index: u32, id: u32) -> bool {
-        HOOKS.into_iter().all(|hook| bpf::list_programs(interface_index, hook).is_ok_and(|(ids, _)| ids.contains(&id)))
+    /// Returns the ids of all programs of one direction, in the order in which they run. A kernel without tcx has none.
+    pub fn list_programs(interface_index: u32, is_ingress: bool) -> Vec<u32> {
+        bpf::list_programs(interface_index, select_hook(is_ingress)).map(|(ids, _)| ids).unwrap_or_default()
     }
 
-    /// Blocks as [`Self::attach`] does.
+    /// Blocks for an RCU grace period in each direction.
     pub fn detach(interface_index: u32, id: u32) -> io::Result<()> {
         HOOKS.into_iter().try_for_each(|hook| bpf::detach_program(interface_index, hook, id))
     }
+}
+
+fn select_hook(is_ingress: bool) -> Hook {
+    if is_ingress { Hook::Ingress } else { Hook::Egress }
 }
 
 fn build_instructions() -> [[u8; 8]; 5] {

@@ -87,23 +87,6 @@ impl KernelDevice {
         Ok(attach_mark_filter(&self.descriptor, is_misses)?)
     }
 
-    /// Returns why the interface `name` passes no frame, or `None` if it does or cannot be queried.
-    pub fn find_link_fault(name: &str, needs_carrier: bool) -> Option<&'static str> {
-        let socket = std::os::unix::net::UnixDatagram::unbound().ok().filter(|_| name.len() < libc::IFNAMSIZ)?;
-        // SAFETY: all zeros is a valid `ifreq`.
-        let mut request: libc::ifreq = unsafe { zeroed() };
-        request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte.wrapping_as());
-        // SAFETY: `request` outlives the call, which sets `ifru_flags`.
-        let flags = c_int::from(unsafe {
-            check_result(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFFLAGS, &raw mut request)).ok()?;
-            request.ifr_ifru.ifru_flags
-        });
-        if flags & libc::IFF_UP == 0 {
-            return Some("is down");
-        }
-        (needs_carrier && flags & libc::IFF_RUNNING == 0).then_some("has no carrier")
-    }
-
     /// Returns the present MTU of the device's interface, or `None` if `socket` cannot query it.
     pub(super) fn read_mtu(&self, socket: &OwnedFd) -> Option<usize> {
         let mut request = match self.kind {

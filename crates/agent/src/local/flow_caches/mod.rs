@@ -11,7 +11,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_datapath::{FlowCache, FlowCacheAttachment, FlowCacheMode, FlowCacheProgram, PortId};
-use epochwall_host_network::Interface;
+use epochwall_host_network::{LinkState, run_blocking};
 use epochwall_protocol::messages::SessionSecret;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -130,10 +130,23 @@ impl AgentNode {
         }
     }
 
-    /// Whether something else has detached the program of the port's cache. The port then receives no frames.
-    pub(super) fn is_program_missing(&self, id: &PortId) -> bool {
+    fn get_active_attachment(&self, id: &PortId) -> Option<FlowCacheAttachment> {
         let attachment = self.flow_caches.attachments.lock().get(id).copied();
-        self.datapath.has_flow_cache(id) && attachment.is_some_and(|attachment| !attachment.is_attached())
+        attachment.filter(|_| self.datapath.has_flow_cache(id))
+    }
+
+    /// Whether something else has detached the program of the port's cache. The port then receives no frames. It blocks.
+    pub(super) fn is_program_missing(&self, id: &PortId) -> bool {
+        self.get_active_attachment(id).is_some_and(|attachment| !attachment.is_attached())
+    }
+
+    /// Whether another program precedes that of the port's cache, and can keep every frame from it. It blocks.
+    pub(super) fn is_program_displaced(&self, id: &PortId) -> bool {
+        self.get_active_attachment(id).is_some_and(|attachment| !attachment.is_first() && attachment.is_attached())
+    }
+
+    pub(super) fn list_cache_program_ids(&self) -> Vec<u32> {
+        self.flow_caches.attachments.lock().values().map(|attachment| attachment.program_id).collect()
     }
 
     /// Runs [`Self::update_flow_cache`] for every port and every cache. Other port commands can run in between.
@@ -150,9 +163,12 @@ impl AgentNode {
 
     /// Gives the port a cache if it is attached and can have one, and removes any other. A port works without a cache.
     pub(super) async fn update_flow_cache(&self, file: &PortFile, id: &PortId) {
+        let attachment = self.get_active_attachment(id);
+        let has_cache =
+            attachment.is_some() && run_blocking(move || attachment.is_some_and(|item| item.is_first())).await;
         let is_enabled = self.flow_caches.mode == FlowCacheMode::Auto && self.datapath.get_port_status(id).is_some();
         let port = file.ports.get(id).filter(|port| is_enabled && port.get_both_indexes().is_some());
-        if self.is_stopping() || port.is_some() && self.datapath.has_flow_cache(id) && !self.is_program_missing(id) {
+        if self.is_stopping() || port.is_some() && has_cache {
             return;
         }
         let mut result = self.remove_cache(id).await;
@@ -173,9 +189,10 @@ impl AgentNode {
     }
 
     async fn create_cache(&self, id: &PortId, port: &PortRecord) -> Result<()> {
-        let (indexes, uplink) =
-            port.get_both_indexes().zip(port.spec.uplink.as_ref()).context("a side is no interface")?;
-        ensure!(!Interface::inspect(uplink, &[]).await?.is_tap(), "the uplink is a TAP; use one end of a veth pair");
+        let indexes = port.get_both_indexes().context("a side is no interface")?;
+        let uplink =
+            run_blocking(move || LinkState::read_by_index(indexes[1])).await?.context("the uplink was deleted")?;
+        ensure!(!uplink.is_tap(), "the uplink is a TAP; use one end of a veth pair");
         let program = spawn_blocking(move || FlowCacheProgram::load(indexes)).await??;
         let attachment = program.get_attachment();
         self.record_attachment(id, Some(attachment))?;
