@@ -118,4 +118,5 @@ define_tags! {
     // Takeovers, from 500.
     TAKEOVER_ADDRESSES = 500,
     TAKEOVER_ZONE = 501,
+    TAKEOVER_HAS_CURRENT_SLOTS = 502,
 }
