@@ -37,7 +37,7 @@ const MAX_POLICY_LINES: usize = 50 * crate::MAX_RULES_PER_POLICY;
 const EMPTY_POLICY_HINT: &str = "for a policy without rules, use a JSON or YAML file that contains []";
 
 /// The keys beside `rules` that `policy get --json` prints. They do not affect the rules.
-const METADATA_KEYS: [&str; 4] = ["id", "version", "vm_count", "host_count"];
+const METADATA_KEYS: [&str; 5] = ["id", "version", "vm_count", "host_count", "source_revision"];
 
 /// What can precede the first key of a JSON document.
 const JSON_OPENING_CHARACTERS: [char; 6] = ['[', '{', ' ', '\t', '\r', '\n'];

@@ -48,6 +48,15 @@ impl ZoneBacklog {
         has_bit || revision == self.marker || self.overflow_revision.is_some_and(|first| revision >= first)
     }
 
+    /// Lists the blocked revisions after `after`, in order. The first of an overflow stands for the later ones.
+    pub(super) fn list_revisions(&self, after: Revision) -> impl Iterator<Item = Revision> {
+        let listed = self.blocks.range(after.0 / 64..).flat_map(|(&block, &bits)| {
+            (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| Revision(block * 64 + bit))
+        });
+        let listed = listed.take_while(|&revision| self.overflow_revision.is_none_or(|first| revision < first));
+        listed.chain(self.overflow_revision).filter(move |&revision| revision > after)
+    }
+
     pub(super) fn get_first_revision(&self) -> Revision {
         let first = self.blocks.get_min().map(|(block, bits)| Revision(block * 64 + u64::from(bits.trailing_zeros())));
         first.into_iter().chain(self.overflow_revision).fold(self.marker, Revision::min)

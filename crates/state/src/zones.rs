@@ -14,6 +14,7 @@ use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::messages::SessionRequest;
 use epochwall_protocol::{HostIndex, Revision};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::PendingDetachments;
@@ -68,6 +69,19 @@ impl Tables {
     /// Returns the zones that may lack the change at `revision`, although they are not among its holders.
     pub fn list_blocking_zones(&self, revision: Revision) -> impl Iterator<Item = (&String, &ZoneBacklog)> {
         self.list_zone_backlogs().filter(move |(_, backlog)| backlog.contains_revision(revision))
+    }
+
+    /// Merges the sorted `pending` with the revisions after `after` that a zone blocks.
+    pub fn list_waiting_revisions<'a>(
+        &'a self,
+        pending: impl Iterator<Item = Revision> + 'a,
+        after: Revision,
+    ) -> impl Iterator<Item = Revision> + 'a {
+        type Revisions<'a> = Box<dyn Iterator<Item = Revision> + 'a>;
+        let blocked =
+            self.list_zone_backlogs().map(|(_, backlog)| Box::new(backlog.list_revisions(after)) as Revisions);
+        let pending: Revisions = Box::new(pending.filter(move |&revision| revision > after));
+        blocked.chain([pending]).kmerge().dedup()
     }
 
     pub fn is_blocked(&self, revision: Revision) -> bool {

@@ -158,9 +158,9 @@ pub async fn list_changes(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
     let store = call.api.store.clone();
     call.run_blocking(move || {
-        let Page { items: revisions, next } = store.read_leader(|leader, _, _| {
+        let Page { items: revisions, next } = store.read_leader(|leader, state, _| {
             paging
-                .collect_page(leader.list_pending_revisions().filter(|&revision| revision > after), Revision::to_string)
+                .collect_page(state.list_waiting_revisions(leader.list_pending_revisions(), after), Revision::to_string)
         })?;
         let changes = revisions.into_iter().filter_map(|revision| find_progress(&store, revision).transpose());
         Ok(encode_json(&Page { items: changes.collect::<Result<_>>()?, next }))

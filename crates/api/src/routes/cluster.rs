@@ -10,7 +10,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
-use epochwall_state::State;
+use epochwall_protocol::Revision;
+use epochwall_state::{State, Tables};
 use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::timeout_at;
 
@@ -34,7 +35,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
     let (store, status) = (call.api.store.clone(), get_status(&call));
     call.run_blocking(move || {
-        let mut cluster = store.read_leader(|leader, state, now| {
+        let (mut cluster, pending, tables) = store.read_leader(|leader, state, now| {
             let relays = leader.list_relays(now).into_iter().map(|relay| Relay {
                 id: relay.id,
                 address: relay.address,
@@ -43,15 +44,16 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
                 is_healthy: relay.is_healthy,
                 lag: relay.is_healthy.then_some(0),
             });
-            Cluster {
+            let cluster = Cluster {
                 leader: Some(store.get_id().clone()),
                 suspension: leader.get_suspension().map(ToString::to_string),
                 relays: relays.collect(),
                 lease: describe_leases(state, &leader.list_witnesses(state, now), &leader.list_refused_witnesses()),
-                waiting_change_count: leader.list_pending_revisions().len(),
                 ..describe_cluster(status, state)
-            }
+            };
+            (cluster, Vec::from_iter(leader.list_pending_revisions()), Tables::clone(state))
         })?;
+        cluster.waiting_change_count = tables.list_waiting_revisions(pending.into_iter(), Revision::ZERO).count();
         cluster.certificates = summarize_certificates(&store);
         cluster.relays.sort_by(|left, right| left.id.cmp(&right.id));
         scan_hosts(&store, Paging::parse("")?, |_, _, state| {

@@ -14,7 +14,7 @@ use epochwall_datapath::{
 use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, TieredMatch, protocol};
 use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::HostQuery;
-use epochwall_state::{Host, State, Tables};
+use epochwall_state::{State, Tables};
 use tokio::time::{Instant, timeout_at};
 
 use self::matches::Matcher;
@@ -48,46 +48,45 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         let matcher =
             Matcher { tables: &tables, vm_id: &id, vm, nic: identity, tenant_vms: &tenant_vms, caller: &caller };
         let (explanation, opening_header) = explain_untracked_packet(&matcher, packet.direction, &header);
-        let tracked = opening_header.zip(vm.get_placement()).map(|(header, grant)| {
+        let tracked = opening_header.map(|header| {
             let origin = if packet.direction == Direction::Egress { Direction::Ingress } else { Direction::Egress };
             let is_revoked = matcher.get_action(&matcher.find_match(origin, &header)) != Some(Action::Allow);
+            let explanation = explain_tracked_packet(&matcher, origin, &header, is_revoked);
+            let has_former_tenant = tables.tenant_changes.contains_key(&id);
             TrackedCase {
-                host: tables.get_host(grant.host).clone(),
-                query: HostQuery::Connection {
-                    vm: id.clone(),
-                    epoch: grant.epoch,
-                    origin,
-                    header,
-                    is_revoked,
-                    nic: epochwall_encoding::Extension::new(packet.nic.clone()),
-                    tenant: epochwall_encoding::Extension(caller.get_tenant().cloned()),
-                },
-                may_reveal_former_tenant: caller.get_tenant().is_some()
-                    && tables.tenant_changes.contains_key(&id)
-                    && tables.get_host(grant.host).get_feature_level() < LEVEL_5,
-                explanation: explain_tracked_packet(&matcher, origin, &header, is_revoked),
+                vm: id.clone(),
+                nic: packet.nic.clone(),
+                origin,
+                header,
+                is_revoked,
+                has_former_tenant,
+                explanation,
             }
         });
-        Ok((explanation, tracked, vm.get_placement().and_then(|_| PortQuery::new(&tables, &id, vm))))
+        Ok((explanation, tracked, PortQuery::new(&tables, &id, vm)))
     };
     let (mut explanation, tracked, port_query) = call.run_blocking(build_explanations).await?;
+    let Some(mut port_query) = port_query else { return Ok(encode_json(&explanation)) };
     let deadline = call.deadline.min(Instant::now() + HOST_QUERY_TIMEOUT);
     if let Some(tracked) = tracked {
-        match query_connection(&call, &tracked, deadline).await {
+        match query_connection(&call, &mut port_query, &tracked, deadline).await {
             Some(true) => explanation = tracked.explanation,
             Some(false) => {}
             None => explanation.reason += "; the host's connection table was not available",
         }
     }
-    if let Some(query) = port_query.filter(|_| explanation.verdict == Verdict::Forward) {
-        apply_port_state(&mut explanation, query_port_state(&call, &query, nic, deadline).await);
+    if explanation.verdict == Verdict::Forward {
+        apply_port_state(&mut explanation, query_port_state(&call, &mut port_query, nic, deadline).await);
+    }
+    if explanation.port_state.is_some() {
+        (explanation.host, explanation.epoch) = (Some(port_query.host.id), port_query.epoch.0);
     }
     Ok(encode_json(&explanation))
 }
 
 /// Returns `None` like [`query_connection`].
-async fn query_port_state(call: &Call, query: &PortQuery, nic: Option<Id>, deadline: Instant) -> Option<PortState> {
-    if query.host.session.is_none() {
+async fn query_port_state(call: &Call, query: &mut PortQuery, nic: Option<Id>, deadline: Instant) -> Option<PortState> {
+    if query.has_no_session() {
         return Some(PortState::LeaseExpired);
     }
     call.api.host_queries.admit_caller(&call.caller, QueryKind::Ports).ok()?;
@@ -112,27 +111,36 @@ fn apply_port_state(explanation: &mut Explanation, state: Option<PortState>) {
     }
 }
 
-/// The explanation that holds if `host` answers `query` with true.
+/// The explanation that holds if the host tracks a connection whose first packet had `origin` and `header`.
 struct TrackedCase {
-    host: Host,
-    query: HostQuery,
-    /// The host would ignore that `query` is a tenant's.
-    may_reveal_former_tenant: bool,
+    vm: Id,
+    nic: Option<Id>,
+    origin: Direction,
+    header: PacketHeader,
+    is_revoked: bool,
+    has_former_tenant: bool,
     explanation: Explanation,
 }
 
 /// Returns `None` if the host does not answer in time, or if the tenant has used up its queries of hosts.
-async fn query_connection(
-    call: &Call,
-    TrackedCase { host, query, may_reveal_former_tenant, .. }: &TrackedCase,
-    deadline: Instant,
-) -> Option<bool> {
-    if *may_reveal_former_tenant {
+async fn query_connection(call: &Call, gate: &mut PortQuery, case: &TrackedCase, deadline: Instant) -> Option<bool> {
+    let (queries, tenant) = (&call.api.host_queries, call.caller.get_tenant().cloned());
+    queries.admit_caller(&call.caller, QueryKind::Traffic).ok()?;
+    gate.select_open_gate(call, deadline).await.ok()?;
+    // That host would also answer for the former tenant's connections.
+    if tenant.is_some() && case.has_former_tenant && gate.host.get_feature_level() < LEVEL_5 {
         return None;
     }
-    let queries = &call.api.host_queries;
-    queries.admit_caller(&call.caller, QueryKind::Traffic).ok()?;
-    timeout_at(deadline, queries.query_host(host, query)).await.ok()?.ok()?
+    let query = HostQuery::Connection {
+        vm: case.vm.clone(),
+        epoch: gate.epoch,
+        origin: case.origin,
+        header: case.header,
+        is_revoked: case.is_revoked,
+        nic: epochwall_encoding::Extension::new(case.nic.clone()),
+        tenant: epochwall_encoding::Extension(tenant),
+    };
+    timeout_at(deadline, queries.query_host(&gate.host, &query)).await.ok()?.ok()?
 }
 
 /// Also returns the first packet of the connection whose table entry would reverse the verdict.

@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::VmTraffic;
 use epochwall_protocol::Revision;
-use epochwall_protocol::messages::{GrantState, HostQuery};
+use epochwall_protocol::messages::HostQuery;
 use epochwall_state::State;
 use epochwall_state::command::Refusal;
 use tokio::time::{sleep, timeout_at};
@@ -27,16 +27,22 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
     queries.admit_caller(&call.caller, QueryKind::Traffic)?;
     let find_host = |state: &State| {
         let vm = call.caller.find_vm(state, &id)?;
-        let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
-        let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
+        let port_query = PortQuery::new(state, &id, vm).ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
         // A host that has not applied a change of tenant has the previous tenant's figures.
         let first_version =
             call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(Revision::ZERO);
-        Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version, PortQuery::new(state, &id, vm)))
+        Ok((first_version, port_query))
     };
     let mut retry_delays = RETRY_DELAYS.into_iter();
     loop {
-        let (host, epoch, first_version, port_query) = call.read_state(find_host).await?;
+        let (first_version, mut port_query) = call.read_state(find_host).await?;
+        let selection = port_query.select_open_gate(&call, call.deadline).await;
+        let (host, epoch) = (port_query.host.clone(), port_query.epoch);
+        let describe_unknown_drops = |cause: String| {
+            let detail = format!("the drops of VM {id} are kept on host {}, which {cause}", host.id);
+            ApiError::new(StatusCode::BAD_GATEWAY, "host-unreachable", detail)
+        };
+        selection.map_err(describe_unknown_drops)?;
         let query = match call.caller.get_tenant().filter(|_| first_version > Revision::ZERO) {
             Some(tenant) => HostQuery::TenantTraffic { vm: id.clone(), epoch, tenant: tenant.clone() },
             None => HostQuery::Traffic { vm: id.clone(), epoch },
@@ -44,9 +50,7 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
         let result = timeout_at(call.deadline, queries.query_host::<VmTraffic>(&host, &query)).await;
         let cause = match result.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer within timeout_ms"))) {
             Ok(Some(mut traffic)) => {
-                if let Some(query) = port_query {
-                    traffic.ports = query.fetch_ports(&call, call.deadline).await.ok();
-                }
+                traffic.ports = port_query.fetch_ports(&call, call.deadline).await.ok();
                 traffic.is_forwarding &=
                     traffic.ports.as_ref().is_none_or(|ports| ports.iter().any(|port| port.state.passes_frames()));
                 // The VM may have left the caller's tenant while its host answered.
@@ -73,7 +77,6 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
             },
             Err(error) => describe_failure(&call.caller, &host, &error),
         };
-        let detail = format!("the drops of VM {id} are kept on host {}, which {cause}", host.id);
-        return Err(ApiError::new(StatusCode::BAD_GATEWAY, "host-unreachable", detail));
+        return Err(describe_unknown_drops(cause));
     }
 }

@@ -185,11 +185,7 @@ impl ApplyArgs {
     }
 
     pub async fn load_vms(&self, context: &Context, load: &BulkLoad) -> Result<()> {
-        let mut change = None;
-        if !self.dry_run {
-            let write = async |options: &WriteOptions| context.client.load_bulk(load, options).await;
-            change = Some(self.wait.submit(context, None, write).await?);
-        }
+        let change = self.submit(context, None, async |options| context.client.load_bulk(load, options).await).await?;
         context.print(&VmReport { vm_count: load.vms.len(), change }, |report| {
             let result = report.change.as_ref().map_or("dry run, nothing changed".to_owned(), format_change);
             format!("{}: {result}", format_quantity(report.vm_count, "VM"))
@@ -221,19 +217,36 @@ impl ApplyArgs {
         version: u64,
         write: impl AsyncFn(&C::Plan, &WriteOptions) -> Result<Change, ClientError>,
     ) -> Result<Option<u64>> {
-        let mut report = Report { plan, previous_version: version, change: None };
-        self.print_plan::<C>(context, id, &report.plan)?;
-        if !self.dry_run {
-            let write = async |options: &WriteOptions| write(&report.plan, options).await;
-            // The condition refuses the write if the content changed after the difference was computed.
-            report.change = Some(self.wait.submit(context, Some(version), write).await?);
-        }
-        context.print(&report, |report| match &report.change {
-            Some(change) => format!("{id}: {}", format_change(change)),
-            None => format!("{id}: dry run, nothing changed"),
-        })?;
-        Ok(report.change.filter(|change| change.state == ChangeState::Enforced).map(|change| change.revision))
+        self.print_plan::<C>(context, id, &plan)?;
+        // The condition refuses the write if the content changed after the difference was computed.
+        let change = self.submit(context, Some(version), async |options| write(&plan, options).await).await?;
+        print_result(context, id, plan, version, change.clone())?;
+        Ok(change.filter(|change| change.state == ChangeState::Enforced).map(|change| change.revision))
     }
+
+    /// Returns `None` in a dry run.
+    pub async fn submit(
+        &self,
+        context: &Context,
+        if_match: Option<u64>,
+        write: impl AsyncFn(&WriteOptions) -> Result<Change, ClientError>,
+    ) -> Result<Option<Change>> {
+        if self.dry_run { Ok(None) } else { self.wait.submit(context, if_match, write).await.map(Some) }
+    }
+}
+
+/// `change` is `None` in a dry run.
+pub fn print_result(
+    context: &Context,
+    id: &Id,
+    plan: impl Serialize,
+    previous_version: u64,
+    change: Option<Change>,
+) -> Result<()> {
+    context.print(&Report { plan, previous_version, change }, |report| match &report.change {
+        Some(change) => format!("{id}: {}", format_change(change)),
+        None => format!("{id}: dry run, nothing changed"),
+    })
 }
 
 /// Returns whether a read that failed with `error` may succeed when it is repeated.

@@ -1,5 +1,8 @@
 //! `epochwall policy import`: applies the address sets, policies and VMs of one file.
 
+mod joint_write;
+mod stored_vms;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
@@ -9,6 +12,8 @@ use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Action, AddressSet, Id, Reference, RuleSet, files};
 use serde::Deserialize;
 
+use self::joint_write::JointWrite;
+use self::stored_vms::list_changed_vms;
 use super::Context;
 use super::apply::{ApplyArgs, Content, Snapshot, fetch_current};
 use super::output::format_quantity;
@@ -30,7 +35,8 @@ struct Document {
 /// The content that the file gives each id, and the version that it replaces.
 type Replacements<C> = BTreeMap<Id, (C, Snapshot<C>)>;
 
-/// Validates the whole file, then applies its sets and its policies one by one, and its VMs in bulk.
+/// Validates the whole file, then applies its sets and its policies one by one, and its VMs in bulk. Edits that could allow
+/// too much in that order are one write, between the policies and the VMs.
 pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) -> Result<()> {
     let name = file.display();
     let Document { policies, address_sets, vms } = files::parse_json_document(&files::read_text(file)?)
@@ -42,14 +48,18 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let is_permitted = vms.is_empty() || context.client.get_identity().await?.role == Role::Operator;
     ensure!(is_permitted, "{name}: only an operator token can import both policies and VMs");
     let loads = plan_vm_loads(&vms);
-    let order: Vec<Id> = policies.iter().map(|policy| policy.id.clone()).collect();
+    let mut order: Vec<Id> = policies.iter().map(|policy| policy.id.clone()).collect();
     // Reading everything first finds a name that the token cannot reach before anything changes.
     let mut policies =
         fetch_replaced(context, file, policies.into_iter().map(|policy| (policy.id, policy.rules))).await?;
-    let sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
+    let mut sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
     let missing_references = find_missing_references(context, &policies, &sets).await?;
+    let changed_vms = list_changed_vms(context, &vms, &policies).await?;
+    let joint_write = JointWrite::take_edits(&mut sets, &mut policies, changed_vms);
+    order.retain(|id| policies.contains_key(id));
 
-    let (mut write_count, planned_count) = (0, sets.len() + missing_references.len() + order.len() + loads.len());
+    let planned_count = sets.len() + missing_references.len() + order.len() + joint_write.iter().len() + loads.len();
+    let mut write_count = 0;
     let apply_all = async {
         for (id, (addresses, current)) in sets {
             replace_content(context, apply, &id, current, &addresses).await?;
@@ -74,6 +84,10 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
         for id in order {
             let (rules, current) = policies.remove(&id).expect("the ids are distinct");
             replace_content(context, apply, &id, current, &rules).await?;
+            write_count += 1;
+        }
+        if let Some(joint_write) = joint_write {
+            joint_write.submit(context, apply).await?;
             write_count += 1;
         }
         for load in &loads {

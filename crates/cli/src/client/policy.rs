@@ -160,13 +160,20 @@ async fn list_members(context: &Context, policy: Id, tenant: Option<Id>, page: &
         tenant: Id,
         addresses: Vec<IpNet>,
     }
-    let filter = VmFilter { policy: Some(policy), tenant, ..VmFilter::default() };
+    let filter = VmFilter { policy: Some(policy.clone()), tenant, ..VmFilter::default() };
     let Page { items, next } = page.fetch(async |query| context.client.list_vms(&filter, query).await).await?;
     let items = items
         .into_iter()
         .map(|vm| {
-            let nic_addresses = vm.additional_nics.into_iter().flat_map(|nic| nic.addresses);
-            Member { vm: vm.id, tenant: vm.tenant, addresses: vm.addresses.into_iter().chain(nic_addresses).collect() }
+            // A NIC without a list of its own has the VM's.
+            let has_policy = |list: Option<&Vec<Id>>| {
+                vm.operator_policies.contains(&policy) || list.unwrap_or(&vm.policies).contains(&policy)
+            };
+            let nics =
+                vm.additional_nics.iter().map(|nic| (nic.policies.as_ref().and_then(Option::as_ref), &nic.addresses));
+            let members = [(None, &vm.addresses)].into_iter().chain(nics).filter(|&(list, _)| has_policy(list));
+            let addresses = members.flat_map(|(_, addresses)| addresses).copied().collect();
+            Member { vm: vm.id, tenant: vm.tenant, addresses }
         })
         .collect();
     context.print_page(&Page { items, next }, ["VM", "TENANT", "ADDRESSES"], |member| {

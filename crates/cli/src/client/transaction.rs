@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use clap::Subcommand;
+use epochwall_client::WriteOptions;
 use epochwall_client::types::Transaction;
 use epochwall_policy::files;
 
@@ -27,7 +28,13 @@ impl TransactionCommand {
         let Self::Apply { file, wait } = self;
         let transaction: Transaction =
             files::parse_json_document(&files::read_text(&file)?).with_context(|| file.display().to_string())?;
-        let submit = async |options: &_| context.client.submit_transaction(&transaction, options).await;
+        let mut bodies = transaction.writes.iter().filter_map(|write| write.body.as_ref());
+        let is_numbered = bodies.any(|body| body.get().contains("\"source_revision\""));
+        let if_history = if is_numbered { context.client.get_identity().await?.history } else { None };
+        let submit = async |options: &WriteOptions| {
+            let options = WriteOptions { if_history: if_history.clone(), ..options.clone() };
+            context.client.submit_transaction(&transaction, &options).await
+        };
         let change = wait.submit(context, None, submit).await?;
         let write_count = format_quantity(transaction.writes.len(), "write");
         context.print(&change, |change| format!("{write_count}: {}", format_change(change)))

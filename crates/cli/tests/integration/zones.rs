@@ -85,6 +85,9 @@ fn zone_forwards_during_ten_leases_of_isolation_and_blocks_only_its_own_changes(
         assert_eq!(expect_blocked(&operator, &format!("GET /v1/changes/{revision}"), Value::Null), revision);
         std::thread::sleep(LEASE / 10);
     }
+    let listed = operator.get("/v1/changes")["items"].take();
+    assert!(listed.as_array().unwrap().iter().any(|change| change["revision"] == revision), "{listed}");
+    assert_ne!(operator.get("/v1/cluster")["waiting_change_count"], 0);
     drop(partition);
     wait_until_enforced(&operator, revision);
     assert_eq!([80, 81].map(|port| cluster.is_forwarded("host-0", "t0-vm", port)), [false, true]);

@@ -92,6 +92,10 @@ struct Document {
     _policy_count: Option<IgnoredAny>,
     #[serde(rename = "host_count")]
     _host_count: Option<IgnoredAny>,
+    #[serde(rename = "is_shared")]
+    _is_shared: Option<IgnoredAny>,
+    #[serde(rename = "source_revision")]
+    _source_revision: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]

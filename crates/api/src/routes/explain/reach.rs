@@ -45,7 +45,7 @@ pub async fn check_reachability(Extension(call): CallExtension, PathId(id): Path
         let ends = [source, End::find("destination", &tables, &caller, vm, nic, query.destination_address)?];
         let headers = build_headers(&query, select_addresses(&ends)?)?;
         let steps = list_steps([0, 1].map(|index| (&ends[index], &tenant_vms[index])), &tables, &caller, headers);
-        let create_query = |end: &End| end.vm.get_placement().and_then(|_| PortQuery::new(&tables, end.id, end.vm));
+        let create_query = |end: &End| PortQuery::new(&tables, end.id, end.vm);
         Ok((headers[0], steps, ends.each_ref().map(create_query)))
     };
     let (header, mut steps, port_queries) = call.run_blocking(explain_packets).await?;
@@ -53,9 +53,10 @@ pub async fn check_reachability(Extension(call): CallExtension, PathId(id): Path
     // The first two steps are the source's and the destination's.
     let check_port = async |(step, query): (&mut ReachStep, Option<PortQuery>)| match query {
         _ if step.explanation.verdict == Verdict::Drop => {}
-        Some(query) => {
-            apply_port_state(&mut step.explanation, query_port_state(call, &query, step.nic.clone(), deadline).await)
-        }
+        Some(mut query) => apply_port_state(
+            &mut step.explanation,
+            query_port_state(call, &mut query, step.nic.clone(), deadline).await,
+        ),
         None => {
             apply_port_state(&mut step.explanation, Some(PortState::GateClosed));
             step.explanation.reason = "the VM is not placed".to_owned();

@@ -193,4 +193,8 @@ fn write_from_before_a_restore_does_not_reinstate_a_revoked_rule() {
     assert_eq!((list_fields(&policy["rules"], "id"), &policy["source_revision"]), (Vec::new(), &json!(3)));
     let history = operator.get("/v1/identity")["history"].as_str().unwrap().to_owned();
     operator.send(&(request(&history) + "&wait=false"), add_revision(&build_rules([]), 6)).expect(202);
+    let write = json!({"method": "PUT", "path": "/v1/policies/acme.web", "body": add_revision(&build_rules([]), 7)});
+    operator
+        .run_with_input("transaction apply - --no-wait", &json!({"writes": [write]}).to_string())
+        .expect(0, "1 write");
 }
