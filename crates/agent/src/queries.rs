@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use epochwall_client::types::VmTraffic;
 use epochwall_clock::read_lease_clock;
+use epochwall_datapath::ConnectionScope;
 use epochwall_encoding::Encoded;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::HostQuery;
@@ -85,20 +86,16 @@ impl AgentNode {
                 let node = self.clone();
                 Box::new(move || encode(&status.map(|_| node.describe_nics(&vm, additional_nics))))
             }
-            HostQuery::Connection { vm, epoch, origin, header, is_revoked, nic, .. } => {
+            HostQuery::Connection { vm, epoch, origin, header, is_revoked, nic, tenant } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
                 let gate = status.and_then(|_| self.datapath.get_gate(vm.as_str()));
+                let gate = gate.filter(|gate| tenant.as_ref().is_none_or(|tenant| *tenant == gate.tenant));
                 Box::new(move || {
-                    encode(&gate.map(|gate| match &*nic {
-                        Some(nic) => gate.connections.has_nic_connection(
-                            &gate,
-                            nic.as_ref().map(Id::as_str),
-                            origin,
-                            &header,
-                            is_revoked,
-                        ),
-                        None => gate.connections.has_connection(&gate, origin, &header, is_revoked),
-                    }))
+                    let nic = nic.as_ref().map(|nic| nic.as_ref().map(Id::as_str));
+                    let scope = ConnectionScope { nic, has_former_tenants: tenant.is_none() };
+                    encode(
+                        &gate.map(|gate| gate.connections.has_connection_in(scope, &gate, origin, &header, is_revoked)),
+                    )
                 })
             }
         }

@@ -32,8 +32,8 @@ mod worker;
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig, FlowCacheMode};
 pub use connections::{
-    ConnectionState, ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION, convert_to_released_chunk,
-    decode_released_notice, encode_released_notice,
+    ConnectionScope, ConnectionState, ConnectionTable, CopyHolder, ImportError, LateGap, TABLE_FILE_VERSION,
+    convert_to_released_chunk, decode_released_notice, encode_released_notice,
 };
 pub use datapath::{Datapath, Descriptors};
 pub use epochwall_classifier::SetBindings;

@@ -263,7 +263,7 @@ impl Entry {
     }
 
     #[inline(always)]
-    pub(super) fn has_former_tenant(&self) -> bool {
+    pub(crate) fn has_former_tenant(&self) -> bool {
         self.attributes & FORMER_TENANT != 0
     }
 

@@ -85,6 +85,15 @@ pub struct ConnectionTable {
     import_count: AtomicU64,
 }
 
+/// Selects some connections of a table.
+#[derive(Clone, Copy)]
+pub struct ConnectionScope<'a> {
+    /// One NIC and those that share its connections, or else any. `Some(None)` is the primary NIC.
+    pub nic: Option<Option<&'a str>>,
+    /// Whether the connections from before the VM's last change of tenant count.
+    pub has_former_tenants: bool,
+}
+
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
         Self::with_flow_queue(config, None)
@@ -389,21 +398,25 @@ impl ConnectionTable {
     /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
     /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules of `gate` deny that first packet.
     pub fn has_connection(&self, gate: &Gate, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
-        self.access_state(|state| state.has_connection(gate, None, origin, header, is_revoked, read_table_time()))
-            .unwrap_or(false)
+        self.has_connection_in(
+            ConnectionScope { nic: None, has_former_tenants: true },
+            gate,
+            origin,
+            header,
+            is_revoked,
+        )
     }
 
-    /// As [`Self::has_connection`], on one NIC and those that share its connections.
-    pub fn has_nic_connection(
+    /// As [`Self::has_connection`], among the connections of `scope`.
+    pub fn has_connection_in(
         &self,
+        scope: ConnectionScope<'_>,
         gate: &Gate,
-        nic: Option<&str>,
         origin: Direction,
         header: &PacketHeader,
         is_revoked: bool,
     ) -> bool {
-        let nic_tag = Some(crate::flow::compute_connection_tag(&gate.identity, nic));
-        self.access_state(|state| state.has_connection(gate, nic_tag, origin, header, is_revoked, read_table_time()))
+        self.access_state(|state| state.has_connection(gate, scope, origin, header, is_revoked, read_table_time()))
             .unwrap_or(false)
     }
 

@@ -142,7 +142,7 @@ impl VmState {
     pub fn has_connection(
         &mut self,
         gate: &Gate,
-        nic_tag: Option<u32>,
+        scope: crate::ConnectionScope<'_>,
         origin: Direction,
         header: &PacketHeader,
         is_revoked: bool,
@@ -151,12 +151,14 @@ impl VmState {
         let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
         let addresses = [source, destination].map(to_bits);
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
+        let nic_tag = scope.nic.map(|nic| crate::flow::compute_connection_tag(&gate.identity, nic));
         let key = key.with_nic_tag(nic_tag.unwrap_or(0));
         self.connections.collect_key(key, now);
         let store = &self.connections;
         let mut indexes = store
             .find_live_entries(key, now)
             .filter(|&index| nic_tag.is_none() || store.get(index).key == key)
+            .filter(|&index| scope.has_former_tenants || !store.get(index).has_former_tenant())
             .peekable();
         if indexes.peek().is_none() {
             let gap = store.find_gap(&key, origin, now).filter(|_| is_revoked);

@@ -62,9 +62,15 @@ fn next_tenant_of_a_vm_sees_no_connection_or_hit_of_the_previous_one() {
     operator.send("PUT /v1/policies/ls3-guard", json!({"rules": [create_rule(25)]})).expect(200);
     operator.send("PATCH /v1/vms/ls3-vm", json!({"operator_policies": ["ls3-guard"]})).expect(200);
     assert!(SHARED.is_forwarded("host-0", "ls3-vm", 25));
-    operator.send("PATCH /v1/vms/ls3-vm", json!({"tenant": "ls4", "policies": []})).expect(200);
+    operator.send("PATCH /v1/vms/ls3-vm", json!({"tenant": "ls4", "policies": [], "source_check": false})).expect(200);
     assert!(list_connections(&successor, "ls3-vm").is_empty() && list_hits(&operator, "ls3-vm").is_empty());
     assert_eq!(list_connections(&operator, "ls3-vm").len(), 1);
+    let explain_reply = |user: &User, remote_port: u16| {
+        let packet = "direction=egress&protocol=tcp&source=10.0.0.5&source_port=25&destination=203.0.113.9";
+        user.get(&format!("/v1/vms/ls3-vm/explain?{packet}&destination_port={remote_port}"))
+    };
+    assert_ne!(explain_reply(&operator, 50000), explain_reply(&operator, 50001));
+    assert_eq!(explain_reply(&successor, 50000), explain_reply(&successor, 50001));
 }
 
 #[test]
