@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of release 0.3 one node at a time, under changes and traffic. Needs root."""
+"""Upgrades a cluster of release 0.3, and one of 0.4, one node at a time, under changes and traffic. Needs root."""
 
 import argparse
 import shutil
@@ -29,6 +29,8 @@ from testbed.upgrade_traffic import (
 SNAPSHOT_ARGUMENT = "--store-argument=--snapshot-threshold-bytes=2000"
 # Its agent is restarted instead of reloaded, so the new release reads the tables that the old one saved.
 RESTARTED_HOST = "host-3"
+RELEASE_LEVELS = {"0.3": 3, "0.4": 4}
+FEATURE_LEVEL = 5
 VM_FIELDS = ("id", "tenant", "policies", "host", "epoch", "latest_epoch", "version")
 
 
@@ -156,7 +158,9 @@ def check_logged_rules(cluster: UpgradingCluster, expected_statuses: set[int]) -
 
 def check_live_state_is_unknown(cluster: UpgradingCluster, vm: str) -> None:
     """The agent of `vm` is of release 0.3."""
-    for path in ("connections", "rule-hits"):
+    traffic = cluster.call_api("GET", f"vms/{vm}/drops")
+    check_condition(traffic["is_forwarding"] and traffic["ports"] is None, f"an agent of release 0.3 gave {traffic}")
+    for path in ("ports", "connections", "rule-hits"):
         check_condition(cluster.send_request("GET", f"vms/{vm}/{path}")[0] == 502, f"the {path} of {vm} are known")
     preview = cluster.call_api("POST", f"policies/{vm}/preview", {})
     check_condition(not preview["is_complete"], f"an agent of release 0.3 gave {preview}")
@@ -196,7 +200,13 @@ class OpenMigrations:
         self.check_gates()
 
 
-def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
+def check_upgrade(cluster: UpgradingCluster, release: str, binary: Path) -> None:
+    released_binary, old_level = build_released_binary(release), RELEASE_LEVELS[release]
+
+    def check_level_4_writes(statuses_beside_release_0_3: set[int]) -> None:
+        for check_writes in (check_long_ids, check_logged_rules):
+            check_writes(cluster, statuses_beside_release_0_3 if old_level < 4 else {200})
+
     for vm, host in VM_HOSTS.items():
         create_vm(cluster, vm, host)
     port = PortTraffic(cluster, "host-0")
@@ -216,25 +226,24 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
             task.wait_for_progress(f"no packet or change is lost: {step}")
         print(f"{step}: longest TCP round trip {port.tcp_stream.take_longest_round_trip_ms():.0f} ms", flush=True)
 
-    check_step("release 0.3")
+    check_step(f"release {release}")
     check_new_commands(cluster, binary)
     keyed_revision = send_keyed_write(cluster)
     restart_node(cluster, "store-0", binary)
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
-        check_long_ids(cluster, {400, 409})
-        check_logged_rules(cluster, {400, 409})
+        check_level_4_writes({400, 409})
         check_step(f"{leader} leads a mixed store")
-        check_condition(read_feature_level(cluster) == 3, "the feature level rose beside nodes of release 0.3")
+        check_condition(read_feature_level(cluster) == old_level, f"the feature level rose beside release {release}")
         check_new_commands(cluster, binary)
         restart_node(cluster, follower, follower_binary, is_emptied=True)
         check_replicas_agree(cluster)
     restart_node(cluster, "store-1", binary)
     transfer_leadership(cluster, "store-1")
     check_step("one store node is left")
-    check_condition(read_feature_level(cluster) == 3, "the feature level rose beside a node of release 0.3")
+    check_condition(read_feature_level(cluster) == old_level, f"the feature level rose beside one node of {release}")
     restart_node(cluster, "store-2", binary)
-    wait_until(lambda: read_feature_level(cluster) == 4, "the feature level is 4")
+    wait_until(lambda: read_feature_level(cluster) == FEATURE_LEVEL, "the feature level has risen")
     check_witness_slots(cluster)
     check_step("store nodes upgraded")
     check_condition(send_keyed_write(cluster) == keyed_revision, "a repeat from before the upgrade was applied again")
@@ -244,15 +253,10 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         restart_node(cluster, node, binary)
         check_step(f"{node} upgraded")
     check_witness_slots(cluster)
-    check_condition(set(read_host_levels(cluster)) == {3}, "an agent of release 0.3 has feature level 4")
-    check_long_ids(cluster, {409})
-    check_logged_rules(cluster, {409})
-    check_condition(
-        cluster.send_request("GET", "vms/vm-3/ports")[0] == 502, "an agent of release 0.3 described its ports"
-    )
-    traffic = cluster.call_api("GET", "vms/vm-3/drops")
-    check_condition(traffic["is_forwarding"] and traffic["ports"] is None, f"an agent of release 0.3 gave {traffic}")
-    check_live_state_is_unknown(cluster, "vm-3")
+    check_condition(set(read_host_levels(cluster)) == {old_level}, f"an agent of release {release} has a later level")
+    check_level_4_writes({409})
+    if old_level < 4:
+        check_live_state_is_unknown(cluster, "vm-3")
     cluster.install_binary(binary)
     for host in HOSTS:
         if host != RESTARTED_HOST:
@@ -265,13 +269,12 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         lambda: cluster.try_local_command(RESTARTED_HOST, "local", "wait", "vm-3").returncode == 0, "vm-3 is open"
     )
     check_step(f"{RESTARTED_HOST} restarted")
-    wait_until(lambda: set(read_host_levels(cluster)) == {4}, "every host has feature level 4")
+    wait_until(lambda: set(read_host_levels(cluster)) == {FEATURE_LEVEL}, "every host has the new feature level")
 
     cluster.install_binary(released_binary)
     result = cluster.try_local_command(HOSTS[0], "local", "restart")
-    check_condition(result.returncode != 0, "an agent of release 0.3 took over a session of feature level 4")
-    check_long_ids(cluster, {200})
-    check_logged_rules(cluster, {200})
+    check_condition(result.returncode != 0, f"an agent of release {release} took over a session of a later level")
+    check_level_4_writes({200})
     check_step("downgrade refused")
     # A cutover has a gap, so these flows pause for it.
     migration_cleanup.close()
@@ -283,11 +286,11 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     )
 
 
-def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
+def check_restore(cluster: UpgradingCluster, release: str, binary: Path) -> None:
     """The new release restores a backup of the old one, whose relays and agents keep running."""
     for vm, host in VM_HOSTS.items():
         create_vm(cluster, vm, host)
-    backup = cluster.testbed.directory / "backup"
+    backup, released_binary = cluster.testbed.directory / "backup", build_released_binary(release)
     cluster.namespace.run_command(released_binary, "cluster", "backup", backup, "--dir", cluster.dev.directory)
     policies, stores = read_data(cluster)[1], cluster.list_ids("store")
     stopped_nodes = [*stores, *cluster.list_ids("witness")]
@@ -316,22 +319,23 @@ def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path
     wait_until(lambda: not is_forwarding(), "the old leases have ended")
     wait_until(is_forwarding, "every host forwards again", 90)
     check_condition(read_data(cluster)[1] == policies, f"the restored policies differ from {policies}")
-    check_condition(read_feature_level(cluster) == 4, "the restored store is below feature level 4")
+    check_condition(read_feature_level(cluster) == FEATURE_LEVEL, "the restored store has an earlier feature level")
     check_main_job(cluster, "restored")
-    print("a backup of release 0.3 was restored")
+    print(f"a backup of release {release} was restored")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
+    parser.add_argument("--release", choices=RELEASE_LEVELS, help="check only this one")
     arguments = parser.parse_args()
-    released_binary = build_released_binary("0.3")
-    for check in (check_upgrade, check_restore):
-        with (
-            open_testbed() as testbed,
-            start_released_cluster(testbed, released_binary, 2, SNAPSHOT_ARGUMENT) as cluster,
-        ):
-            check(cluster, released_binary, arguments.binary)
+    for release in [arguments.release] if arguments.release else RELEASE_LEVELS:
+        for check in (check_upgrade, check_restore):
+            with (
+                open_testbed() as testbed,
+                start_released_cluster(testbed, build_released_binary(release), 2, SNAPSHOT_ARGUMENT) as cluster,
+            ):
+                check(cluster, release, arguments.binary)
 
 
 if __name__ == "__main__":
